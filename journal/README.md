@@ -1,8 +1,8 @@
 # The journal
 
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Each was
-written when the decision was made, so its figures are of that day. The present ones are in
-[docs/performance.md](../docs/performance.md).
+written when the decision was made, so its figures are of that day. The measurements of earlier releases are [here too](#results-of-earlier-releases).
+What is true of the present code is in [docs/](../docs).
 
 The entries also keep the words of their day. [words](words.md) maps those to the names that the code and the documents use now.
 
@@ -10,6 +10,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [far-write-without-early-acknowledgement](far-write-without-early-acknowledgement.md): the far site gets a write's number first, and journals once.
 - [writes-expire](writes-expire.md): why a write that failed can never land on top of a later one.
 - [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced.
+- [time-by-stage](time-by-stage.md): how a write's latency is divided into stages, without clocks that agree.
+- [one-flow-control](one-flow-control.md): one budget, one fair queue and one window. It replaces the mechanisms of the next five entries.
 - [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
@@ -17,13 +19,17 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [answers-in-time](answers-in-time.md): knowing how long a request has waited, when nothing in it says so.
 - [nbd-on-the-gateways-thread](nbd-on-the-gateways-thread.md): an NBD server with no task for each request.
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided.
+- [io-uring-or-epoll](io-uring-or-epoll.md): why a gateway's sockets stay on epoll, and what an NBD request costs.
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
+- [using-all-cores](using-all-cores.md): four ways to give a node and a gateway more cores.
+- [peak-on-separate-machines](peak-on-separate-machines.md): why the peak still collapses on 24 small machines.
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
 
 ## Storage
 - [store-layout](store-layout.md): copied on write, not written in place.
 - [checkpoints-at-scale](checkpoints-at-scale.md): what changes when a node holds terabytes, or fills up.
+- [an-aged-store](an-aged-store.md): filling gaps against cleaning a log, and batching changes to the index.
 - [a-toll-for-small-writes](a-toll-for-small-writes.md): bounding a restart by its work, not its bytes.
 - [trusting-the-disk-less](trusting-the-disk-less.md): one file rolled back or lost, and why a CRC cannot guard a host's blocks.
 - [threads-or-io-uring](threads-or-io-uring.md): why the journal has a thread.
@@ -71,6 +77,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## The manager, and operators
 - [manager-exchange](manager-exchange.md): one call carries a role's reports and its orders.
 - [nodes-outrank-the-catalog](nodes-outrank-the-catalog.md): why an old or edited catalog can undo nothing.
+- [load-balancing](load-balancing.md): counting traffic, which copies leave a hot node, and how a live shard could be split.
 - [cancelling-moves](cancelling-moves.md): when a node that is being replaced gets its seat back.
 - [catalog-deletes-only-by-tombstone](catalog-deletes-only-by-tombstone.md): why an old catalog harms nothing.
 - [group-keys](group-keys.md): how a witness with an empty disk knows which nodes to believe.
@@ -84,6 +91,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 ## Being sure
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.
 - [checking-membership](checking-membership.md): every interleaving of the real code, within bounds.
+- [assertions](assertions.md): which invariants are asserted in release builds, and one state for a disk.
+- [transcripts](transcripts.md): recorded scripts that show the protocol message by message.
 - [audit-checks-a-record](audit-checks-a-record.md): linearizability from outside, without a search.
 - [separate-machines](separate-machines.md): the audit with real losses of power.
 - [fuzzing-the-decoders](fuzzing-the-decoders.md): getting past checksums and magic numbers.
@@ -94,4 +103,11 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [the-first-version](the-first-version.md): the figures that later ones are compared with.
 - [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
 - [open-loop-pacing](open-loop-pacing.md): pacing the load, and what the floor is.
+- [benchmark-profiles](benchmark-profiles.md): a large site's traffic, as one seeded plan.
 - [verifying-every-read](verifying-every-read.md): checking answers at full speed.
+
+## Results of earlier releases
+- [performance-results](performance-results.md): latency and throughput before 0.3, on one machine and on many.
+- [scale-results](scale-results.md): the runs on 100 machines and with 1,034 nodes, and 12,000 volumes on one machine.
+- [resync-results](resync-results.md): how fast resync was, and how much it copied.
+- [audit-results](audit-results.md): the audit's runs before 0.3, its overloads, its findings and the stalls that it measured.

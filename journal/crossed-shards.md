@@ -53,6 +53,23 @@ site then failed, there was nothing to promote. The manager now keeps that seat 
 At first the lease from across the link replaced the survivor's usual one, from the witness or from the shard's stale copy. But a promotion ends only those two. We cut a shard's only current copy off from both, and promoted
 the other site, which is against the runbook but was harmless in 0.2. The copy kept its lease from the other shard's node, so both sites took writes to the same volume. A shard now needs both kinds of lease.
 
+## What an audit found
+A lease outlives a cut by up to 0.8 s. Each site went on acknowledging writes to its own shard for up to 0.73 s, so a client saw both sites take writes after a split.
+No data was wrong, but P5 says otherwise. Our own checkers had missed it, because the simulator's allowed 1 s after a cut and the audit's scenario 2 s. Both now allow nothing.
+That alone did not make the scenario fail, since its clients were soon all waiting for the other site's shard. It now writes each volume at each site straight after the cut.
+
+A write to a shard that lies in one site now waits until a node at the other site has answered a heartbeat that was sent after the write arrived, as a read does with Raft's ReadIndex.
+
+| Option | Cost to a write | Verdict |
+|---|---|---|
+| A shorter lease | None | It only shortens the window. |
+| Wait for the regular heartbeats | 100 to 200 ms | A host with one write in flight would make 5 to 10 a second. |
+| Hold the acknowledgement, while the write is journalled | One or two round trips, less the sync | Writes issued after the cut would land, although their hosts get errors. |
+| **Hold the write before it is admitted, and ask for an echo at once** | One or two round trips | Chosen. It adds one flag to the heartbeat, and no message. |
+
+At most one such heartbeat is unanswered for each peer, and its echo confirms the waiting writes of every group. Other groups' writes pay for one test of a flag.
+Reads still rely on the lease, because no other copy can have taken a write while it runs. The planted bug `WriteCrossedOnLease` is the old behaviour, and fails 17 of 300 seeds of `--scenario crossed-shards`.
+
 ## What remains
 Suppose that the second disk fails while the first node is still down, and more than a second after it. Its shard's copy at the other site has then left with its site. The operator
 must promote, and loses that shard's writes since the first failure. `status` shows them as at risk all that time. Two copies a site avoid this.

@@ -13,7 +13,7 @@ Each write carries a fencing token: the epoch of its attachment, and either its 
 Every member checks the token when it applies the write (`protocol/src/fence/`), and the lead answers with that verdict. The state is part
 of the log, so checkpoints and the resync's handover carry it with no code of their own.
 
-A token takes 3 bytes, or 9 with an attachment, and up to 4 more with a session. The check is one lookup in a map that is empty
+A token takes about 9 bytes, or 14 for an unattached host with a certificate, and up to 4 more with a session. The check is one lookup in a map that is empty
 for a shard with no fences, and for an exclusive volume a scan of its sessions, which are usually one or two. It has not been timed.
 
 A refusal is permanent. So the gateway passes it on at once, where other errors wait 1.5 s for the write to expire.
@@ -33,6 +33,20 @@ layouts that it is sent, since a catalog that has been restored may send one wit
 
 Epochs are at least the time of day, only so that an old catalog seldom hands out one that is revoked. If it does, the manager drops
 that attachment when a node reports, and the next one is above the bound.
+
+### Connections that have no attachment
+At first a gateway with `serve_unattached = true` gave such connections a token that nothing could revoke. On a lab, detaching a host that was not attached failed, as it should.
+But after `volume attach` and `volume detach`, which reported success, the host could still write by a connection from before the attachment, and by any new one.
+
+| Option | Verdict |
+|---|---|
+| The gateway closes or refuses those connections | It fails when the gateway is frozen, which is the case that P10 is for. |
+| `volume detach` fails while any gateway serves unattached hosts | The command would never work in a lab, or with the files of `scripts/deploy-files`. |
+| Any detachment revokes all of the volume's unattached connections | Detaching a guest's old hypervisor would stop the guest on its new one. |
+| **The token names the gateway and the host, and the policy lists the hosts that have ever been detached** | Chosen. |
+
+The names are 32-bit hashes, which keeps the token small. A collision fences one host too many, and attaching that host cures it. The list grows by one hash for each distinct host that is
+detached from the volume, and never shrinks, since a refusal must be permanent. The planted bug `SpareUnattached` is the old behaviour.
 
 ### Sessions
 | Option | Why not, or why |
@@ -77,8 +91,10 @@ that the survivor gave to another. It then ignored the survivor's takeover in it
 | Always repeat the layout's takeover at a promotion | The tail may hold a later takeover that was acknowledged, which this would undo. |
 | **Number them by view, and then by count** | A survivor goes on in a later view than any in the tail that it left behind. |
 
-A promoted log may repeat a takeover from a view that it has not reached itself. It then adds the difference to its own views, so that the order still
-holds at the next promotion.
+That was not yet enough. A survivor may have gone through more views than the promoted copies, and its last takeover may reach them late, from a manager that
+was cut off or from the survivor itself when it rejoins. It then outranked a takeover made since the promotion: it fenced the new writer, and let a connection from
+before the volume was exclusive write again. This was found by reading. A view now also names the number of promotions, and takeovers are ordered by that first.
+The promotion has to be read from the write's view, and not from the log that commits it, or the promoted tail would again hide the survivor's takeover.
 
 ### For NVMe
 A controller is a session whose host is its NQN, and a reservation is one more field of the policy that `Fences::check` consults. Paths
@@ -99,6 +115,6 @@ To skip the second and third for exclusive volumes alone would add a case, and s
 
 ## How it is checked
 The simulator gives three stormy seeds in ten a volume whose hosts connect, move, are detached and go on writing by their old connections.
-Its checker works out who must be fenced from the order of requests and answers, and also that nobody else is. It catches each of the ten planted
+Its checker works out who must be fenced from the order of requests and answers, and also that nobody else is. It catches each of the planted
 bugs. The rule that the layout's fences are numbered before any write has none. It matters only for a write that a
 far lead forwards, and a shard that has just been promoted has no far lead. Registering, and going back to shared access, have only unit and end-to-end tests.

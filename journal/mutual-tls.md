@@ -14,7 +14,7 @@ handshakes run elsewhere, so that hundreds of peers that reconnect at once do no
 A thread for encryption would add two wake-ups to each hop. Kernel TLS needs a module that not every host
 has. Neither was built.
 
-**Cost.** `crates/io/net/examples/connection_cost.rs` gives the CPU time of both ends together for one 4 KiB write on
+**Cost.** `crates/io/net/examples/connection_cost.rs`, which was removed after `74beba3`, gives the CPU time of both ends together for one 4 KiB write on
 one connection. It was run against the commit before TLS and after, alternately, on a machine that was
 busy with other work.
 

@@ -14,7 +14,7 @@ to the mirror and to the floor alike, and pulls their ratio towards 1.
 | Spinning | Not measured: it takes a core for each thread from the lab that is being measured |
 | A timerfd that rings 100 µs early for waits over 300 µs, then polling | Under 1 µs at 450, 33 µs at 9,000 |
 
-**Chosen.** The last. The guess that a timerfd alone would be exact was wrong: the longer a thread
+**Chosen.** The last, until [the profiles](benchmark-profiles.md) replaced it with the plain timerfd. The guess that a timerfd alone would be exact was wrong: the longer a thread
 has slept, the later it wakes. What lateness remains is printed with every report.
 
 Arrivals are a Poisson process, since evenly spaced requests would hide queueing. The generator

@@ -25,3 +25,20 @@ copies before each retirement would find rot that nobody has read yet, at the pr
 
 **A wrong guess.** The first checker looked when the joiner reported the new configuration. The store changes only once
 that record is durable, so it saw the old image: it missed most real cases, and blamed 28 sound seeds.
+
+## When the good copy is absent
+**Problem.** A lone survivor rots, and passes the loss on to the copies that it rebuilds. A copy that was absent then returns with the good sector,
+and keeps it, because its resync copies only what was written. Nothing asked it for the sector. One copy of four held the data until a read or the
+scrub came by, which can take two weeks, and draining that node meanwhile lost the sector for good.
+
+**How we knew.** Seed 8416001526 of [a long run](simulator-checks.md#long-runs-for-03) reached this state. `--scenario lost-sectors` stages it,
+and 15 of 400 seeds ended with a sector unrepaired. None does now.
+
+**Options.**
+- *Mark the sectors dirty for every absent copy.* The returning copy would then be sent them as lost, which destroys the last good ones.
+- *Scrub the shard at full speed after each admission, while any sector is lost.* That needs only a flag. But one dead block would have the whole shard read
+  after every restart of a node, and the repair would wait for the pass to reach it.
+- *Have each copy record what it lacks, and ask again in each view* (chosen). It reuses the source's record and the background repair, which also holds up
+  a retirement. One journal record, `LostEverywhere`, now serves the copy and all of its dirty logs. The record is capped at 256 MiB, or 256 fetches a view.
+
+**Still open.** A member that finds a sector unreadable only while it answers another's fetch does not repair it then.

@@ -138,6 +138,8 @@ Each run was 1,080,000 mixed seeds, and 48,000 of each of seven families, on 192
 | `eb3f690` | 8,200,000,000 | 13 | 0 | 12 | 1 |
 | `db2c2bb` | 8,300,000,000 | 2 | 0 | 2 | 0 |
 | `2757b8d` | 8,400,000,000 | 6 | 0 | 2 | 4 |
+| `9b00a147`, 1,368,000 seeds in ten families | 9,500,000,000 | 1 | 1 | 0 | 0 |
+| `2c16aed2`, 1,140,000 seeds in ten families | 9,800,000,000 | 0 | 0 | 0 | 0 |
 
 Two of the wrong answers were fenced writes after a promotion (`2f27371`), and one was the promotion of an omitted copy that was said to lose nothing (`34398d1`). Most of the groups that did not
 converge had several harmed disks, and rightly waited for a promotion that the simulated operator did not order.
@@ -145,18 +147,48 @@ converge had several harmed disks, and rightly waited for a promotion that the s
 Seeds 8206013530 and 8206006582 showed that a copy kept an old mark of damage when it founded a shard, which is fixed. The following seeds of `eb3f690` are not fixed. Any change reshuffles a seed, so replay them on that commit.
 - **8200021024, 8207036907, 8209025419, 8211035641, 8212016401, 8214044205, 8217017827, 8218005543, 8218008147 and 8221032656.** In the two that we traced, three of a shard's four disks were
   harmed while one member could be omitted, so the sound member could not prove that it was current. The simulated operator orders no promotion, so the run does not show that one would recover the group.
-- **8205036495.** A site left the group without being held for `group resume`, and the checker found no clean stop or full disk to excuse that. We have not found whether the system or the checker is wrong.
 
-These seeds of `2757b8d` are not fixed either, nor are 8305014470 and 8321020784 of `db2c2bb`, which did not converge and were not traced.
-- **8411036389.** Two witnesses each have a proposal that only one restarted member denies, so each waits for the other to void its own. The [rule for a standby](two-faults.md#what-is-still-wrong) causes this.
-  The likely cure is to take a proposal for void once a later term has made another.
-- **8416001526, with `--scenario bad-files`.** A copy was admitted with a sector marked as lost that another member could read.
-- **8412014795.** After rot and lost writes to files, a read failed as lost once the faults had ended.
-- **8409028015.** A write got `NoSpace` once the faults had ended.
-- **8404020406 and 8415041892.** These look like the wait for a promotion and the site that was not held, above. They were not traced.
+**8404020406 of `2757b8d`, and 8305014470 and 8321020784 of `db2c2bb`,** waited for a promotion that they did not need, because [a damaged log made the sound member doubt itself](two-faults.md#wrong-guesses).
+With that fix alone applied to those commits, all three converge.
 
-An independent reading of the checkers left these gaps open.
-- The simulated operator promotes a random site when a shard's one sound member may have been omitted, so the history that the member holds is not always checked.
-- Consent to an older image covers the whole group, and not only the copies that the refusal named.
-- Any log that allows omission excuses the warning that a copy may lack writes, even where its peers rule that out.
-- P5 accepts any crossed configuration without asking whether a whole site could have been kept.
+**8415041892 of `2757b8d` and 8205036495 of `eb3f690`** were faults of the checker. A node was told to stop, and the witness proposed the handover. That proposal was slow to reach the other member, and
+meanwhile the node restarted and served for a moment, which ended the checker's excuse. No witness can prevent this, since a proposal that has been sent may be accepted, and a new term must then keep it.
+The checker now asks whether the node was stopping when that very configuration was proposed, much as it does for a full disk.
+
+**8411036389 of `2757b8d`** was a deadlock of two witnesses, each waiting for the other to void its proposal. It is [fixed](two-faults.md#a-standby-witness-and-one-old-disk).
+
+Three more seeds of `2757b8d` were traced to the simulator. None lost data that any member still had, but the first led to a fix of the system too.
+- **8416001526, with `--scenario bad-files`, "resync passed rot on".** A copy was rightly given lost sectors by a lone survivor, and lost power as it was admitted. Recovery replayed the
+  admission, so the checker missed it, and blamed the copy's next resync, which sent nothing as lost. The checker now looks at a copy's image whenever the copy is out. That also ends the excuse once
+  the copy is whole, where it used to last for good. A copy that had the sectors had returned meanwhile, and [nothing asked it for them](rot-and-resync.md#when-the-good-copy-is-absent), which is fixed.
+- **8412014795, a read failed as lost.** One block was destroyed on three disks as the fourth was wiped. The checker allowed a loss only if every member of some configuration had rotted, and the wiped member
+  was omitted and rebuilt without a new configuration. It now also counts a member whose disk was replaced at the same moment. `--scenario lost-sectors` stages this, and 82 of 400 seeds failed before.
+- **8409028015, a write got `NoSpace`.** Both members were still full 2.4 s after the storm. Neither could leave, so the group seemed to have converged. Convergence now also needs every disk to have room.
+
+Reading the code for relatives showed that a copy which was damaged twice could take a pass of the scrub that began before the second time for its own. Only a pass that is logged in the current view counts now.
+
+An independent reading of the checkers found four gaps, which have been narrowed.
+- **A promotion that takes a harmed disk excuses every loss,** so the history that the one sound member held was not always checked. Every promotion now first checks the disks of the old members.
+  We did not have the operator choose the sound member's site, since promoting the other must be tested too.
+- **Consent to an older image covered the whole group.** It no longer covers a copy that the operator was told is not older. It still covers one that was not in the witness's plan at all, as the real flag does.
+  A witness that was changed to name only the first shard's older image failed this within 200 seeds of `--scenario crossed-shards`.
+- **Any log that allowed omission excused the warning that a copy may lack writes.** It no longer does if the witness has heard two sound peers for 5 s. We have not seen this check fail:
+  a witness that was changed to ignore the peers passed 19,000 seeds, so the case is rare in the simulator, and only a unit test is known to cover it.
+- **P5 accepted any crossed configuration.** It now objects if all the members of a whole site had answered the health check as trusted, and none may have been omitted. A witness that was changed never to
+  consider the other site failed this in 3,000 seeds of `--scenario crossed-shards`.
+
+## A dropped replica forgot its configuration
+Of 1,368,000 seeds of `9b00a147`, seed 9510026187 failed with "P5 two winners". The system was wrong, and only one disk was old.
+
+1. The first configuration had n2 at site a and n1 at site b. n1 lost power, and n2 went on alone.
+2. Site a's copy moved from n2 to n0. n2 dropped its replica, and with it its acceptor's state.
+3. The witness restarted on an old disk, which held the first configuration.
+4. n2 was given a copy again. Its new, blank replica learnt the first configuration from n1.
+5. Both members of that configuration promised the witness a new term, and neither knew of a later one. The witness counts a blank member's promise if it has decided for the group
+   before, since an empty disk and its own old disk would be two faults. It let n1 go on alone, without the writes that n2 and n0 had acknowledged, before it had heard from n0.
+
+So an ordinary move had the effect of a lost disk. A node now keeps the promise and the active configuration of a replica that it drops, and a later replica of that group starts from them.
+In step 5, n2 then tells the witness of the newer configuration. The cost is one configuration on the node's disk for each group that has moved away, which stays even if the group is later deleted elsewhere.
+We did not make the witness refuse every blank member's promise, because a restarted witness could then not go on after a member's disk was replaced.
+
+`crates/protocol/tests/dropped_replica.rs` stages the history. The rule has no planted bug, because no family of the simulator reaches this history often enough to catch one.

@@ -15,7 +15,7 @@ p99 is 3.3 to 3.8 ms. Its p99 in ms and the bulk in MiB/s, both ways together, t
 | The quickest part of each round, against a base measured by draining (`9ebce3e`) | 12.7, 14.2, 14.2 | 128, 126, 154 | 15.8, 10.1, 9.1 | 313, 269, 285 |
 | The mean part, against the best time of any write (`e7608c8`) | 6.2, 8.8, 8.6 | 114, 122, 112 | 5.7, 5.6, 5.9 | 133, 138, 82 |
 
-The first row also had the [page faults](fresh-memory.md). [docs/performance.md](../docs/performance.md) has the
+The first row also had the [page faults](fresh-memory.md). [performance-results](performance-results.md) has the
 figures since. A fixed window was not built: 1 ms of queue is 125 KB on one link and 1.25 MB on another, and is
 shared by a number of nodes that none of them knows.
 

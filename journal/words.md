@@ -17,6 +17,8 @@ keep the words of their day, and this page translates them. [Concepts](../docs/c
 | testimony | a replica's latest report | `ReplicaRecord` |
 | circumstances | the inputs of a step | `StepContext` |
 | calm | stable | `Stable` |
+| image (blank, stale or current), fitness, credit, evidence | how far a disk can be relied on | `DiskState` |
+| unvouched, doubtful | a member that waits for the others, or for the operator | `Unverified` or `Damaged`, `NeedsPromotion` |
 | poll (of members) | health check | `HealthCheck` |
 | heir | candidate for promotion | `Candidate` |
 | leaver | removed replica | `RemovedReplica` |
@@ -44,6 +46,17 @@ keep the words of their day, and this page translates them. [Concepts](../docs/c
 | beat, spare beat | heartbeat, redundant heartbeat | `Heartbeat`, `RedundantHeartbeat` |
 | session (between processes) | connection | `Connections` |
 | departure | graceful shutdown | `Shutdown` |
+| copy (in the protocol and the simulator) | replica; the operator's word is still copy | `Replica` |
+| come under (a configuration) | activate | `activate` |
+| present (at the witness) | connected, and has promised this term | `report_in_term` |
+| troubled | a member has reported a fault | `has_member_reported_fault` |
+| deposed (of a witness) | superseded | `superseded` |
+| backed; seen from outside | has the peers whose leases it needs | `has_needed_peers` |
+| fenced (of a member) | its leases have expired | `leases_expire_at` |
+| barrier (in a heartbeat) | the last revocation | `last_revocation` |
+| blip (in a node) | a fault of one path | `PATH_FAULT_GRACE` |
+| lose faith (in a witness) | turn to the standbys | `should_try_standbys` |
+| unvouched (in a status) | trusted on its own disk alone | `self_vouched` |
 | sabotage, bug | planted bugs, or mutants | `Mutant` |
 | dice; alarms; turns | random number generator; timers; ready queue | `Rng`, `Timers`, `ReadyQueue` |
 
@@ -52,16 +65,16 @@ keep the words of their day, and this page translates them. [Concepts](../docs/c
 |---|---|---|
 | vigil | busy polling | `BusyPoll` |
 | desk, visit | NBD backend, export handle | `NbdBackend`, `ExportHandle` |
-| turnstile | admission queue | `AdmissionQueue` |
-| line | flow (of requests); client socket; a volume's queue | `FlowKey`, `ClientSocket`, `FairQueue` |
-| ration | in-flight limit; CPU budget for compression | `InflightLimit`, `cpu_budget.rs` |
-| patience | timeout | `QueueTimeout`, `*_TIMEOUT` |
-| seniority | aging | `Aging` |
-| budget | memory budget | `MemoryBudget` |
-| orphan, disown | abandoned write | `mark_abandoned` |
+| turnstile | admission queue | Removed: see [one-flow-control](one-flow-control.md) |
+| line | flow (of requests); client socket; a volume's queue | `Lane`, `ClientSocket`, `FairQueue` |
+| ration | in-flight limit; CPU budget for compression | `flow::Window`; `cpu_budget.rs` |
+| patience | timeout | `START_DEADLINE`, `*_TIMEOUT` |
+| seniority | aging | `URGENT_AFTER` |
+| budget | memory budget | `flow::Budget` |
+| orphan, disown | abandoned write | `WriteBarriers` |
 | entrance, admission (of hosts) | listener, access list | `listen.rs`, `ExportAcl` |
 | hoard | buffer for slow clients | `SlowClientBuffer` |
-| lookahead | read-ahead | `ReadAhead` |
+| lookahead | read-ahead | Removed: see [one-flow-control](one-flow-control.md) |
 | intake | request reader | `RequestReader` |
 | refusal, sweep | load shedding | `shed_backlog` |
 | elder | prior connection | `PriorConnection` |
@@ -69,9 +82,9 @@ keep the words of their day, and this page translates them. [Concepts](../docs/c
 | overslept, waking | paused, resuming | `was_paused`, `is_resuming` |
 | last call; reprieve | send deadline; grace period | `SEND_DEADLINE`, `CLOSED_GRACE` |
 | rounds | timeout scan | `TimeoutScan` |
-| shortage | wait for a full window | `WindowWait` |
-| overdraft | a window's reserve | `RESERVE` |
-| sluice | congestion window for bulk writes | `BulkWindow` |
+| shortage | wait for a full window | Removed: see [one-flow-control](one-flow-control.md) |
+| overdraft | a window's reserve | Removed: see [one-flow-control](one-flow-control.md) |
+| sluice | congestion window for bulk writes | `flow::Admission` |
 | company, make way | foreground traffic | `on_foreground_write` |
 | drip, pressed, at ease | minimum rate, window-limited, unconstrained | |
 
@@ -94,6 +107,9 @@ keep the words of their day, and this page translates them. [Concepts](../docs/c
 | losses; doubt | bad sectors; unconfirmed bad sector | `BadSectors` |
 | given-up extents | diverged data | `Diverged` |
 | farewell | export of diverged data | `DivergedExport` |
+| the messages `Survey`, `Surveyed`, `AskRoom` and `Room` | requests for digests and for free space, and their replies | `AskDigests`, `Digests`, `AskFreeSpace`, `FreeSpace` |
+| give up (blocks) | save diverged data | `SaveDiverged`, `DivergedSaveId` |
+| pressing | blocks writes | `blocks_writes` |
 
 ## Storage and the daemons
 | Old word | New word | Name in the code |
@@ -130,6 +146,44 @@ keep the words of their day, and this page translates them. [Concepts](../docs/c
 | porter | uploader of diverged data | `Uploader` |
 | door, lobby | authentication, dispatch | `auth.rs`, `dispatch.rs` |
 
+## The simulator
+| Old word | New word | Name in the code |
+|---|---|---|
+| agenda; happening; notice | event queue; event; observation | `EventQueue`, `WorldEvent`, `Observation` |
+| referee | checker | `Checker` |
+| inquest | check of the data after a promotion | `PromotionCheck` |
+| weather; storm | fault profile; fault window | `FaultProfile`, `fault_window` |
+| blow, strike | injection of a fault | `Injection`, `inject` |
+| ambush | targeted fault | `maybe_target` |
+| harm | fault that loses data | `DataLoss` |
+| calamity | loss of several disks | `MultiDiskLoss` |
+| siege | loss of the surviving site | `SurvivorLoss` |
+| cabinet | the witness's disk | `WitnessDisk` |
+| salvage | reading a disk offline | `OfflineReader` |
+| reign | a configuration while it is active | `ActiveConfig` |
+| brief, direct, bury, chore | send layouts, send routes, delete at a witness, administrative operation | `Task` |
+
+## The audit, the lab and the link
+| Old word | New word | Name in the code |
+|---|---|---|
+| stage; diary | test harness; fault log | `Harness`, `fault_log` |
+| duty, owed | expectation | `Expectation`, `expect_since` |
+| apart | audit of separate machines | `remote/` |
+| cast; chores; drills; storm | processes; administrative operations; single faults; overlapping faults | the files of `soak/` |
+| vitals | resource usage | `ResourceUsage` |
+| pulse | detector of stalls of the test machine | `HostStallDetector` |
+| keeper; detour | reaper; proxy | `reaper.rs`, `proxy.rs` |
+| switchboard | acceptor of connections | `acceptor.rs` |
+| intake, outlet | ingress, egress | `Ingress`, `Egress` |
+| alarm, early riser | timer | `Timer`, `PreciseTimer` |
+
+## The benchmark
+| Old | New |
+|---|---|
+| rig, tally, meter | `Target`, `Stats`, `Usage` |
+| A lane of the floor | `Worker` |
+| scene, cast, plot, watch | `Scenario`, `VolumeSet`, `Kind`, `Monitor` |
+
 ## What an operator sees
 | Old | New |
 |---|---|
@@ -137,6 +191,20 @@ keep the words of their day, and this page translates them. [Concepts](../docs/c
 | A node's folder `given-up` | `diverged` |
 | A node's folders `ruins-N` | `quarantine-N` |
 | A witness's file `dockets.redb` | `group-records.redb` |
+| The route `/v1/vitals` | `/v1/process-metrics` |
+| The route `/v1/standing`, with `standing`: `stranded` or `caretaker` | `/v1/leader-state`, with `state`: `isolated` or `read-only-leader` |
+| The header `twinsite-caretaker` | `twinsite-read-only` |
+| The route `/sync/2/excerpt` | `/sync/2/export-chunk` |
+| A node's `presence` in JSON | `liveness` |
+| `parcel`, in the handle of diverged data | `set` |
+| The key `twinsite/office` in etcd | `twinsite/leader` |
+| "Mend the link" | "Repair the link" |
+| The soak test's files `vitals.csv` and `diary` | `resources.csv` and `faults.log` |
+| P8, "resync is humble" | "a stale site never serves" |
 
-Some old words remain in the API and the catalog, so that their formats did not change: the routes `/v1/vitals` and `/v1/standing`, the JSON
-names `standing`, `caretaker`, `stranded`, `duty`, `presence` and `parcel`, and the key `twinsite/office` in etcd.
+A node's administrative state is still `duty` in JSON, because scripts and backups of the catalog use that name.
+The resync state `no-room` and the rule `handover` were kept, since they say what they mean.
+
+## Speed after the renames
+The renames and the fixes for wrong answers together did not change the speed. With `peak` at 40,000 writes a second on 1,200 volumes, in three runs each in turn, 0.2 had a p50 of 2.18 to 2.49 ms and a p99 of 3.1 to 3.7 ms.
+`4bd0992d` had 2.25 to 2.55 ms, and 3.3 to 3.9 ms. Both used about 168 µs of CPU time a write, most of it in busy polling.

@@ -29,7 +29,7 @@ tests:
           - exp_labels: { severity: critical, site: a }
             exp_annotations:
               summary: "Only site a holds at least 70 acknowledged write(s)"
-              description: "Do no maintenance there or on the witness. Mend the link or the other site."
+              description: "Do no maintenance there or on the witness. Repair the link or the other site."
   - interval: 1m
     input_series:
       - series: twinsite_at_risk_writes{site="b"}
@@ -44,7 +44,7 @@ tests:
           - exp_labels: { severity: critical, site: b }
             exp_annotations:
               summary: "Only site b holds at least 0 acknowledged write(s)"
-              description: "Do no maintenance there or on the witness. Mend the link or the other site."
+              description: "Do no maintenance there or on the witness. Repair the link or the other site."
   - interval: 1m
     input_series:
       - series: twinsite_peers_up{from="a",to="b"}

@@ -16,7 +16,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Only site {{ $labels.site }} holds at least {{ $value }} acknowledged write(s)"
-          description: "Do no maintenance there or on the witness. Mend the link or the other site."
+          description: "Do no maintenance there or on the witness. Repair the link or the other site."
       - alert: TwinsiteGroupsNeedBothSites
         expr: twinsite_groups_needing_both_sites > 0
         for: 1m

@@ -45,7 +45,7 @@ fn handshake(opening: u8) -> Vec<u8> {
 /// The bytes arrive `window` at a time. The limits are low so that they are reached.
 async fn converse(stream: &[u8], window: usize) {
     let backend = Strict(Memory::default().with_volume("d", SIZE));
-    let limits = Limits { requests: 2, bytes: 1024, ..Limits::default() };
+    let limits = Limits { requests: 2, ..Limits::default() };
     let (mut client, reader) = tokio::io::duplex(window);
     let send = async move { _ = client.write_all(stream).await };
     let serve = serve_connection(reader, tokio::io::sink(), &backend, ConnectionId(1), limits);

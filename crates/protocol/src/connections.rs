@@ -14,6 +14,9 @@
 //! row make TCP stall a stream for most of a lease. So while echoes are late, each heartbeat is
 //! also sent on the data lane.
 //!
+//! A process that must know that a peer can be reached now, and not only that it could within the
+//! last lease, calls `Connections::request_echo`. The peer answers that heartbeat at once.
+//!
 //! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
 //! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
 //! one wakes for a few batches of heartbeats instead of for each.
@@ -21,11 +24,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::types::ids::{GroupId, Peer};
 use crate::types::time::{Instant, LEASE, with_drift};
-use crate::wire::message::{GroupMessage, Message};
+use crate::wire::message::{GroupMessage, Heartbeat, Message};
 use crate::{Effect, Event};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
@@ -49,21 +50,6 @@ const DATA_LANE_TIMEOUT: Duration = Duration::from_secs(3);
 /// arrive.
 const LINGER: Duration = Duration::from_secs(5);
 
-/// The periodic message that shows a process to be alive and renews its peer's lease.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Heartbeat {
-    /// The sender's clock at the time of sending.
-    clock: Instant,
-    /// The latest reading of the receiver's clock that the sender has received.
-    echo: Option<Instant>,
-    /// How long ago the sender received that reading. It is used only to measure the round trip.
-    echo_held: Duration,
-    /// How many group messages the sender has sent on this connection.
-    sent: u64,
-    /// How many of those messages must have arrived for the echo to count as a lease.
-    barrier: u64,
-}
-
 /// An event that is left for a machine to handle once `Connections` has handled the heartbeats.
 pub(crate) enum Heard<Input> {
     Group(Peer, GroupId, GroupMessage),
@@ -82,18 +68,24 @@ pub(crate) enum Change {
 /// The state of one connection to a peer.
 #[derive(Default)]
 struct Connection {
+    /// Whether the connection has carried traffic both ways.
     up: bool,
     /// The peer's latest reading of its clock, and when it reached us.
     peer_clock: Option<(Instant, Instant)>,
     /// The latest reading of our clock that the peer has echoed. It starts as the time at which the
     /// connection opened.
     echoed: Instant,
+    /// When this process last asked for an echo at once.
+    echo_requested: Option<Instant>,
+    /// When the lease that this process holds from the peer expires.
     lease_until: Instant,
     /// A number of messages, and the end of a lease that becomes valid once they have arrived.
     lease_deferred: Option<(u64, Instant)>,
     round_trip: Option<Duration>,
+    /// How many group messages this end has sent.
     sent: u64,
-    barrier: u64,
+    /// The value of `sent` after the last [`Connections::revoke`].
+    last_revocation: u64,
     received: u64,
     /// Since when messages have been outstanding on the data lane without any arriving.
     data_stalled_since: Option<Instant>,
@@ -108,10 +100,10 @@ impl Connection {
         let Some(echo) = heartbeat.echo.filter(|echo| *echo <= now) else { return };
         self.echoed = self.echoed.max(echo);
         self.round_trip = Some(now.since(echo).saturating_sub(heartbeat.echo_held));
-        if heartbeat.barrier <= self.received {
+        if heartbeat.last_revocation <= self.received {
             self.lease_until = self.lease_until.max(echo + LEASE);
         } else {
-            self.lease_deferred.get_or_insert((heartbeat.barrier, echo + LEASE));
+            self.lease_deferred.get_or_insert((heartbeat.last_revocation, echo + LEASE));
         }
     }
 
@@ -121,6 +113,11 @@ impl Connection {
         if let Some((_, until)) = self.lease_deferred.take_if(|(due, _)| *due <= self.received) {
             self.lease_until = self.lease_until.max(until);
         }
+    }
+
+    /// Whether the peer has answered a heartbeat that was sent at `time` or later.
+    fn has_echoed(&self, time: Instant) -> bool {
+        self.round_trip.is_some() && self.echoed >= time
     }
 
     fn has_failed(&self, now: Instant) -> bool {
@@ -139,6 +136,7 @@ struct PeerState {
     /// Whether the last connection went silent before it closed. That of a process that dies closes
     /// at once.
     went_silent: bool,
+    /// When the leases that this process has given to the peer expire.
     granted_until: Instant,
 }
 
@@ -153,6 +151,7 @@ enum Dialling {
     Until(Instant),
 }
 
+/// An [`Effect`] that waits for the next poll.
 enum Outgoing {
     Dial(Peer),
     StopDialling(Peer),
@@ -279,7 +278,7 @@ impl Connections {
     pub(crate) fn revoke(&mut self, peer: Peer, group: GroupId, message: GroupMessage) {
         self.send(peer, group, message);
         if let Some(connection) = self.connection_mut(peer) {
-            connection.barrier = connection.sent;
+            connection.last_revocation = connection.sent;
         }
     }
 
@@ -298,6 +297,21 @@ impl Connections {
 
     pub(crate) fn holds_lease(&self, now: Instant, peer: Peer) -> bool {
         self.connection(peer).is_some_and(|connection| now < connection.lease_until)
+    }
+
+    /// Whether `peer` has answered a heartbeat that was sent at `time` or later.
+    pub(crate) fn has_echoed(&self, peer: Peer, time: Instant) -> bool {
+        self.connection(peer).is_some_and(|connection| connection.has_echoed(time))
+    }
+
+    /// Sends `peer` a heartbeat that it answers at once, unless the last such one is unanswered.
+    pub(crate) fn request_echo(&mut self, now: Instant, peer: Peer) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        let Some(connection) = state.connection.as_mut().filter(|it| it.up) else { return };
+        if connection.echo_requested.is_none_or(|requested| connection.has_echoed(requested)) {
+            connection.echo_requested = Some(now);
+            state.heartbeat(now, peer, &mut self.outgoing);
+        }
     }
 
     /// When every lease given to `peer` so far will have run out.
@@ -382,7 +396,7 @@ impl Connections {
         connection.handle_heartbeat(now, heartbeat);
         if now + ROUND_EARLY_MAX >= self.next_round {
             self.heartbeat_round(now);
-        } else if first {
+        } else if first || heartbeat.wants_echo {
             state.heartbeat(now, peer, &mut self.outgoing);
         }
         if heartbeat.echo.is_some() {
@@ -439,7 +453,8 @@ impl PeerState {
             echo,
             echo_held,
             sent: connection.sent,
-            barrier: connection.barrier,
+            last_revocation: connection.last_revocation,
+            wants_echo: connection.echo_requested == Some(now),
         };
         outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
         if now.since(connection.echoed) > ECHO_LATE {

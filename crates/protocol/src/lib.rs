@@ -5,14 +5,15 @@
 //! the very same code.
 
 pub mod connections;
+pub mod flow;
 pub mod gateway;
 pub mod machine;
 pub mod membership;
 pub mod mutants;
 pub mod node;
+mod timers;
 pub mod types;
 pub mod util;
-mod window;
 pub mod wire;
 pub mod witness;
 

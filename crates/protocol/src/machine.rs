@@ -29,18 +29,21 @@ pub trait Machine {
     /// Does the work that the last events made possible and appends the effects to `effects`.
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<Self::Output>>);
 
-    /// Whether it should be polled again even if nothing happens. One poll advances a bounded
-    /// number of groups, so that heartbeats keep flowing through a stampede.
+    /// Whether the machine should be polled again even if nothing happens. One poll advances a
+    /// bounded number of groups, so that heartbeats keep flowing while thousands of groups fail
+    /// over at once.
     fn has_backlog(&self) -> bool {
         false
     }
 
-    /// As the latest heartbeat measured it, if the peer is connected. It is only for show.
+    /// The round-trip time to `peer` that the latest heartbeat measured, if the peer is connected.
+    /// It is used only in status and metrics.
     fn round_trip(&self, _peer: Peer) -> Option<Duration> {
         None
     }
 }
 
+/// Something that has happened, of which the driver tells the machine.
 #[derive(Debug)]
 pub enum Event<Input> {
     /// A connection opened. It replaces any earlier one to that peer.
@@ -52,6 +55,7 @@ pub enum Event<Input> {
     Local(Input),
 }
 
+/// Something that the machine asks the driver to do.
 #[derive(Debug)]
 pub enum Effect<Output> {
     /// From now on keep a connection open to this peer, dialling again whenever there is none.

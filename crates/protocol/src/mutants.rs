@@ -21,8 +21,14 @@ pub enum Mutant {
     ApplyRetryTwice,
     /// A write is numbered however late it arrives.
     IgnoreExpiry,
+    /// A gateway starts a volume's writes while one that was abandoned can still land.
+    OvertakeAbandoned,
+    /// A gateway starts the writes after a barrier before those ahead of it are answered.
+    OvertakeBarrier,
     /// A write is accepted although its attachment has been revoked.
     IgnoreRevocation,
+    /// A host that has been detached can still write by a connection that has no attachment.
+    SpareUnattached,
     /// The revocations of an old catalog replace those in the log.
     ReviveAttachment,
     /// A takeover does not fence the writer that it replaces.
@@ -45,7 +51,7 @@ pub enum Mutant {
     ResyncInPlace,
     /// A block written while its chunk is in flight is taken for copied.
     ForgetRedirtied,
-    /// A copy that is out asks for the group and is given it.
+    /// A replica that is out asks for the group and is given it.
     JoinerClaims,
     /// A restarted node takes its own disk on trust.
     TrustOwnDisk,
@@ -61,11 +67,13 @@ pub enum Mutant {
     UnsavedProgress,
     /// A promotion takes an image that has been rolled back without saying so.
     TrustOldCandidate,
-    /// A promotion overlooks that a copy had been omitted before it was removed.
+    /// A promotion overlooks that a replica had been omitted before it was removed.
     PromoteOmitted,
+    /// A survivor does not count the writes that were under way at the split as being at risk.
+    ForgetWritesInDoubt,
     /// A member has room to repair only one block in each step of the scrub, and drops the rest.
     DropRepairs,
-    /// A copy that is out frees a deleted volume, and goes on listing it.
+    /// A replica that is out frees a deleted volume, and goes on listing it.
     DropUnmarked,
     /// A leader goes on sending data to a member whose disk is full.
     FillReserve,
@@ -77,14 +85,29 @@ pub enum Mutant {
     IgnoreSuperblock,
     /// Blocks and index pages are guarded by CRC-32C.
     LinearChecksum,
-    /// A copy whose recovery reported damage does not ask for a pass of the scrub.
+    /// The old log of the store's map is deleted before the new one holds the whole map.
+    DropMapEarly,
+    /// A replica whose recovery reported damage does not ask for a pass of the scrub.
     SkipRescrub,
+    /// A replica does not ask again, in a later view, for sectors that no member could supply.
+    ForgetLostSectors,
     /// One of four members goes on alone, although a new term may do without any one of them.
     LoneSurvivorOfFour,
     /// A standby witness does without a member that is still in the other witness's term.
     StandbySkipsMember,
     /// A standby takes the other witness's proposal for void on the word of one node that has restarted.
     StandbyVoidsOnOneWord,
+    /// A witness makes another's proposal active, and leaves no record of that at its members.
+    InheritUnrecorded,
+    /// A standby relies on a promise that was made before the other members made theirs.
+    RelyOnEarlyPromise,
+    /// Both `StandbyVoidsOnOneWord` and `RelyOnEarlyPromise`, so that a witness voids a proposal on a
+    /// denial that is older than the proposal.
+    VoidOnEarlyDenial,
+    /// A witness inherits a proposal although a rival may have taken over since it got its promises.
+    InheritOnEarlyPromise,
+    /// A witness prefers a later proposal to an earlier one that has been inherited since.
+    PreferLaterEpoch,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
     /// Three members go on without the fourth, although its log does not say that they may.
@@ -109,6 +132,8 @@ pub enum Mutant {
     ServeCrossedInSplit,
     /// A group that needs both sites serves with only another shard's lease, which no promotion ends.
     ServeCrossedAfterPromotion,
+    /// A group that needs both sites takes writes at each until their leases run out after a cut.
+    WriteCrossedOnLease,
     /// A shard is admitted ahead of the rest of its site, which spoils that site's ordered image.
     AdmitPartOfSite,
 }
@@ -123,7 +148,10 @@ impl Mutant {
         Mutant::ReadPastTail,
         Mutant::ApplyRetryTwice,
         Mutant::IgnoreExpiry,
+        Mutant::OvertakeAbandoned,
+        Mutant::OvertakeBarrier,
         Mutant::IgnoreRevocation,
+        Mutant::SpareUnattached,
         Mutant::ReviveAttachment,
         Mutant::SpareFormerWriter,
         Mutant::SpareOlderSessions,
@@ -144,6 +172,7 @@ impl Mutant {
         Mutant::UnsavedProgress,
         Mutant::TrustOldCandidate,
         Mutant::PromoteOmitted,
+        Mutant::ForgetWritesInDoubt,
         Mutant::DropRepairs,
         Mutant::DropUnmarked,
         Mutant::FillReserve,
@@ -151,7 +180,9 @@ impl Mutant {
         Mutant::TrustFirstCheckpoint,
         Mutant::IgnoreSuperblock,
         Mutant::LinearChecksum,
+        Mutant::DropMapEarly,
         Mutant::SkipRescrub,
+        Mutant::ForgetLostSectors,
         Mutant::LoneSurvivorOfFour,
         Mutant::StandbySkipsMember,
         Mutant::TrustLoneDisk,
@@ -162,6 +193,7 @@ impl Mutant {
         Mutant::TrustOmitted,
         Mutant::ServeCrossedInSplit,
         Mutant::ServeCrossedAfterPromotion,
+        Mutant::WriteCrossedOnLease,
         Mutant::AdmitPartOfSite,
     ];
 }

@@ -9,9 +9,9 @@ use twinsite_protocol::node::{
 };
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::types::log::{Entry, Index, View};
+use twinsite_protocol::types::resync::StagingId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus, Wait};
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::StagingId;
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -26,7 +26,7 @@ fn disk(node: NodeId, entries: u64) -> DurableState {
     let mut durable_state = DurableState::default();
     durable_state.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
     let entry = |volume| Step::Append(Entry::Resize { volume: VolumeId(volume), size: 4096 });
-    let view = Step::Enter(View { number: 1, nonce: 0 }, Box::default());
+    let view = Step::Enter(View { number: 1, ..View::default() }, Box::default());
     for step in [view].into_iter().chain((0..entries).map(entry)) {
         durable_state.apply(&Record::Step(GROUP, step), &mut Vec::new());
     }
@@ -132,4 +132,16 @@ fn a_volume_that_one_member_freed_while_it_was_out_is_deleted_at_all() {
             assert_eq!(status.volumes, [(VolumeId(1), 4096)], "freed at {freed_at:?}");
         }
     }
+}
+
+/// Only a faulty peer can cause this. Each view that the member opened would be refused by the member
+/// itself, which would then open another without end.
+#[test]
+fn a_log_from_a_later_timeline_than_the_configuration_opens_no_view() {
+    let mut disks = NODES.map(|node| disk(node, 0));
+    let enter = Step::Enter(View { promotions: 1, number: 2, nonce: 0 }, Box::default());
+    disks[0].apply(&Record::Step(GROUP, enter), &mut Vec::new());
+    let mut now = Instant(0);
+    let mut witness = Witness::new(WITNESS, 2, Vec::new(), now);
+    assert!(!run(&mut now, &mut witness, disks).contains(&ReplicaState::Serving));
 }

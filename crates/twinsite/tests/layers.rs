@@ -8,7 +8,8 @@ use serde_json::Value;
 /// The folders of `crates/`, from the bottom up.
 const LAYERS: [&str; 6] = ["protocol", "common", "io", "roles", "tools", "twinsite"];
 
-/// None of these has a socket, a file, a thread or a clock.
+/// The outside crates that `protocol` may use. None of them has a socket, a file, a thread or a
+/// clock.
 const PURE: [&str; 9] = [
     "bytes",
     "indexmap",
@@ -24,7 +25,8 @@ const PURE: [&str; 9] = [
 struct Crate {
     name: String,
     layer: usize,
-    /// Those that are not only for tests, each with its layer if it is one of ours.
+    /// The crate's dependencies, other than those for tests. Each of this project's crates comes
+    /// with its layer.
     needs: Vec<(String, Option<usize>)>,
 }
 

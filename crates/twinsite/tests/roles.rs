@@ -78,7 +78,8 @@ manager = '127.0.0.1:1'
         Running { child: command.stderr(log).spawn().unwrap(), address: String::new() }
     }
 
-    /// Waits until it listens, or else returns all that it said before it failed.
+    /// Starts the process, and waits until it listens. If it fails instead, the error holds all
+    /// that it logged.
     fn start(&self) -> Result<Running, String> {
         let mut running = self.spawn(Stdio::piped());
         let mut said = Vec::new();
@@ -118,7 +119,8 @@ fn each_stops_cleanly_and_starts_again_even_after_a_kill() {
     }
 }
 
-/// The thread that says "stopping" is the one that sends the heartbeats.
+/// A process must not block on its log, because the thread that logs "stopping" also sends the
+/// heartbeats.
 #[test]
 fn none_waits_for_a_log_that_is_stuck() {
     for setup in ROLES.map(Setup::new) {

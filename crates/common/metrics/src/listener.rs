@@ -23,7 +23,7 @@ use crate::Page;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// The timeout for a connection, which carries one request.
-const PATIENCE: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Supplies a process's health and metrics to the listener's thread.
 pub trait MetricsSource: Send + Sync + 'static {
@@ -75,7 +75,7 @@ async fn accept_forever(mut listener: TcpListener, routes: Router) {
     loop {
         let (stream, from) = Listener::accept(&mut listener).await;
         let (slot, routes) = (slots.admit(Some(from.ip())), routes.clone());
-        tokio::spawn(tokio::time::timeout(PATIENCE, async move {
+        tokio::spawn(tokio::time::timeout(REQUEST_TIMEOUT, async move {
             slot.run(answer(stream, routes, &slot)).await
         }));
     }

@@ -9,6 +9,7 @@ mod check;
 mod faults;
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 pub use check::{Check, Problem};
@@ -31,8 +32,11 @@ pub struct NodeSettings {
     /// Whether data for the other site is compressed when that pays. It is unless this is false.
     pub compress: Option<bool>,
     /// Whether to busy-poll between steady writes, which lowers latency and uses more CPU. The
-    /// default is true on machines with at least eight cores.
+    /// default is false.
     pub poll: Option<bool>,
+    /// Half this many threads read from the network, and as many write to it. The default is one for
+    /// every four cores, up to four.
+    pub threads: Option<NonZeroUsize>,
     pub disk_faults_file: Option<PathBuf>,
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
@@ -69,6 +73,9 @@ pub struct GatewaySettings {
     /// These two are as for a node.
     pub compress: Option<bool>,
     pub poll: Option<bool>,
+    /// How many threads serve hosts. Half as many read from nodes and write to them. The default is
+    /// one for every four cores, up to four.
+    pub threads: Option<NonZeroUsize>,
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
 }
@@ -136,8 +143,8 @@ pub struct EtcdSettings {
     pub members: Vec<String>,
     /// A manager's, from etcd's own authority.
     pub credential: PathBuf,
-    /// The other managers make way for this one. Meant for the one in the witness's site, which
-    /// hears both sides of a split.
+    /// Whether the other managers give up the leadership to this one. It is meant for the one in
+    /// the witness's site, which hears both sides of a split.
     #[serde(default)]
     pub preferred: bool,
 }

@@ -14,16 +14,14 @@ const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
 )]
-#[serde(tag = "standing", rename_all = "lowercase")]
+#[serde(tag = "state", rename_all = "kebab-case")]
 pub enum LeaderState {
     /// It is not the leader, and cannot reach the catalog.
-    #[serde(rename = "stranded")]
     Isolated,
     /// It is not the leader, but it reaches the catalog, so some manager leads or soon will.
     Standby,
     /// It was the leader, has lost contact with the catalog, and knows of no successor. It cannot
     /// change the catalog.
-    #[serde(rename = "caretaker")]
     ReadOnlyLeader {
         term: u64,
     },
@@ -33,9 +31,9 @@ pub enum LeaderState {
 }
 
 impl LeaderState {
-    pub const PATH: &str = "/v1/standing";
+    pub const PATH: &str = "/v1/leader-state";
     /// The header on a read-only leader's replies, which tells its clients to look for a successor.
-    pub const READ_ONLY_HEADER: &str = "twinsite-caretaker";
+    pub const READ_ONLY_HEADER: &str = "twinsite-read-only";
 
     pub fn is_active(self) -> bool {
         matches!(self, LeaderState::Active { .. })

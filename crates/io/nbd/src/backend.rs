@@ -47,15 +47,13 @@ pub trait Backend {
         info: RequestInfo,
     ) -> impl Future<Output = Self::Permit>;
 
-    /// Whether a request that has not been submitted yet should fail now, so that the client gets
-    /// an answer in time. The server asks this periodically while the request waits.
-    fn is_overdue(&self, _: &Self::Volume, _: RequestInfo) -> bool {
-        false
-    }
-
-    /// Called when a request fails without being submitted, because it or an earlier one was
-    /// overdue.
+    /// Called when a request fails without being submitted, because its connection was held back
+    /// for longer than [`Limits::wait_max`](crate::Limits::wait_max).
     fn refused(&self, _: RequestInfo) {}
+
+    /// The connection is overdue, so its submitted requests may be older than they seemed. The
+    /// backend should fail those that it has not begun.
+    fn shed(&self, _: ConnectionId) {}
 
     /// Starts a command, which is aligned, not empty and inside the export. The reply may be sent
     /// at once or later, in any order.

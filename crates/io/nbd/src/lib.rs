@@ -1,7 +1,8 @@
 //! An NBD server that is independent of the storage behind it.
 //!
 //! Implement [`Backend`] and run [`serve`] inside a [`tokio::task::LocalSet`]. Each connection is
-//! one task on the backend's thread. The `handshake` module negotiates an export. The
+//! one task on the backend's thread, and [`ServerPart`] divides the exports among several such threads.
+//! The `handshake` module negotiates an export. The
 //! `transmission` module then validates each request, passes it to the backend with a [`Reply`],
 //! and writes the accumulated replies with one system call.
 //!
@@ -15,6 +16,7 @@ mod handshake;
 pub mod memory;
 mod server;
 mod socket;
+mod threads;
 mod tls;
 mod transmission;
 pub mod wire;
@@ -25,6 +27,7 @@ pub use backend::{
 pub use error::ConnectionError;
 pub use server::{Limits, serve, serve_connection};
 pub use socket::Listener;
+pub use threads::ServerPart;
 pub use tls::Tls;
 pub use transmission::Reply;
 

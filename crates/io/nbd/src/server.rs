@@ -3,24 +3,27 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
+use tokio_rustls::server::TlsStream;
 use twinsite_handshakes::{Evicted, Handshakes, Slot};
 
 use crate::client_socket::{ClientSocket, PriorConnection};
 use crate::handshake::{Ending, Handshake, Security, Session, within};
-use crate::socket::Accepted;
-use crate::transmission::{Client, ReadAheadBudget, SlowClientBuffer};
-use crate::{Backend, ConnectionError, ConnectionId, Listener, PAYLOAD_MAX, Tls, transmission};
+use crate::socket::{Accepted, Socket};
+use crate::threads::{Router, ServerPart};
+use crate::transmission::{Client, SlowClientBuffer};
+use crate::{Backend, ConnectionError, ConnectionId, Listener, Tls, transmission};
 
 /// The pause after `accept` fails, as it does when file descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// The server's resource limits. A client that reaches one waits until there is room, or until its
-/// request is [overdue](Backend::is_overdue).
+/// The server's resource limits. A client that reaches one waits until there is room.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The most open connections. This includes those in their handshake, which have a much lower
@@ -29,14 +32,13 @@ pub struct Limits {
     /// The most requests in flight on one connection. A request counts until its reply has been
     /// written to the socket.
     pub requests: usize,
-    /// The most data bytes in flight on one connection. A single request may exceed this.
-    pub bytes: u64,
-    /// The most bytes held for slow clients, over all connections: replies that they have not read,
-    /// and payloads that they have stopped sending. Beyond this, stalled clients are disconnected.
+    /// The most bytes held for slow clients, over all connections and threads: replies that they
+    /// have not read, and payloads that they have stopped sending. Beyond this, stalled clients are
+    /// disconnected.
     pub slow_client_bytes: u64,
-    /// The most bytes read ahead, over all connections, to learn how long queued requests have
-    /// waited.
-    pub read_ahead_bytes: usize,
+    /// A connection that is held back is overdue once its oldest unanswered request has waited this
+    /// long. The requests that it has not yet submitted then fail.
+    pub wait_max: Duration,
     /// The time allowed for each step of the handshake.
     pub handshake_timeout: Duration,
 }
@@ -45,19 +47,35 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             connections: 16_384,
-            requests: 1024,
-            bytes: u64::from(PAYLOAD_MAX),
+            requests: 16_384,
             slow_client_bytes: 512 << 20,
-            read_ahead_bytes: 96 << 20,
+            wait_max: Duration::from_secs(8),
             handshake_timeout: Duration::from_secs(10),
         }
     }
 }
 
-/// Serves until it is dropped, which closes every connection. It must run in a
+/// A connection whose client has been greeted. It may move between threads until it transmits.
+pub(crate) struct Connection {
+    id: ConnectionId,
+    /// The client's address as text, for log messages.
+    client: String,
+    transport: Transport,
+    handshake: Handshake,
+    slot: Arc<Slot>,
+    _counted: OwnedSemaphorePermit,
+}
+
+enum Transport {
+    Plain(Socket),
+    /// The stream, and the host's name if it showed a certificate.
+    Tls(Box<TlsStream<BufReader<Socket>>>, Option<String>),
+}
+
+/// Serves until it is dropped, which closes its connections. It must run in a
 /// [`tokio::task::LocalSet`].
 pub async fn serve<B>(
-    listener: Listener,
+    ServerPart { listener, mut handed_over, router, slow_buffer }: ServerPart,
     tls: Option<Tls>,
     backend: Rc<B>,
     limits: Limits,
@@ -65,29 +83,52 @@ pub async fn serve<B>(
 where
     B: Backend + 'static,
 {
-    let (slow_buffer, read_ahead_budget) =
-        (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
     let sockets = RefCell::default();
-    let server = Rc::new(Server { backend, tls, limits, slow_buffer, read_ahead_budget, sockets });
+    let server = Rc::new(Server { backend, tls, limits, router, slow_buffer, sockets });
     let (slots, mut connections) = (Handshakes::default(), JoinSet::new());
-    let mut id = ConnectionId(0);
+    let (mut id, places) = (ConnectionId(0), Arc::new(Semaphore::new(limits.connections)));
     loop {
         tokio::select! {
-            accepted = listener.accept(), if connections.len() < limits.connections => {
-                match accepted {
-                    Ok(accepted) => {
-                        id.0 += 1;
-                        let slot = slots.admit(accepted.address);
-                        connections.spawn_local(server.clone().handle_connection(accepted, id, slot));
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an NBD connection");
-                        tokio::time::sleep(ACCEPT_PAUSE).await;
-                    }
-                }
+            Some((accepted, place)) = accept(listener.as_ref(), &places) => {
+                id.0 += 1;
+                let slot = slots.admit(accepted.address);
+                connections.spawn_local(server.clone().greet(accepted, id, slot, place));
+            }
+            Some(connection) = handed_over.recv() => {
+                connections.spawn_local(server.clone().take_over(connection));
             }
             Some(ended) = connections.join_next() => ended.expect("a connection broke an invariant"),
         }
+    }
+}
+
+/// Waits for a place under the limit on connections, and then for a client.
+async fn accept(
+    listener: Option<&Listener>,
+    places: &Arc<Semaphore>,
+) -> Option<(Accepted, OwnedSemaphorePermit)> {
+    let (listener, place) = (listener?, places.clone().acquire_owned().await.ok()?);
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return Some((accepted, place)),
+            Err(error) => tracing::warn!(%error, "cannot accept an NBD connection"),
+        }
+        tokio::time::sleep(ACCEPT_PAUSE).await;
+    }
+}
+
+/// Runs a connection's `work` until it ends or the connection is evicted, and logs which. The work
+/// returns whether the connection has ended, as opposed to moving to another thread.
+async fn supervise(
+    client: &str,
+    slot: &Slot,
+    work: impl Future<Output = Result<bool, ConnectionError>>,
+) {
+    match slot.run(work).await {
+        Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
+        Ok(Ok(false)) => {}
+        Ok(Ok(true) | Err(ConnectionError::Gone)) => tracing::debug!(%client, "an NBD client left"),
+        Ok(Err(error)) => tracing::warn!(%client, %error, "closed an NBD connection"),
     }
 }
 
@@ -95,74 +136,116 @@ struct Server<B> {
     backend: Rc<B>,
     tls: Option<Tls>,
     limits: Limits,
-    slow_buffer: Rc<SlowClientBuffer>,
-    read_ahead_budget: ReadAheadBudget,
+    router: Router,
+    slow_buffer: Arc<SlowClientBuffer>,
     /// The connections that have chosen an export, by its name.
     sockets: RefCell<HashMap<String, Vec<Weak<ClientSocket>>>>,
 }
 
 impl<B: Backend> Server<B> {
-    async fn handle_connection(
+    async fn greet(
         self: Rc<Self>,
-        Accepted { reader, writer, client, .. }: Accepted,
+        Accepted { mut socket, client, .. }: Accepted,
         id: ConnectionId,
         slot: Slot,
+        place: OwnedSemaphorePermit,
     ) {
-        match slot.run(self.run_phases(reader, &ClientSocket::new(writer), id, &slot)).await {
-            Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
-            Ok(Ok(()) | Err(ConnectionError::Gone)) => {
-                tracing::debug!(%client, "an NBD client left")
-            }
-            Ok(Err(error)) => tracing::warn!(%client, %error, "closed an NBD connection"),
-        }
-    }
-
-    async fn run_phases(
-        &self,
-        mut reader: impl AsyncRead + Unpin,
-        socket: &Rc<ClientSocket>,
-        id: ConnectionId,
-        slot: &Slot,
-    ) -> Result<(), ConnectionError> {
-        let (mut writer, timeout) = (&**socket, self.limits.handshake_timeout);
-        let security = match &self.tls {
-            None => Security::Unavailable,
-            Some(tls) if tls.required => Security::Required,
-            Some(_) => Security::Offered,
+        let slot = Arc::new(slot);
+        let work = async {
+            let timeout = self.limits.handshake_timeout;
+            let handshake =
+                Handshake::begin(&mut socket.reader, &mut &*socket.writer, timeout).await?;
+            slot.mark_started();
+            let (client, slot, transport) =
+                (client.clone(), slot.clone(), Transport::Plain(socket));
+            self.run_phases(Connection { id, client, transport, handshake, slot, _counted: place })
+                .await
         };
-        let handshake = Handshake::begin(&mut reader, &mut writer, timeout).await?;
-        slot.mark_started();
-        match handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await? {
-            Ending::Leave => Ok(()),
-            Ending::StartTls => self.run_phases_in_tls(handshake, reader, socket, id, slot).await,
-            Ending::Transmit(session) => {
-                slot.release();
-                self.transmit(session, reader, writer, socket, id).await
+        supervise(&client, &slot, work).await;
+    }
+
+    async fn take_over(self: Rc<Self>, mut connection: Connection) {
+        let (client, slot) = (connection.client.clone(), connection.slot.clone());
+        let work = async {
+            match &mut connection.transport {
+                Transport::Plain(socket) => socket.move_here()?,
+                Transport::Tls(stream, _) => stream.get_mut().0.get_mut().move_here()?,
+            }
+            self.run_phases(connection).await
+        };
+        supervise(&client, &slot, work).await;
+    }
+
+    /// Returns true when the connection has ended, and false if another thread has taken it.
+    async fn run_phases(&self, mut connection: Connection) -> Result<bool, ConnectionError> {
+        let timeout = self.limits.handshake_timeout;
+        loop {
+            match self.negotiate(&mut connection).await? {
+                Ending::StartTls => {
+                    let (Some(tls), Transport::Plain(socket)) = (&self.tls, connection.transport)
+                    else {
+                        unreachable!("TLS starts only once, and only where it is offered");
+                    };
+                    let (stream, host) = within(timeout, tls.accept(socket)).await?;
+                    connection.transport = Transport::Tls(Box::new(stream), host);
+                    continue;
+                }
+                Ending::Elsewhere(export) => {
+                    self.router.hand_over(&export, connection);
+                    return Ok(false);
+                }
+                Ending::Transmit(session) => {
+                    connection.slot.release();
+                    self.transmit_on(&mut connection.transport, session, connection.id).await?;
+                }
+                Ending::Leave => {}
+            }
+            if let Transport::Tls(stream, _) = &mut connection.transport {
+                within(timeout, async { Ok(stream.shutdown().await?) }).await?;
+            }
+            return Ok(true);
+        }
+    }
+
+    async fn negotiate(
+        &self,
+        Connection { transport, handshake, .. }: &mut Connection,
+    ) -> Result<Ending<B::Volume>, ConnectionError> {
+        let (backend, here) = (&*self.backend, |export: &str| self.router.is_served_here(export));
+        match transport {
+            Transport::Plain(Socket { reader, writer }) => {
+                let security = match &self.tls {
+                    None => Security::Unavailable,
+                    Some(tls) if tls.required => Security::Required,
+                    Some(_) => Security::Offered,
+                };
+                handshake.negotiate(reader, &mut &**writer, backend, security, here).await
+            }
+            Transport::Tls(stream, host) => {
+                let (mut reader, mut writer) = tokio::io::split(stream);
+                let security = Security::Started { host: host.as_deref() };
+                handshake.negotiate(&mut reader, &mut writer, backend, security, here).await
             }
         }
     }
 
-    async fn run_phases_in_tls(
+    async fn transmit_on(
         &self,
-        handshake: Handshake,
-        reader: impl AsyncRead + Unpin,
-        socket: &Rc<ClientSocket>,
+        transport: &mut Transport,
+        session: Session<B::Volume>,
         id: ConnectionId,
-        slot: &Slot,
     ) -> Result<(), ConnectionError> {
-        let tls = self.tls.as_ref().expect("TLS starts only where it is offered");
-        let timeout = self.limits.handshake_timeout;
-        let (stream, host) =
-            within(timeout, tls.accept(tokio::io::join(reader, &**socket))).await?;
-        let (mut reader, mut writer) = tokio::io::split(stream);
-        let security = Security::Started { host: host.as_deref() };
-        let ending =
-            handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await?;
-        if let Ending::Transmit(session) = ending {
-            slot.release();
-            self.transmit(session, reader, &mut writer, socket, id).await?;
+        match transport {
+            Transport::Plain(Socket { reader, writer }) => {
+                self.transmit(session, reader, &**writer, writer, id).await
+            }
+            Transport::Tls(stream, _) => {
+                let socket = stream.get_ref().0.get_ref().writer.clone();
+                socket.note_tls();
+                let (reader, writer) = tokio::io::split(stream);
+                self.transmit(session, reader, writer, &socket, id).await
+            }
         }
-        within(timeout, async { Ok(writer.shutdown().await?) }).await
     }
 
     async fn transmit(
@@ -170,19 +253,21 @@ impl<B: Backend> Server<B> {
         session: Session<B::Volume>,
         reader: impl AsyncRead + Unpin,
         writer: impl AsyncWrite + Unpin,
-        socket: &Rc<ClientSocket>,
+        socket: &Arc<ClientSocket>,
         id: ConnectionId,
     ) -> Result<(), ConnectionError> {
         let prior_connections = self.register_connection(&session.name, socket);
-        let (slow_buffer, read_ahead_budget) =
-            (self.slow_buffer.clone(), self.read_ahead_budget.clone());
-        let client =
-            Client { id, socket: Some(socket), prior_connections, slow_buffer, read_ahead_budget };
+        let slow_buffer = self.slow_buffer.clone();
+        let client = Client { id, socket: Some(socket), prior_connections, slow_buffer };
         transmission::run(reader, writer, &*self.backend, session, client, self.limits).await
     }
 
     /// Records a new connection to `export`, and returns the earlier ones that are still open.
-    fn register_connection(&self, export: &str, socket: &Rc<ClientSocket>) -> Vec<PriorConnection> {
+    fn register_connection(
+        &self,
+        export: &str,
+        socket: &Arc<ClientSocket>,
+    ) -> Vec<PriorConnection> {
         let mut exports = self.sockets.borrow_mut();
         let sockets = exports.entry(export.into()).or_default();
         sockets.retain(|socket| socket.strong_count() > 0);
@@ -191,7 +276,7 @@ impl<B: Backend> Server<B> {
             .filter_map(Weak::upgrade)
             .map(|socket| PriorConnection::new(&socket))
             .collect();
-        sockets.push(Rc::downgrade(socket));
+        sockets.push(Arc::downgrade(socket));
         prior_connections
     }
 }
@@ -205,13 +290,13 @@ pub async fn serve_connection<B: Backend>(
     id: ConnectionId,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
-    let (slow_buffer, read_ahead_budget) =
-        (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
     let client =
-        Client { id, socket: None, prior_connections: Vec::new(), slow_buffer, read_ahead_budget };
-    let handshake = Handshake::begin(&mut reader, &mut writer, limits.handshake_timeout).await?;
-    let ending =
-        handshake.negotiate(&mut reader, &mut writer, backend, Security::Unavailable).await?;
+        Client { id, socket: None, prior_connections: Vec::new(), slow_buffer: Arc::default() };
+    let mut handshake =
+        Handshake::begin(&mut reader, &mut writer, limits.handshake_timeout).await?;
+    let ending = handshake
+        .negotiate(&mut reader, &mut writer, backend, Security::Unavailable, |_| true)
+        .await?;
     let Ending::Transmit(session) = ending else { return Ok(()) };
     transmission::run(reader, writer, backend, session, client, limits).await
 }

@@ -1,26 +1,42 @@
-//! The event loop that runs a state machine.
+//! Runs a state machine on several threads.
 //!
-//! One pass of the loop is a **turn**. It collects a bounded batch of messages and local inputs,
-//! reads the clock once, and passes the events to the state machine. It then gives the local
-//! outputs to the [`Environment`], and writes the outgoing messages with one flush for each peer.
+//! One pass of the state machine is a **turn**. It reads the clock once, handles a batch of events,
+//! gives the local outputs to the [`Environment`], and queues the outgoing messages. Everything that
+//! costs in proportion to a payload happens on other threads, before or after the turn.
+//!
+//! Each **reader thread** reads some of the data lanes, and any other thread may
+//! [`submit`](Driver::submit) inputs. Their turns are a [`Stage`]. An idle process thus handles a
+//! message on one thread from socket to socket, while in a busy one the state machine stays on its own
+//! thread and in that core's cache.
+//!
+//! The **control thread** reads the heartbeat lanes, and passes on ticks, new connections and the
+//! environment's polled inputs. It runs its turns itself, so they wait for at most one other turn.
 
 use std::convert::Infallible;
-use std::future::poll_fn;
-use std::task::{Context, Poll};
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
 
-use tokio::task::coop::unconstrained;
-use tokio::time::{Interval, MissedTickBehavior};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+use twinsite_busy_poll::BusyPoll;
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::Message;
 use twinsite_protocol::{Effect, Event, Machine};
+use twinsite_stage::Stage;
 
-use crate::{Arrival, Network, clock};
+use crate::{Arrival, Network, Poller, Received, clock};
 
-/// The state machine's local inputs and outputs, such as the disk or the NBD server. No method may
-/// block.
-pub trait Environment<M: Machine> {
-    /// A fatal error, which ends the event loop.
-    type Error;
+/// A reader stops while this many events wait for the state machine. That bounds both their memory
+/// and the length of a turn.
+const EVENTS_QUEUED_MAX: usize = 1024;
+
+/// The state machine's local inputs and outputs, such as the disk or the NBD server. Every method is
+/// called with the machine locked, so none may block.
+pub trait Environment<M: Machine>: Send + 'static {
+    /// A fatal error, which ends [`Driver::run`].
+    type Error: From<io::Error> + Send;
 
     /// Appends a bounded batch of inputs. If there are none, `cx` is woken when there may be.
     /// `machine` has taken all earlier inputs.
@@ -37,103 +53,190 @@ pub trait Environment<M: Machine> {
     /// Called at the start of a turn, with the time that the state machine will be given.
     fn begin_turn(&mut self, _now: Instant, _machine: &M, _network: &mut Network<Message>) {}
 
+    /// Returns the inputs that must come before all others of the turn.
+    fn first_inputs(&mut self) -> Vec<M::Input> {
+        Vec::new()
+    }
+
+    /// Called with each input, before the state machine gets it.
+    fn observe(&mut self, _input: &M::Input) {}
+
     fn output(&mut self, output: M::Output);
 
-    /// Called after the turn's outputs and before its messages are sent. Work started here overlaps
-    /// the sending.
-    fn before_sending(&mut self) {}
-
-    /// Called at the end of a turn, after its messages have been flushed.
-    fn end_turn(&mut self) {}
-
-    /// Whether an idle event loop should poll for events again instead of sleeping.
-    fn should_busy_poll(&mut self) -> bool {
-        false
-    }
+    /// Called after the turn's outputs. The work that it returns is done without the lock, once the
+    /// turn's messages are on their way.
+    fn end_turn(&mut self) -> impl FnOnce() + use<Self, M>;
 }
 
-/// Runs `machine` until its environment fails. It is meant for a task of a single-threaded runtime.
-pub async fn drive<M: Machine, H: Environment<M>>(
-    machine: M,
-    network: Network<Message>,
-    environment: H,
-) -> Result<Infallible, H::Error> {
-    let mut ticks = tokio::time::interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (inputs, events, effects) = Default::default();
-    let mut driver = Driver { machine, network, environment, ticks, inputs, events, effects };
-    // Each turn is bounded already, and tokio's cooperative budget would only delay its writes.
-    unconstrained(async move {
-        loop {
-            if poll_fn(|cx| driver.poll_events(cx)).await? {
-                driver.take_turn();
-            }
-            // Yielding lets the runtime poll the kernel, so that the next turn sees every heartbeat
-            // that has arrived.
-            tokio::task::yield_now().await;
-        }
-    })
-    .await
+/// A state machine with its network and environment, which any thread may run.
+pub struct Driver<M: Machine, E> {
+    locked: Arc<Locked<M, E>>,
+    turns: Stage<Batch<M::Input>>,
 }
 
-struct Driver<M: Machine, H> {
+/// The events that one thread passes to the state machine at a time.
+enum Batch<Input> {
+    Received(Vec<Received<Message>>),
+    Inputs(Vec<Input>),
+}
+
+struct Locked<M: Machine, E> {
+    core: Mutex<Core<M, E>>,
+    control_thread: Waker,
+}
+
+struct Core<M: Machine, E> {
     machine: M,
     network: Network<Message>,
-    environment: H,
-    ticks: Interval,
-    inputs: Vec<M::Input>,
-    events: Vec<Event<M::Input>>,
+    environment: E,
     effects: Vec<Effect<M::Output>>,
 }
 
-impl<M: Machine, H: Environment<M>> Driver<M, H> {
-    /// Collects events, and returns whether there is work for a turn.
-    fn poll_events(&mut self, cx: &mut Context<'_>) -> Poll<Result<bool, H::Error>> {
-        self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
-        self.environment.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
-        let ticked = self.ticks.poll_tick(cx).is_ready();
-        if ticked {
-            self.environment.tick(&mut self.inputs);
-        }
-        self.events.extend(self.inputs.drain(..).map(Event::Local));
-        // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.
-        self.events.extend(ticked.then_some(Event::Tick));
-        if self.events.is_empty() && !self.machine.has_backlog() {
-            self.network.flush();
-            return if self.environment.should_busy_poll() {
-                Poll::Ready(Ok(false))
-            } else {
-                Poll::Pending
-            };
-        }
-        Poll::Ready(Ok(true))
+/// A turn that has begun, and must be passed to [`Locked::finish`].
+struct Turn<'a, M: Machine, E> {
+    core: MutexGuard<'a, Core<M, E>>,
+    now: Instant,
+}
+
+impl<M, E> Driver<M, E>
+where
+    M: Machine<Input: Send, Output: Send> + Send + 'static,
+    E: Environment<M>,
+{
+    pub fn new(machine: M, network: Network<Message>, environment: E) -> io::Result<Arc<Self>> {
+        let control_thread = network.control_waker().clone();
+        let core = Mutex::new(Core { machine, network, environment, effects: Vec::new() });
+        let locked = Arc::new(Locked { core, control_thread });
+        let for_turns = locked.clone();
+        let turns = Stage::start("machine", move |batches| for_turns.handle_batches(batches))?;
+        Ok(Arc::new(Driver { locked, turns }))
     }
 
-    fn take_turn(&mut self) {
-        // Leases rely on the clock being read after the events arrived.
-        let now = clock::now();
-        self.environment.begin_turn(now, &self.machine, &mut self.network);
-        for event in self.events.drain(..) {
-            self.machine.handle(now, event);
+    /// Starts the control thread and the reader threads, and waits until the environment fails.
+    pub async fn run(self: Arc<Self>, busy_poll: BusyPoll) -> Result<Infallible, E::Error> {
+        let (control, readers) = self.locked.core.lock().network.take_pollers();
+        let named = |name: &str| std::thread::Builder::new().name(name.into());
+        for poller in readers {
+            let driver = self.clone();
+            named("net-reader").spawn(move || driver.run_reader(poller, busy_poll))?;
         }
-        self.machine.poll(now, &mut self.effects);
-        for effect in self.effects.extract_if(.., |effect| matches!(effect, Effect::Local(_))) {
-            if let Effect::Local(output) = effect {
-                self.environment.output(output);
+        let (report, failed) = oneshot::channel();
+        named("control").spawn(move || drop(report.send(self.locked.run_control(control))))?;
+        failed.await.expect("the control thread has panicked")
+    }
+
+    /// Passes inputs to the state machine, in order. The caller must bound their number.
+    pub fn submit(&self, inputs: Vec<M::Input>) {
+        let events = inputs.len();
+        self.turns.push([Batch::Inputs(inputs)], events);
+        self.turns.run();
+    }
+
+    fn run_reader(&self, mut poller: Poller<Message>, mut busy_poll: BusyPoll) {
+        loop {
+            let batch = poller.receive(busy_poll.should_poll().then_some(Duration::ZERO));
+            if !batch.is_empty() {
+                let events = batch.iter().map(|received| received.messages.len().max(1)).sum();
+                self.turns.push([Batch::Received(batch)], events);
+                self.turns.run();
+                self.turns.wait_for_room(EVENTS_QUEUED_MAX);
+                busy_poll.worked();
             }
         }
-        self.environment.before_sending();
-        for effect in self.effects.drain(..) {
+    }
+}
+
+impl<M: Machine, E: Environment<M>> Locked<M, E> {
+    fn handle_batches(&self, batches: &mut Vec<Batch<M::Input>>) {
+        let mut turn = Turn::begin(self.core.lock());
+        for batch in batches.drain(..) {
+            match batch {
+                Batch::Received(received) => turn.handle_received(received),
+                Batch::Inputs(inputs) => turn.handle_inputs(inputs),
+            }
+        }
+        self.finish(turn);
+    }
+
+    fn run_control(&self, mut poller: Poller<Message>) -> Result<Infallible, E::Error> {
+        let (mut inputs, mut next_tick) = (Vec::new(), clock::now());
+        let cx = &mut Context::from_waker(&self.control_thread);
+        let mut is_idle = false;
+        loop {
+            let timeout = if is_idle { next_tick.since(clock::now()) } else { Duration::ZERO };
+            let batch = poller.receive(Some(timeout));
+            let mut core = self.core.lock();
+            let Core { machine, environment, .. } = &mut *core;
+            environment.poll_inputs(machine, cx, &mut inputs)?;
+            // A batch of inputs may have been cut short.
+            is_idle = inputs.is_empty();
+            let ticks = clock::now() >= next_tick;
+            if ticks {
+                environment.tick(&mut inputs);
+            }
+
+            let mut turn = Turn::begin(core);
+            let (now, Core { machine, network, .. }) = (turn.now, &mut *turn.core);
+            network.poll_changes(cx, |arrival| machine.handle(now, event_of(arrival)));
+            turn.handle_received(batch);
+            turn.handle_inputs(inputs.drain(..));
+            // The tick comes last, so that no peer is judged silent while its heartbeat is in the batch.
+            if ticks {
+                next_tick = now + TICK;
+                turn.core.machine.handle(now, Event::Tick);
+            }
+            self.finish(turn);
+        }
+    }
+
+    fn finish(&self, Turn { mut core, now }: Turn<'_, M, E>) {
+        let Core { machine, network, environment, effects } = &mut *core;
+        machine.poll(now, effects);
+        for effect in effects.drain(..) {
             match effect {
-                Effect::Dial(peer) => self.network.dial(peer),
-                Effect::StopDialling(peer) => self.network.stop_dialling(peer),
-                Effect::Close(peer) => self.network.close(peer),
-                Effect::Send(peer, message) => self.network.send(peer, &message),
-                Effect::Local(_) => unreachable!("the outputs have been given"),
+                Effect::Dial(peer) => network.dial(peer),
+                Effect::StopDialling(peer) => network.stop_dialling(peer),
+                Effect::Close(peer) => network.close(peer),
+                Effect::Send(peer, message) => network.send(peer, message),
+                Effect::Local(output) => environment.output(output),
             }
         }
-        self.network.flush();
-        self.environment.end_turn();
+        let (local_work, write) = (environment.end_turn(), network.flush());
+        let has_backlog = machine.has_backlog();
+        drop(core);
+        write();
+        local_work();
+        if has_backlog {
+            self.control_thread.wake_by_ref();
+        }
+    }
+}
+
+impl<'a, M: Machine, E: Environment<M>> Turn<'a, M, E> {
+    fn begin(mut core: MutexGuard<'a, Core<M, E>>) -> Self {
+        // Leases rely on the clock being read after the events arrived. Reading it under the lock
+        // also keeps it from going back between two turns.
+        let now = clock::now();
+        let Core { machine, network, environment, .. } = &mut *core;
+        environment.begin_turn(now, machine, network);
+        let inputs = environment.first_inputs();
+        let mut turn = Turn { core, now };
+        turn.handle_inputs(inputs);
+        turn
+    }
+
+    fn handle_received(&mut self, batch: Vec<Received<Message>>) {
+        let Core { machine, network, .. } = &mut *self.core;
+        for received in batch {
+            network.deliver(received, |arrival| machine.handle(self.now, event_of(arrival)));
+        }
+    }
+
+    fn handle_inputs(&mut self, inputs: impl IntoIterator<Item = M::Input>) {
+        for input in inputs {
+            self.core.environment.observe(&input);
+            self.core.machine.handle(self.now, Event::Local(input));
+        }
     }
 }
 

@@ -1,8 +1,4 @@
-//! Connections between peers, and the event loop that runs a state machine on them.
-//!
-//! One task owns the state machine and every open socket, so a message goes from the kernel to the
-//! state machine, and its answer back to the kernel, with no thread or channel in between. Only the
-//! opening of connections happens in other tasks.
+//! Connections between peers, and the threads that run a state machine on them.
 //!
 //! A connection consists of two TLS streams, called **lanes**. One carries heartbeats and the other
 //! data, so that heartbeats never queue behind data.
@@ -10,7 +6,8 @@
 //! - [`wire`] is the format: a hello, then frames.
 //! - `open` dials, accepts, authenticates the peer, and pairs two lanes into a connection.
 //! - [`Network`] holds the open connections.
-//! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
+//! - `poller` reads them and `sender` writes them, each through a `stream`.
+//! - [`Driver`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
 
 mod addresses;
 pub mod clock;
@@ -20,14 +17,16 @@ mod error;
 mod listen;
 mod network;
 mod open;
-mod ready;
+mod poller;
 mod revocations;
+mod sender;
 mod stream;
 pub mod wire;
 
 pub use addresses::Destination;
-pub use driver::{Environment, drive};
+pub use driver::{Driver, Environment};
 pub use error::Error;
 pub use listen::listen;
 pub use network::{Arrival, Compression, Network, Options};
+pub use poller::{Poller, Received};
 pub use revocations::Revocations;

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::marker::PhantomData;
 use std::mem::take;
 use std::path::PathBuf;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
+use smallvec::SmallVec;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use twinsite_identity::Credential;
@@ -16,20 +18,20 @@ use twinsite_protocol::wire::message::Lane;
 
 use crate::addresses::{AddressBook, Destination};
 use crate::cuts::Mutes;
-use crate::open::{AuthenticatedPeer, Endpoint, Opened, Tls, accept_forever, dial_forever};
-use crate::ready::Ready;
+use crate::open::{Endpoint, Opened, Tls, accept_forever, dial_forever};
+use crate::poller::{Poller, PollerHandle, Received, Receiver, Serial};
+use crate::sender::{Sender, Writer, start_writer};
 use crate::stream::Stream;
 use crate::wire::Payload;
 use crate::{Error, Revocations};
 
-/// The bytes that one [`Network::receive`] reads from a lane, divided among the peers that are
-/// ready. It bounds how long data can delay a heartbeat.
-const READ_BUDGET: usize = 256 << 10;
-
-/// The least that each ready peer may read, in bytes.
-const READ_SHARE_MIN: usize = 32 << 10;
-
 const OPENED_QUEUE_LEN: usize = 64;
+
+/// The most messages for which a lane's queue is allocated in advance.
+const QUEUE_CAPACITY_MAX: usize = 64;
+
+/// The index of the poller and the writer that carry heartbeats.
+const CONTROL: usize = 0;
 
 /// The settings for [`Network::start`].
 pub struct Options {
@@ -43,6 +45,9 @@ pub struct Options {
     pub cuts_file: Option<PathBuf>,
     pub compression: Compression,
     pub revocations: Revocations,
+    /// How many threads read the data lanes, and how many write them. With none, the threads that
+    /// carry heartbeats do that too.
+    pub data_threads: usize,
 }
 
 /// The connections on which a process compresses what it sends, while that saves enough. It accepts
@@ -61,7 +66,7 @@ impl Compression {
     }
 }
 
-/// An event that [`Network::receive`] delivers.
+/// An event that a [`Network`] delivers.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Arrival<P> {
     /// A connection has opened. It replaces any earlier connection to that peer.
@@ -72,52 +77,82 @@ pub enum Arrival<P> {
 
 /// A process's connections to its peers.
 ///
-/// Each turn of the event loop calls [`receive`](Network::receive), any number of
-/// [`send`](Network::send)s, and then [`flush`](Network::flush). Messages are decoded only on
-/// delivery, so none arrives from a connection after it has been closed or replaced.
+/// It does no I/O itself, so it can be used under the state machine's lock. [`Poller`]s read the
+/// sockets, and [`deliver`](Network::deliver) discards what they read from a connection that has
+/// since been closed or replaced. [`send`](Network::send) only queues a message, until the next
+/// [`flush`](Network::flush).
 pub struct Network<P> {
     endpoint: Endpoint,
+    runtime: Handle,
     addresses: BTreeMap<Peer, String>,
     diallers: BTreeMap<Peer, AbortHandle>,
     compression: Compression,
     address_book: AddressBook,
     openers: JoinSet<()>,
     opened: mpsc::Receiver<Opened>,
-    connections: BTreeMap<Peer, Connection>,
+    connections: BTreeMap<Peer, Connection<P>>,
+    last_serial: Serial,
     revoked: watch::Receiver<BTreeSet<Peer>>,
-    ready: Ready,
-    /// Scratch space for the peers that `ready` names.
-    woken: Vec<Peer>,
-    unflushed: Vec<Peer>,
-    payload: PhantomData<fn(P) -> P>,
+    threads: Vec<ThreadPair<P>>,
+    /// The pollers of `threads`, until their threads have taken them.
+    pollers: Vec<Poller<P>>,
+    /// The lanes that have queued messages.
+    unflushed: Vec<(Peer, Lane)>,
 }
 
-struct Connection {
+/// The poller and the writer that serve one set of lanes.
+struct ThreadPair<P> {
+    poller: PollerHandle<P>,
+    writer: Writer<P>,
+    lanes: usize,
+    /// Whether the writer has been given jobs since the last flush.
+    must_run: bool,
+}
+
+struct Connection<P> {
+    serial: Serial,
     site: Option<Site>,
-    heartbeat: Stream,
-    data: Stream,
+    heartbeat: OpenLane<P>,
+    data: OpenLane<P>,
     _in_use: Option<oneshot::Sender<()>>,
 }
 
-impl Connection {
-    fn stream(&mut self, lane: Lane) -> &mut Stream {
+struct OpenLane<P> {
+    sender: Arc<Sender<P>>,
+    /// An index into [`Network::threads`].
+    thread: usize,
+    queued: Vec<P>,
+}
+
+impl<P> Connection<P> {
+    fn lane(&mut self, lane: Lane) -> &mut OpenLane<P> {
         match lane {
             Lane::Heartbeat => &mut self.heartbeat,
             Lane::Data => &mut self.data,
         }
     }
+}
 
-    fn flush(&mut self) {
-        self.heartbeat.flush();
-        self.data.flush();
+impl<P: Payload> OpenLane<P> {
+    fn flush(&mut self, threads: &mut [ThreadPair<P>], closes: bool) {
+        let next = Vec::with_capacity(self.queued.len().min(QUEUE_CAPACITY_MAX));
+        self.sender.queue(std::mem::replace(&mut self.queued, next), closes);
+        threads[self.thread].must_run = true;
     }
 }
 
 impl<P: Payload> Network<P> {
-    /// Starts to accept, on the current runtime.
+    /// Starts to accept. Connections are opened on the current runtime.
     pub fn start(options: Options) -> io::Result<Network<P>> {
         let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
         let mutes = Mutes::follow(options.cuts_file)?;
+        let (mut pollers, mut threads) = (Vec::new(), Vec::new());
+        for index in 0..=options.data_threads {
+            let name = if index == CONTROL { "control-writer" } else { "net-writer" };
+            let ((poller, handle), writer) = (Poller::new()?, start_writer(name, mutes.clone())?);
+            pollers.push(poller);
+            threads.push(ThreadPair { poller: handle, writer, lanes: 0, must_run: false });
+        }
         let me = options.credential.identity().role().peer().expect("only peers have a network");
         let (tls, revocations) = (Tls::new(&options.credential), options.revocations);
         let revoked = revocations.subscribe();
@@ -128,6 +163,7 @@ impl<P: Payload> Network<P> {
         }
         Ok(Network {
             endpoint,
+            runtime: Handle::current(),
             addresses: options.addresses,
             diallers: BTreeMap::new(),
             compression: options.compression,
@@ -135,12 +171,23 @@ impl<P: Payload> Network<P> {
             openers,
             opened,
             connections: BTreeMap::new(),
+            last_serial: Serial(0),
             revoked,
-            ready: Ready::default(),
-            woken: Vec::new(),
+            threads,
+            pollers,
             unflushed: Vec::new(),
-            payload: PhantomData,
         })
+    }
+
+    /// Returns the poller of the heartbeat lanes, and those of the data lanes. It can be called once.
+    pub fn take_pollers(&mut self) -> (Poller<P>, Vec<Poller<P>>) {
+        let mut pollers = take(&mut self.pollers);
+        (pollers.remove(CONTROL), pollers)
+    }
+
+    /// Wakes the poller of the heartbeat lanes.
+    pub(crate) fn control_waker(&self) -> &Waker {
+        &self.threads[CONTROL].poller.waker
     }
 
     /// Uses `look_up` for peers that [`Options::addresses`] lacks, and for a witness that does not
@@ -161,14 +208,14 @@ impl<P: Payload> Network<P> {
         let known =
             self.addresses.get(&peer).cloned().map(|address| Destination { address, compress });
         let (endpoint, book) = (self.endpoint.clone(), self.address_book.clone());
-        let dialler = self.openers.spawn(async move {
+        let dialler = async move {
             let destination = match known {
                 Some(known) => known,
                 None => book.clone().find(peer).await,
             };
             dial_forever(endpoint, peer, destination, book).await;
-        });
-        self.diallers.insert(peer, dialler);
+        };
+        self.diallers.insert(peer, self.openers.spawn_on(dialler, &self.runtime));
     }
 
     /// Stops reconnecting to `peer`. An open connection stays open.
@@ -178,52 +225,67 @@ impl<P: Payload> Network<P> {
         while self.openers.try_join_next().is_some() {}
     }
 
-    /// Delivers a bounded batch of arrivals, heartbeats first, and wakes `cx` when there may be more.
+    /// Delivers at most one new connection, and the end of those that have been revoked. It wakes
+    /// `cx` when there may be another connection.
     ///
-    /// Only the first of a batch can be [`Arrival::Connected`]. Whatever the owner decides during
-    /// the batch therefore concerns the connection that it will be applied to.
-    pub fn receive(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
-        self.ready.register(cx.waker());
+    /// This must come first in a turn. Whatever the state machine decides during the turn then
+    /// concerns the connection that it will be applied to.
+    pub fn poll_changes(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
         if let Poll::Ready(Some(opened)) = self.opened.poll_recv(cx) {
             // Its dialler may have been stopped since, or its peer revoked.
             let peer = opened.proven.peer;
             let wanted = opened.in_use.is_none() || self.diallers.contains_key(&peer);
             if wanted && !self.endpoint.revocations.contains(peer) {
-                deliver(Arrival::Connected(peer));
-                self.adopt(opened);
+                match self.adopt(opened) {
+                    Ok(()) => deliver(Arrival::Connected(peer)),
+                    Err(error) => log_loss(peer, &error.into()),
+                }
             }
             cx.waker().wake_by_ref();
         }
         self.close_revoked(&mut deliver);
-        self.receive_on(Lane::Heartbeat, &mut deliver);
-        self.receive_on(Lane::Data, &mut deliver);
+    }
+
+    /// Delivers what a [`Poller`] has received, if its connection is still open.
+    pub fn deliver(&mut self, received: Received<P>, mut deliver: impl FnMut(Arrival<P>)) {
+        let Received { peer, serial, messages, error } = received;
+        if self.connections.get(&peer).is_none_or(|connection| connection.serial != serial) {
+            return;
+        }
+        messages.into_iter().for_each(|message| deliver(Arrival::Message(peer, message)));
+        if let Some(error) = error {
+            log_loss(peer, &error);
+            self.remove(peer);
+            deliver(Arrival::Disconnected(peer));
+        }
     }
 
     /// Queues a message. It is dropped if there is no connection.
-    pub fn send(&mut self, peer: Peer, message: &P) {
+    pub fn send(&mut self, peer: Peer, message: P) {
         let Some(connection) = self.connections.get_mut(&peer) else { return };
-        let stream = connection.stream(message.lane());
-        if !stream.has_queued() {
-            self.unflushed.push(peer);
+        let lane = message.lane();
+        let queued = &mut connection.lane(lane).queued;
+        if queued.is_empty() {
+            self.unflushed.push((peer, lane));
         }
-        stream.queue(message);
+        queued.push(message);
     }
 
-    /// Writes the queued messages. Those for a muted peer are written by the first call after the
-    /// cut heals.
-    pub fn flush(&mut self) {
-        self.unflushed.sort_unstable();
-        self.unflushed.dedup();
-        self.unflushed.retain(|&peer| {
-            let muted = self.endpoint.mutes.has(peer);
-            if !muted && let Some(connection) = self.connections.get_mut(&peer) {
-                connection.flush();
+    /// Fixes the order of the queued messages, and returns the work of writing them, which needs no
+    /// access to the network. Messages for a muted peer are written when the cut heals.
+    pub fn flush(&mut self) -> impl FnOnce() + use<P> {
+        for (peer, lane) in self.unflushed.drain(..) {
+            if let Some(connection) = self.connections.get_mut(&peer) {
+                connection.lane(lane).flush(&mut self.threads, false);
             }
-            muted
-        });
+        }
+        let due = |pair: &mut ThreadPair<P>| take(&mut pair.must_run).then(|| pair.writer.clone());
+        let writers: SmallVec<[_; 8]> = self.threads.iter_mut().filter_map(due).collect();
+        move || writers.iter().for_each(Writer::run)
     }
 
-    /// Closes the connection to `peer`, if there is one, with no [`Arrival::Disconnected`].
+    /// Closes the connection to `peer`, if there is one, with no [`Arrival::Disconnected`]. The peer
+    /// learns of it after the next flush.
     pub fn close(&mut self, peer: Peer) {
         if self.remove(peer) {
             tracing::info!(?peer, "closed the connection");
@@ -231,24 +293,42 @@ impl<P: Payload> Network<P> {
     }
 
     /// Calls `visit` for each peer that is connected or being dialled, with the site in its
-    /// certificate and the bytes sent to it since the last survey.
-    pub fn survey(&mut self, mut visit: impl FnMut(Peer, Option<Site>, u64)) {
+    /// certificate and the bytes sent to it since the last call.
+    pub fn sample_peers(&mut self, mut visit: impl FnMut(Peer, Option<Site>, u64)) {
         for (&peer, Connection { site, heartbeat, data, .. }) in &mut self.connections {
-            visit(peer, *site, take(&mut heartbeat.sent_bytes) + take(&mut data.sent_bytes));
+            visit(peer, *site, heartbeat.sender.take_sent_bytes() + data.sender.take_sent_bytes());
         }
         let unanswered = self.diallers.keys().filter(|peer| !self.connections.contains_key(peer));
         unanswered.for_each(|&peer| visit(peer, None, 0));
     }
 
-    fn adopt(&mut self, Opened { proven, heartbeat, data, compress, in_use }: Opened) {
-        let AuthenticatedPeer { peer, site } = proven;
-        let replacing = self.remove(peer);
+    fn adopt(&mut self, opened: Opened) -> io::Result<()> {
+        let Opened { proven, heartbeat, data, compress, in_use } = opened;
+        let (heartbeat, data) = (Stream::new(heartbeat)?, Stream::new(data)?);
+        let (peer, replacing) = (proven.peer, self.remove(proven.peer));
         let compress = compress && !matches!(self.compression, Compression::Off);
         tracing::info!(?peer, replacing, compress, "connected");
-        let heartbeat =
-            Stream::new(heartbeat, Lane::Heartbeat, false, self.ready.waker(peer, Lane::Heartbeat));
-        let data = Stream::new(data, Lane::Data, compress, self.ready.waker(peer, Lane::Data));
-        self.connections.insert(peer, Connection { site, heartbeat, data, _in_use: in_use });
+        self.last_serial.0 += 1;
+        let (serial, data_thread) = (self.last_serial, self.data_thread_for(peer));
+        let mut open = |lane, stream, thread: usize, compress| {
+            let pair = &mut self.threads[thread];
+            let sender = Arc::new(Sender::new(stream, peer, pair.writer.clone(), compress));
+            pair.poller.add(Receiver::new(proven, serial, lane, sender.clone()));
+            pair.lanes += 1;
+            OpenLane { sender, thread, queued: Vec::new() }
+        };
+        let heartbeat = open(Lane::Heartbeat, heartbeat, CONTROL, false);
+        let data = open(Lane::Data, data, data_thread, compress);
+        let connection = Connection { serial, site: proven.site, heartbeat, data, _in_use: in_use };
+        self.connections.insert(peer, connection);
+        Ok(())
+    }
+
+    /// The pair of threads with the fewest lanes. A witness's messages are small and urgent, so they
+    /// go with the heartbeats.
+    fn data_thread_for(&self, peer: Peer) -> usize {
+        let least_used = (1..self.threads.len()).min_by_key(|index| self.threads[*index].lanes);
+        least_used.filter(|_| !matches!(peer, Peer::Witness(_))).unwrap_or(CONTROL)
     }
 
     fn close_revoked(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
@@ -264,39 +344,12 @@ impl<P: Payload> Network<P> {
         }
     }
 
-    fn receive_on(&mut self, lane: Lane, deliver: &mut impl FnMut(Arrival<P>)) {
-        let mut woken = take(&mut self.woken);
-        self.ready.take(lane, &mut woken);
-        let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
-        for &peer in &woken {
-            let Some(connection) = self.connections.get_mut(&peer) else { continue };
-            let (site, stream) = (connection.site, connection.stream(lane));
-            match stream.receive(share, site, |message| deliver(Arrival::Message(peer, message))) {
-                Ok(()) if stream.has_unsent() => self.unflushed.push(peer),
-                Ok(()) => {}
-                Err(error) => {
-                    log_loss(peer, &error);
-                    self.remove(peer);
-                    deliver(Arrival::Disconnected(peer));
-                }
-            }
-        }
-        self.woken = woken;
-    }
-
     /// Removes the connection to `peer`, and returns whether there was one.
     fn remove(&mut self, peer: Peer) -> bool {
-        let Some(mut connection) = self.connections.remove(&peer) else { return false };
-        if self.endpoint.mutes.has(peer) {
-            // A real partition would hide the close from the peer, so keep the sockets open until
-            // it heals.
-            let mutes = self.endpoint.mutes.clone();
-            tokio::spawn(async move {
-                mutes.lifted(peer).await;
-                drop(connection);
-            });
-        } else {
-            connection.flush();
+        let Some(connection) = self.connections.remove(&peer) else { return false };
+        for mut lane in [connection.heartbeat, connection.data] {
+            lane.flush(&mut self.threads, true);
+            self.threads[lane.thread].lanes -= 1;
         }
         true
     }

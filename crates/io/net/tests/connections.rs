@@ -20,7 +20,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::ClientConfig;
 use twinsite_identity::{Anonymous, Authority, Identity, Role, Terms, server_name};
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
-use twinsite_net::{Arrival, Compression, Network, Options, Revocations};
+use twinsite_net::{Arrival, Compression, Network, Options, Poller, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::wire::message::Lane;
 use twinsite_settings::Cuts;
@@ -54,6 +54,7 @@ fn data(number: u32, len: usize) -> Toy {
 
 struct End {
     network: Network<Toy>,
+    poller: Poller<Toy>,
     revocations: Revocations,
     arrivals: VecDeque<Arrival<Toy>>,
 }
@@ -71,6 +72,7 @@ impl End {
                 cuts_file,
                 compression: Compression::Towards([].into()),
                 revocations: Default::default(),
+                data_threads: 0,
             }),
             address,
         )
@@ -85,6 +87,7 @@ impl End {
             cuts_file: None,
             compression: Compression::Off,
             revocations: Default::default(),
+            data_threads: 0,
         });
         end.network.dial(ACCEPTOR);
         end
@@ -92,17 +95,21 @@ impl End {
 
     fn start(options: Options) -> End {
         let revocations = options.revocations.clone();
-        End { network: Network::start(options).unwrap(), revocations, arrivals: VecDeque::new() }
+        let mut network = Network::start(options).unwrap();
+        End { poller: network.take_pollers().0, network, revocations, arrivals: VecDeque::new() }
     }
 
     async fn next(&mut self) -> Arrival<Toy> {
-        let mut ticks = tokio::time::interval(Duration::from_millis(10));
+        let mut ticks = tokio::time::interval(Duration::from_millis(1));
         let arrival = poll_fn(|cx| {
             while ticks.poll_tick(cx).is_ready() {}
             if self.arrivals.is_empty() {
-                self.network.receive(cx, |arrival| self.arrivals.push_back(arrival));
+                self.network.poll_changes(cx, |arrival| self.arrivals.push_back(arrival));
+                for received in self.poller.receive(Some(Duration::ZERO)) {
+                    self.network.deliver(received, |arrival| self.arrivals.push_back(arrival));
+                }
             }
-            self.network.flush();
+            self.network.flush()();
             self.arrivals.pop_front().map_or(Poll::Pending, Poll::Ready)
         });
         timeout(Duration::from_secs(60), arrival).await.expect("something arrives")
@@ -194,7 +201,7 @@ async fn messages_of_every_size_arrive_in_order() {
     let (mut dialler, mut acceptor) = connected_pair(None).await;
     let sizes = [0, 4096, 40 << 20, 512].into_iter().chain([4096; 3000]);
     let messages: Vec<Toy> = (0..).zip(sizes).map(|(number, len)| data(number, len)).collect();
-    messages.iter().for_each(|message| dialler.network.send(ACCEPTOR, message));
+    messages.iter().for_each(|message| dialler.network.send(ACCEPTOR, message.clone()));
     for message in messages {
         assert!(acceptor.next_beside(&mut dialler).await == Arrival::Message(DIALLER, message));
     }
@@ -203,8 +210,8 @@ async fn messages_of_every_size_arrive_in_order() {
 #[tokio::test]
 async fn a_heartbeat_overtakes_queued_data() {
     let (mut dialler, mut acceptor) = connected_pair(None).await;
-    (0..64).for_each(|number| dialler.network.send(ACCEPTOR, &data(number, 1 << 20)));
-    dialler.network.send(ACCEPTOR, &Toy::Heartbeat(7));
+    (0..64).for_each(|number| dialler.network.send(ACCEPTOR, data(number, 1 << 20)));
+    dialler.network.send(ACCEPTOR, Toy::Heartbeat(7));
     assert!(
         acceptor.next_beside(&mut dialler).await == Arrival::Message(DIALLER, Toy::Heartbeat(7))
     );
@@ -213,13 +220,14 @@ async fn a_heartbeat_overtakes_queued_data() {
 #[tokio::test]
 async fn after_a_close_the_dialler_dials_again_and_nothing_old_arrives() {
     let (mut dialler, mut acceptor) = connected_pair(None).await;
-    dialler.network.send(ACCEPTOR, &data(1, 100));
-    dialler.network.flush();
+    dialler.network.send(ACCEPTOR, data(1, 100));
+    dialler.network.flush()();
     acceptor.network.close(DIALLER);
+    acceptor.network.flush()();
     assert_eq!(dialler.next().await, Arrival::Disconnected(ACCEPTOR));
-    dialler.network.send(ACCEPTOR, &data(2, 100));
+    dialler.network.send(ACCEPTOR, data(2, 100));
     assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
-    dialler.network.send(ACCEPTOR, &data(3, 100));
+    dialler.network.send(ACCEPTOR, data(3, 100));
     assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
     assert_eq!(acceptor.next_beside(&mut dialler).await, Arrival::Message(DIALLER, data(3, 100)));
 }
@@ -232,6 +240,25 @@ async fn a_newer_connection_replaces_the_older() {
     old.expect_both_lanes_closed().await;
     new.send(Toy::Heartbeat(1)).await;
     assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Heartbeat(1)));
+}
+
+#[tokio::test]
+async fn what_was_read_from_a_replaced_connection_is_discarded() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let mut old = Attempt::open(&address, &mut acceptor).await;
+    old.send(Toy::Heartbeat(1)).await;
+    old.send(data(1, 100)).await;
+    // A reader thread has read from both lanes, and waits for its turn.
+    let mut read = Vec::new();
+    while read.len() < 2 {
+        read.extend(acceptor.poller.receive(None));
+    }
+    let mut new = Attempt::open(&address, &mut acceptor).await;
+    for received in read {
+        acceptor.network.deliver(received, |arrival| panic!("{arrival:?} is stale"));
+    }
+    new.send(Toy::Heartbeat(2)).await;
+    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Heartbeat(2)));
 }
 
 #[tokio::test]
@@ -395,7 +422,7 @@ async fn a_peer_that_stops_reading_is_dropped() {
     let (mut acceptor, address) = End::acceptor(None).await;
     let _deaf = Attempt::open(&address, &mut acceptor).await;
     let message = data(0, 1 << 20);
-    (0..300).for_each(|_| acceptor.network.send(DIALLER, &message));
+    (0..300).for_each(|_| acceptor.network.send(DIALLER, message.clone()));
     assert_eq!(acceptor.next().await, Arrival::Disconnected(DIALLER));
 }
 
@@ -409,14 +436,14 @@ async fn a_cut_holds_messages_until_the_heal() {
     // Heartbeats get through until the file has been noticed.
     let mut held = 0;
     loop {
-        acceptor.network.send(DIALLER, &Toy::Heartbeat(held));
+        acceptor.network.send(DIALLER, Toy::Heartbeat(held));
         match timeout(Duration::from_millis(500), dialler.next_beside(&mut acceptor)).await {
             Ok(_) => held += 1,
             Err(_) => break,
         }
         assert!(held < 5_000_000, "the cut never took effect");
     }
-    dialler.network.send(ACCEPTOR, &Toy::Heartbeat(0));
+    dialler.network.send(ACCEPTOR, Toy::Heartbeat(0));
     assert_eq!(
         acceptor.next_beside(&mut dialler).await,
         Arrival::Message(DIALLER, Toy::Heartbeat(0))

@@ -4,7 +4,8 @@ mod common;
 
 use std::task::Context;
 
-use twinsite_net::{Compression, Environment, Network, Options, clock, drive};
+use twinsite_busy_poll::BusyPoll;
+use twinsite_net::{Compression, Driver, Environment, Network, Options, clock};
 use twinsite_protocol::types::ids::{NodeId, Peer};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
@@ -53,16 +54,29 @@ struct Umpire {
     hits: Vec<Instant>,
 }
 
+/// The times of the rounds.
+struct GameOver(Vec<Instant>);
+
+impl From<std::io::Error> for GameOver {
+    fn from(error: std::io::Error) -> GameOver {
+        panic!("{error}")
+    }
+}
+
 impl Environment<Player> for Umpire {
-    type Error = Vec<Instant>;
+    type Error = GameOver;
 
     fn poll_inputs(
         &mut self,
         _: &mut Player,
         _: &mut Context<'_>,
         _: &mut Vec<Instant>,
-    ) -> Result<(), Vec<Instant>> {
-        if self.hits.len() < self.rounds { Ok(()) } else { Err(std::mem::take(&mut self.hits)) }
+    ) -> Result<(), GameOver> {
+        if self.hits.len() < self.rounds {
+            Ok(())
+        } else {
+            Err(GameOver(std::mem::take(&mut self.hits)))
+        }
     }
 
     fn tick(&mut self, inputs: &mut Vec<Instant>) {
@@ -71,6 +85,10 @@ impl Environment<Player> for Umpire {
 
     fn output(&mut self, hit: Instant) {
         self.hits.push(hit);
+    }
+
+    fn end_turn(&mut self) -> impl FnOnce() + use<> {
+        || {}
     }
 }
 
@@ -86,12 +104,14 @@ fn play(me: Peer, listener: Option<std::net::TcpListener>, address: &str) -> Vec
         cuts_file: None,
         compression: Compression::Off,
         revocations: Default::default(),
+        data_threads: 2,
     })
     .unwrap();
     let player = Player { serves: me == SERVER, effects: Vec::new() };
     let rounds = if me == SERVER { ROUNDS } else { usize::MAX };
     let umpire = Umpire { rounds, hits: Vec::new() };
-    let Err(hits) = runtime.block_on(runtime.spawn(drive(player, network, umpire))).unwrap();
+    let driver = Driver::new(player, network, umpire).unwrap();
+    let Err(GameOver(hits)) = runtime.block_on(driver.run(BusyPoll::new(false)));
     hits
 }
 

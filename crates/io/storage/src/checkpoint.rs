@@ -19,13 +19,14 @@ use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
 use crate::journal::{Journal, ReplayPoint, Superblock};
 use crate::marker::FORMAT;
 use crate::recovery::OpenError;
-use crate::store::{FrozenStore, NewSnapshot, Snapshot, Store};
+use crate::store::{Bitmaps, FrozenStore, Map, NewSnapshot, Snapshot, Space, Store};
 
 /// A checkpoint in progress. It is taken in three steps, `begin`, `save` and `finish`, between
 /// which the journal and the store keep working. Only one may be in progress at a time.
 pub struct Checkpoint {
     point: ReplayPoint,
     frozen: FrozenStore,
+    space: Space,
     state: Bytes,
     /// The results of the parts of `save` that have succeeded, which a retry does not repeat.
     new_snapshot: Option<NewSnapshot>,
@@ -37,8 +38,9 @@ pub struct Checkpoint {
 pub(crate) struct Saved<S = Snapshot> {
     pub(crate) point: ReplayPoint,
     pub(crate) snapshot: S,
+    pub(crate) bitmaps: Bitmaps,
     pub(crate) state: Bytes,
-    /// Where the snapshot's map is, if the snapshot has been saved without it.
+    /// Where the map is, if the snapshot and the bitmaps have been saved without it.
     pub(crate) chain: Option<Chain>,
 }
 
@@ -49,8 +51,12 @@ impl Checkpoint {
         Checkpoint::new(journal.begin_checkpoint(lsn), store.begin_checkpoint(), state)
     }
 
-    pub(crate) fn new(point: ReplayPoint, frozen: FrozenStore, state: Bytes) -> Checkpoint {
-        Checkpoint { point, frozen, state, new_snapshot: None, chain: None }
+    pub(crate) fn new(
+        point: ReplayPoint,
+        (frozen, space): (FrozenStore, Space),
+        state: Bytes,
+    ) -> Checkpoint {
+        Checkpoint { point, frozen, space, state, new_snapshot: None, chain: None }
     }
 
     /// Writes the checkpoint to disk. It must not be called while the store [has stale
@@ -58,18 +64,22 @@ impl Checkpoint {
     pub fn save(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
         let new_snapshot = match self.new_snapshot.take() {
             Some(written) => written,
-            None => self.frozen.save(disk)?,
+            None => NewSnapshot::write(disk, &self.frozen, &mut self.space, self.point.geometry())?,
         };
         let snapshot = &*self.new_snapshot.insert(new_snapshot).snapshot;
-        if self.chain.is_none() && !snapshot.is_small() {
+        let map = Map { snapshot, space: &self.space };
+        if self.chain.is_none() && !map.is_small() {
             let FrozenStore { chain: last, snapshot: old, .. } = &self.frozen;
-            self.chain = Some(Chain::save(disk, *last, old, snapshot)?);
+            self.chain = Some(Chain::save(disk, *last, old, map)?);
         }
         disk.sync_folder()?;
         let (point, state, chain) = (self.point, self.state.clone(), self.chain);
         let bare = chain.map(|_| snapshot.without_map());
-        let encoded =
-            Saved { point, snapshot: bare.as_ref().unwrap_or(snapshot), state, chain }.encode();
+        let (snapshot, bitmaps) = match &bare {
+            Some(bare) => (bare, Bitmaps::default()),
+            None => (snapshot, self.space.bitmaps()),
+        };
+        let encoded = Saved { point, snapshot, bitmaps, state, chain }.encode();
         Superblock::record_begun(disk, &point)?;
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
@@ -89,9 +99,11 @@ impl Checkpoint {
         journal.finish_checkpoint(disk)
     }
 
-    pub(crate) fn finish_store(&self, store: &mut Store) {
-        let new_snapshot = self.new_snapshot.as_ref().expect("the checkpoint has been saved");
-        store.finish_checkpoint(new_snapshot, self.chain);
+    /// Returns what is no longer needed, so that the caller can free it outside the store's lock.
+    pub(crate) fn finish_store(self, store: &mut Store) -> impl Sized + use<> {
+        let new_snapshot = self.new_snapshot.expect("the checkpoint has been saved");
+        store.finish_checkpoint(&new_snapshot, self.space, self.chain);
+        (self.frozen, self.state)
     }
 }
 
@@ -117,10 +129,13 @@ impl Saved {
         node: NodeId,
     ) -> Result<Saved, OpenError> {
         let mut saved = Saved::choose(disk, superblock, node)?;
-        if let Some(chain) = &mut saved.chain {
+        if let Some(chain) = saved.chain {
             let steps = chain.load(disk)?.ok_or(OpenError::CorruptCheckpoints)?;
-            let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_valid);
-            saved.snapshot = whole.ok_or(OpenError::NoCheckpoint)?;
+            (saved.snapshot, saved.bitmaps) =
+                saved.snapshot.with_map(&steps).ok_or(OpenError::NoCheckpoint)?;
+            if !saved.is_valid() {
+                return Err(OpenError::NoCheckpoint);
+            }
         }
         Ok(saved)
     }
@@ -164,8 +179,11 @@ impl Saved {
     }
 
     fn decode(encoded: &[u8]) -> Option<Saved> {
-        let checkpoint: Saved = postcard::from_bytes(intact(encoded)?).ok()?;
-        (checkpoint.point.is_valid() && checkpoint.snapshot.is_valid()).then_some(checkpoint)
+        postcard::from_bytes(intact(encoded)?).ok().filter(Saved::is_valid)
+    }
+
+    fn is_valid(&self) -> bool {
+        self.point.is_valid() && self.snapshot.is_valid() && self.bitmaps.are_valid(&self.snapshot)
     }
 }
 

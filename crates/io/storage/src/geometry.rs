@@ -10,7 +10,7 @@ use twinsite_protocol::types::extent::{BLOCK, Piece, SECTOR};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
     /// The size of the ring. Any size works with records of any length, but a small one is slow.
-    /// It also bounds the writes that the store holds in memory.
+    /// It also bounds the writes and the index entries that the store holds in memory.
     pub journal_bytes: u64,
     /// Batches start at multiples of this many bytes, so that none shares a physical sector with
     /// another.
@@ -31,6 +31,11 @@ pub struct Shape {
     /// The size of a zone in blocks. An index page never spans two zones, which bounds the range
     /// that is lost if the page is damaged.
     pub zone_blocks: u64,
+    /// A section of the index that has more pages than this is split, unless they are in one zone.
+    pub section_leaves: usize,
+    /// How many pages one checkpoint writes to merge buffered entries, if it is not forced to write
+    /// more.
+    pub merge_pages: usize,
     /// How many index entries one checkpoint merges into lower layers, beyond those that it adds.
     pub fold_entries: u64,
     /// How many dropped leaves one checkpoint frees.
@@ -48,6 +53,8 @@ impl Geometry {
             segments_per_file: 1 << 20,
             leaf_entries: 256,
             zone_blocks: 1 << 18,
+            section_leaves: 1 << 9,
+            merge_pages: 1 << 10,
             fold_entries: 1 << 15,
             free_leaves: 1 << 10,
         },
@@ -63,6 +70,8 @@ impl Geometry {
             segments_per_file: 5,
             leaf_entries: 3,
             zone_blocks: 8,
+            section_leaves: 3,
+            merge_pages: 1,
             fold_entries: 3,
             free_leaves: 2,
         },
@@ -83,6 +92,12 @@ impl Geometry {
         unit * (3 * partial + u64::from(write.payload() == 0))
     }
 
+    /// The most index entries that may wait in memory to be merged into their pages. A checkpoint
+    /// may copy all of them, so the limit is 32 for each block that half of the ring holds.
+    pub(crate) fn buffered_entries_max(&self) -> u64 {
+        self.journal_bytes / 2 / BLOCK * 32
+    }
+
     pub(crate) fn is_valid(&self) -> bool {
         (SECTOR..=1 << 20).contains(&self.journal_align)
             && self.journal_align.is_multiple_of(SECTOR)
@@ -100,6 +115,8 @@ impl Shape {
             && (1..=256).contains(&self.leaf_entries)
             && (1..=1 << 24).contains(&self.zone_blocks)
             && (1..=1 << 32).contains(&self.fold_entries)
+            && self.section_leaves > 0
+            && self.merge_pages > 0
             && self.free_leaves > 0
     }
 

@@ -36,4 +36,4 @@ pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};
 pub use marker::Owner;
 pub use recovery::{Fold, OpenError, Recovered, recover, recover_as};
-pub use store::{Hole, PendingRead, Store};
+pub use store::{Hole, PendingRead, Store, Usage};

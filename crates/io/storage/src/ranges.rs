@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// A set of numbers, stored as a map from the start of each range to its end. Ranges never overlap
 /// or adjoin.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ranges(BTreeMap<u64, u64>);
 
 impl Ranges {
@@ -44,15 +44,18 @@ impl Ranges {
         self.0.insert(start, end);
     }
 
-    /// Removes `range`, and returns the parts of it that were in the set.
-    pub(crate) fn remove(&mut self, Range { start, end }: Range<u64>) -> Vec<Range<u64>> {
-        let mut removed = Vec::new();
+    /// The part of the set that lies in `range`.
+    pub(crate) fn within(&self, range: &Range<u64>) -> Ranges {
+        let from = self.run_from(range.start).map_or(range.end, |run| run.start.min(range.end));
+        let runs = self.0.range(from..range.end);
+        Ranges(runs.map(|(start, end)| (range.start.max(*start), range.end.min(*end))).collect())
+    }
+
+    pub(crate) fn remove(&mut self, Range { start, end }: Range<u64>) {
         while let Some((&from, &to)) = self.0.range(..end).next_back().filter(|run| *run.1 > start)
         {
             self.0.remove(&from);
             self.0.extend([(from, start), (end, to)].into_iter().filter(|(from, to)| from < to));
-            removed.push(from.max(start)..to.min(end));
         }
-        removed
     }
 }

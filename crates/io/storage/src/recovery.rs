@@ -26,7 +26,7 @@ use crate::disk::{Disk, DiskError, FileId};
 use crate::geometry::Geometry;
 use crate::journal::{Journal, Replay, ReplayPoint, Superblock};
 use crate::marker::{self, Owner};
-use crate::store::{Snapshot, Store};
+use crate::store::{Space, Store};
 
 /// The result of recovery. Everything in it is durable.
 pub struct Recovered<L = DurableState> {
@@ -110,7 +110,7 @@ pub fn recover_as<L: Fold>(
     }
     marker::check_or_format(disk, Owner::Node(node), |disk| {
         Journal::reserve(disk, geometry)?;
-        let mut store = Store::restore(Snapshot::empty(geometry.store), None);
+        let mut store = Store::empty(geometry.store);
         open_incarnation(disk, ReplayPoint::first(geometry, node, seed), &mut store, &L::default())
     })?;
     // A process that was killed may have left writes that are readable but not yet durable.
@@ -119,11 +119,12 @@ pub fn recover_as<L: Fold>(
     disk.sync(FileId::Spill)?;
 
     let superblock = Superblock::read(disk)?;
-    let Saved { point, snapshot, state, chain } = Saved::load(disk, &superblock, node)?;
+    let Saved { point, snapshot, bitmaps, state, chain } = Saved::load(disk, &superblock, node)?;
     let mut durable_state: L = postcard::from_bytes(&state)
         .map_err(|reason| OpenError::Undecodable { lsn: point.lsn, reason })?;
-    let short_files = snapshot.short_files(disk)?;
-    let mut store = Store::restore(snapshot, chain);
+    let space = Space::new(&snapshot, bitmaps);
+    let short_files = space.short_files(disk)?;
+    let mut store = Store::restore(snapshot, space, chain);
     let mut replay = Replay::new(point);
     while let Some((lsn, encoded)) = replay.next_record(disk)? {
         let record = postcard::from_bytes(&encoded);

@@ -5,16 +5,22 @@
 //! expiry time, after which no sequencer accepts it. The gateway reports an error only after that
 //! time, so a write that failed cannot be ordered after a later one.
 //!
+//! Requests wait their turn in the `lane`s of their shard. See [`crate::flow`] for the whole path.
+//!
 //! A gateway whose process was paused may hold writes of hosts that gave up long ago and have since
 //! written the same blocks through another gateway. So it sends no write for a short time after it
-//! resumes, in which its driver finds out which hosts have disconnected.
+//! resumes, in which its driver finds out which hosts have disconnected. The same holds while a thread
+//! that watches hosts' connections is stalled, although the rest of the process runs.
 
 mod job;
+mod lane;
+mod limits;
 mod shard;
 mod shards;
 #[cfg(test)]
 mod tests;
 mod timeout_scan;
+mod write_barriers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,18 +28,21 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use self::job::Jobs;
-pub use self::shard::SEND_DEADLINE;
-use self::shard::{Context, SendOutcome, Shard, WindowWait};
+use self::lane::Waiting;
+use self::limits::Limits;
+use self::shard::{Context, Shard};
 use self::shards::Shards;
 use self::timeout_scan::TimeoutScan;
 use crate::connections::{Change, Connections, Heard};
-use crate::types::class::Class;
-use crate::types::extent::{Extent, Piece, Run};
-use crate::types::fence::{Fenced, FencingToken, SessionChange, SessionNumber};
+use crate::flow::IoLimit;
+use crate::types::extent::{Extent, Piece};
+use crate::types::fence::{FencingToken, SessionChange, SessionNumber};
 use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
 };
 use crate::types::layout::Placement;
+pub use crate::types::outcome::{Failure, Outcome};
+use crate::types::stages::WriteTimes;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
@@ -75,34 +84,22 @@ impl Command {
     fn is_logged(&self) -> bool {
         matches!(self, Command::Write(..) | Command::Session(..))
     }
+
+    /// The bytes of data that the command reads or writes.
+    fn payload(&self) -> u64 {
+        match self {
+            Command::Read(extent) => extent.len,
+            Command::Write(piece, _) => piece.payload(),
+            Command::Map(_) | Command::Session(..) => 0,
+        }
+    }
 }
 
-/// The result of a request that succeeded.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Outcome {
-    /// Data and zeros that cover the extent, in order.
-    Read(Vec<Piece>),
-    /// The write is durable at every member.
-    Written,
-    /// Runs that cover a prefix of the extent.
-    Map(Vec<Run>),
-}
-
-/// Why a request failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Failure {
-    #[error("no current copy serves this site")]
-    Unavailable,
-    #[error("the data failed its checksum and no other copy has it")]
-    Lost,
-    #[error("the volume has been deleted, or the request lies outside it")]
-    OutOfRange,
-    #[error("the node's disk is nearly full")]
-    NoSpace,
-    #[error(transparent)]
-    Fenced(Fenced),
-    #[error("the exclusive volume has too many connections")]
-    TooManySessions,
+/// What an operator's limit applies to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum LimitScope {
+    Volume(VolumeId),
+    Group(GroupId),
 }
 
 /// What the driver tells the gateway.
@@ -112,27 +109,33 @@ pub enum GatewayInput {
     /// driver sends this before the group's first request, and again whenever it changes.
     Placements(GroupId, Vec<Placement>),
     /// A request, and how long it has already waited in the driver. One [`GatewayOutput::Done`]
-    /// answers it within 10 seconds, including that wait. The driver bounds the number of
-    /// outstanding requests.
+    /// answers it within 10 seconds, including that wait. The driver bounds the outstanding
+    /// requests with a [`Budget`](crate::flow::Budget).
     Request(Tag, VolumeAddress, Command, Duration),
     /// The host has disconnected, so the request is not sent again. It is still answered, once it
-    /// can no longer be ordered after a later write.
+    /// can no longer be ordered after a later write. Until then no write to its volume starts.
     Abandon(Tag),
+    /// The driver's thread with this number had passed on all that it knew of its hosts at this
+    /// time. A thread that has said so must repeat it often, because the gateway counts as paused
+    /// while any thread's latest time is more than a lease ago.
+    Awake(usize, Instant),
+    /// The request may have waited far longer than the driver said. It fails unless it has started.
+    Shed(Tag),
+    /// The volume's later writes must wait until all its earlier ones have been answered.
+    Barrier(VolumeId),
+    /// Sets or removes a limit, for the requests that arrive from now on.
+    Limit(LimitScope, IoLimit),
 }
 
 /// What the gateway tells the driver.
 #[derive(Debug)]
 pub enum GatewayOutput {
     Done(Tag, Result<Outcome, Failure>),
+    /// Where the time of a successful write went. Only a sample of the writes is reported.
+    Timed(WriteTimes),
 }
 
 type ShardId = (GroupId, ShardIndex);
-/// Identifies a queue of unsent requests. Each shard has one for each class.
-type QueueId = (ShardId, Class);
-
-fn queues_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = QueueId> {
-    shard.waiting_classes().map(move |class| (id, class))
-}
 
 fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> {
     placements.iter().copied().filter(|placement| placement.shard == shard).collect()
@@ -142,16 +145,18 @@ fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> 
 pub struct Gateway {
     context: Context,
     last_event: Instant,
+    /// The latest [`GatewayInput::Awake`] of each of the driver's threads, and the earliest of these.
+    threads_awake: BTreeMap<usize, Instant>,
+    all_awake: Option<Instant>,
     resuming_until: Instant,
     jobs: Jobs,
     placements: BTreeMap<GroupId, Vec<Placement>>,
     shards: Shards,
     /// The shards that have requests outstanding.
     busy: TimeoutScan<ShardId>,
-    /// The queues that may have something to send.
-    ready: ReadyQueue<QueueId>,
-    /// The queues that wait for room in a window.
-    blocked: BTreeMap<WindowWait, ReadyQueue<QueueId>>,
+    /// The shards that may have something to send.
+    ready: ReadyQueue<ShardId>,
+    limits: Limits,
 }
 
 impl Gateway {
@@ -164,18 +169,19 @@ impl Gateway {
             site,
             writes_from: now + with_drift(REQUEST_LIFE),
             connections: Connections::new(now),
-            windows: BTreeMap::new(),
         };
         Gateway {
             context,
             last_event: now,
+            threads_awake: BTreeMap::new(),
+            all_awake: None,
             resuming_until: now,
             jobs: Jobs::default(),
             placements: BTreeMap::new(),
             shards: Shards::default(),
             busy: TimeoutScan::default(),
             ready: ReadyQueue::default(),
-            blocked: BTreeMap::new(),
+            limits: Limits::default(),
         }
     }
 
@@ -186,17 +192,22 @@ impl Gateway {
     }
 
     fn was_paused(&self, now: Instant) -> bool {
-        now.since(self.last_event) > LEASE
+        now.since(self.last_event) > LEASE || self.all_awake.is_some_and(|at| now.since(at) > LEASE)
+    }
+
+    fn resume(&mut self, now: Instant) {
+        self.resuming_until = now + RESUME_DELAY;
+        self.context.writes_from = self.context.writes_from.max(self.resuming_until);
     }
 
     fn handle_change(&mut self, now: Instant, change: Change) {
         for (id, shard) in self.shards.all() {
             match change {
                 Change::Up(Peer::Node(node)) => shard.watch(&mut self.context, node),
-                Change::Down(Peer::Node(node)) => shard.disconnect(now, &mut self.context, node),
+                Change::Down(Peer::Node(node)) => shard.disconnect(now, node),
                 Change::Up(_) | Change::Down(_) => return,
             }
-            self.ready.extend(queues_of(id, shard));
+            self.ready.extend(shard.has_unsent().then_some(id).into_iter());
         }
     }
 
@@ -214,11 +225,11 @@ impl Gateway {
         match message {
             GroupMessage::Route(route) => shard.set_route(now, node, Some(route)),
             GroupMessage::Reply(request, reply) => {
-                shard.handle_reply(now, &mut self.context, &mut self.jobs, node, request, reply);
+                shard.handle_reply(now, &mut self.jobs, node, request, reply);
             }
             _ => return,
         }
-        self.ready.extend(queues_of(id, shard));
+        self.ready.extend(shard.has_unsent().then_some(id).into_iter());
     }
 
     fn handle_input(&mut self, now: Instant, input: GatewayInput) {
@@ -242,35 +253,35 @@ impl Gateway {
                     );
                     shard
                 });
-                for part in self.jobs.start(tag, command) {
-                    shard.enqueue(now.before(waited), address.volume, part);
-                }
+                let (arrived, volume) = (now.before(waited), address.volume);
+                let serial = self.jobs.open(tag, volume, &command);
+                let due = match command {
+                    Command::Session(..) => Ok(now),
+                    _ => self.limits.reserve(now, arrived, address, command.payload()),
+                };
+                let request = Waiting { tag, serial, volume, command, arrived, due };
+                shard.enqueue(now, &mut self.jobs, request);
                 self.busy.insert(id);
-                self.ready.extend(queues_of(id, shard));
+                self.ready.push(id);
             }
+            GatewayInput::Shed(tag) => self.jobs.shed(tag),
+            GatewayInput::Barrier(volume) => self.jobs.add_barrier(volume),
+            GatewayInput::Limit(scope, limit) => self.limits.set(scope, limit),
             GatewayInput::Abandon(tag) => self.jobs.abandon(tag),
+            GatewayInput::Awake(thread, at) => {
+                self.threads_awake.insert(thread, at);
+                self.all_awake = self.threads_awake.values().min().copied();
+            }
         }
     }
 
     fn handle_tick(&mut self, now: Instant) {
         self.busy.visit(|id| {
             let shard = self.shards.get_mut(id).expect("a busy shard is in use");
-            shard.fail_overdue(now, &mut self.context, &mut self.jobs);
-            self.ready.extend(queues_of(id, shard));
+            shard.fail_overdue(now, &mut self.jobs);
+            self.ready.extend(shard.has_unsent().then_some(id).into_iter());
             shard.is_busy()
         });
-    }
-
-    /// Picks the next queue to send from, starting with those whose window has room again. Queues
-    /// are served round robin, so that a busy shard cannot keep a node's window to itself.
-    fn next_ready(&mut self) -> Option<QueueId> {
-        let mut unblocked = self.blocked.iter_mut().filter(|(it, _)| it.has_room(&self.context));
-        let Some((&wait, waiting)) = unblocked.next() else { return self.ready.pop() };
-        let id = waiting.pop();
-        if waiting.is_empty() {
-            self.blocked.remove(&wait);
-        }
-        id
     }
 }
 
@@ -280,8 +291,7 @@ impl Machine for Gateway {
 
     fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
         if self.was_paused(now) {
-            self.resuming_until = now + RESUME_DELAY;
-            self.context.writes_from = self.context.writes_from.max(self.resuming_until);
+            self.resume(now);
         }
         self.last_event = now;
         let heard = self.context.connections.handle(now, event);
@@ -299,13 +309,9 @@ impl Machine for Gateway {
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
-        while let Some(queue @ (id, class)) = self.next_ready() {
-            let shard = self.shards.get_mut(id).expect("a ready queue belongs to a known shard");
-            match shard.send_batch(now, class, &mut self.context, &mut self.jobs) {
-                SendOutcome::Done => {}
-                SendOutcome::More => self.ready.push(queue),
-                SendOutcome::WindowFull(wait) => self.blocked.entry(wait).or_default().push(queue),
-            }
+        while let Some(id) = self.ready.pop() {
+            let shard = self.shards.get_mut(id).expect("a ready shard is known");
+            shard.send(now, &mut self.context, &mut self.jobs);
         }
         self.context.connections.flush(effects);
         effects.extend(self.jobs.take_answers().map(Effect::Local));

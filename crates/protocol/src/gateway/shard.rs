@@ -1,29 +1,21 @@
 //! A gateway's requests to one shard: which replica gets them, when they are resent, and when they
 //! fail.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::job::{Jobs, Part};
-use super::{Command, Failure};
+use super::lane::{Lane, LaneId, Waiting};
+use super::{Command, Failure, Outcome};
 use crate::connections::Connections;
-use crate::types::class::Class;
+use crate::flow::cost;
+use crate::flow::tuning::{DEADLINE, SEND_DEADLINE};
 use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, Site, VolumeId};
 use crate::types::layout::Placement;
 use crate::types::log::{Origin, RequestId, SessionUpdate, Write};
+use crate::types::stages::WriteTimes;
 use crate::types::time::{Instant, REQUEST_LIFE, with_drift};
-use crate::window::{Window, cost};
-use crate::wire::message::{GroupMessage, PART_MAX, Reply, Request, Route};
-
-/// The latest time after its arrival at which a request is sent. It leaves time for the request to
-/// expire and fail within the promised 10 s.
-pub const SEND_DEADLINE: Duration = Duration::from_millis(8700);
-/// The time after its arrival at which an unanswered request fails.
-const DEADLINE: Duration = Duration::from_millis(9200);
-
-/// A queue whose next request has waited this long is served before the others. With plain round
-/// robin, a queue that built up while the node was faster might never be cleared in time.
-const URGENT_AFTER: Duration = Duration::from_secs(3);
+use crate::wire::message::{GroupMessage, Reply, Request, Route};
 
 /// How long requests wait while no replica of the shard has an open route.
 const NO_ROUTE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -44,48 +36,15 @@ pub(super) struct Context {
     /// No write is sent before this time, which follows a start or a pause.
     pub(super) writes_from: Instant,
     pub(super) connections: Connections,
-    pub(super) windows: BTreeMap<(NodeId, Class), Window>,
 }
 
-impl Context {
-    fn window(&mut self, node: NodeId, class: Class) -> &mut Window {
-        self.windows.entry((node, class)).or_insert_with(Window::for_requests)
-    }
-}
-
-/// Why [`Shard::send_batch`] stopped.
-pub(super) enum SendOutcome {
-    Done,
-    More,
-    WindowFull(WindowWait),
-}
-
-/// What a blocked queue waits for: room in the window of one node and class.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct WindowWait {
-    node: NodeId,
-    class: Class,
-    /// False if the queue has waited for [`URGENT_AFTER`]. Such queues sort first, and so are
-    /// unblocked first.
-    can_wait: bool,
-    /// Whether the shard has nothing in flight, which lets it use the window's reserve.
-    use_reserve: bool,
-}
-
-impl WindowWait {
-    pub(super) fn has_room(self, context: &Context) -> bool {
-        context
-            .windows
-            .get(&(self.node, self.class))
-            .is_none_or(|window| window.has_room_for(self.use_reserve))
-    }
-}
-
-/// A part of a request, from its arrival until it succeeds or fails.
+/// A part of a request, from the start of the request until the part succeeds or fails.
 struct Pending {
     part: Part,
     volume: VolumeId,
+    lane: LaneId,
     arrived: Instant,
+    started: Instant,
     /// The replica that the part was sent to and the time of sending, until that replica answers.
     in_flight: Option<(NodeId, Instant)>,
     /// Until this time a sequencer may still accept a write that was sent.
@@ -95,20 +54,8 @@ struct Pending {
 }
 
 impl Pending {
-    fn payload(&self) -> u64 {
-        match &self.part.command {
-            Command::Read(extent) => extent.len,
-            Command::Write(piece, _) => piece.payload(),
-            Command::Map(_) | Command::Session(..) => 0,
-        }
-    }
-
     fn cost(&self) -> u64 {
-        cost(self.payload())
-    }
-
-    fn class(&self) -> Class {
-        Class::of(self.payload())
+        cost(self.part.command.payload())
     }
 }
 
@@ -126,7 +73,7 @@ pub(super) struct Shard {
     grace_until: Instant,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
-    unsent: [BTreeSet<RequestId>; 2],
+    lanes: [Lane; LaneId::ALL.len()],
 }
 
 impl Shard {
@@ -139,7 +86,7 @@ impl Shard {
             grace_until: now,
             last_id: RequestId(0),
             pending: BTreeMap::new(),
-            unsent: Default::default(),
+            lanes: Default::default(),
         }
     }
 
@@ -154,7 +101,7 @@ impl Shard {
             placements.iter().filter(|placement| placement.site == context.site).count();
         for (node, _) in self.routes.clone() {
             if placements.iter().all(|placement| placement.node != node) {
-                self.disconnect(now, context, node);
+                self.disconnect(now, node);
                 context.connections.release(now, Peer::Node(node));
             }
         }
@@ -177,7 +124,11 @@ impl Shard {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        !self.pending.is_empty()
+        !self.pending.is_empty() || self.has_unsent()
+    }
+
+    pub(super) fn has_unsent(&self) -> bool {
+        self.lanes.iter().any(Lane::has_unsent)
     }
 
     /// Asks `node`, if it has a replica of this shard, to report its route and every change of it.
@@ -202,22 +153,36 @@ impl Shard {
     }
 
     /// Forgets the node's route, and queues the requests that were in flight to it for resending.
-    pub(super) fn disconnect(&mut self, now: Instant, context: &mut Context, node: NodeId) {
+    pub(super) fn disconnect(&mut self, now: Instant, node: NodeId) {
         self.set_route(now, node, None);
         for (id, pending) in &mut self.pending {
             if pending.in_flight.take_if(|(to, _)| *to == node).is_some() {
-                context.window(node, pending.class()).cancel(pending.cost());
-                self.unsent[pending.class()].insert(*id);
+                self.lanes[pending.lane].window.cancel(pending.cost());
+                self.lanes[pending.lane].add_unsent(*id);
             }
         }
     }
 
-    pub(super) fn enqueue(&mut self, arrived: Instant, volume: VolumeId, part: Part) {
-        self.last_id.0 += 1;
-        let (in_flight, failure) = (None, None);
-        let pending = Pending { part, volume, arrived, in_flight, live_until: arrived, failure };
-        self.unsent[pending.class()].insert(self.last_id);
-        self.pending.insert(self.last_id, pending);
+    pub(super) fn enqueue(&mut self, now: Instant, jobs: &mut Jobs, request: Waiting) {
+        let lane = LaneId::of(&request.command);
+        match request.command {
+            // A host must be able to take a volume over from one that floods it.
+            Command::Session(..) => self.start(now, jobs, lane, request),
+            _ => self.lanes[lane].waiting.push(request),
+        }
+    }
+
+    /// Splits a request into parts, which are all sent before its lane starts another.
+    fn start(&mut self, now: Instant, jobs: &mut Jobs, lane: LaneId, request: Waiting) {
+        let Waiting { tag, volume, command, arrived, .. } = request;
+        for part in jobs.start(tag, command) {
+            self.last_id.0 += 1;
+            let (started, live_until, in_flight, failure) = (now, now, None, None);
+            let pending =
+                Pending { part, volume, lane, arrived, started, in_flight, live_until, failure };
+            self.pending.insert(self.last_id, pending);
+            self.lanes[lane].add_unsent(self.last_id);
+        }
     }
 
     /// The most preferred open replica in the gateway's own site, or else in the other site.
@@ -244,61 +209,46 @@ impl Shard {
             || now.since(self.routed_until.max(connections.awake_since())) > NO_ROUTE_TIMEOUT
     }
 
-    /// The classes that have something to send.
-    pub(super) fn waiting_classes(&self) -> impl Iterator<Item = Class> {
-        Class::BOTH.into_iter().filter(|class| !self.unsent[*class].is_empty())
-    }
-
-    /// Sends about [`PART_MAX`] bytes of requests of one class. If the shard is unavailable, it
-    /// fails all the unsent requests of that class instead.
-    pub(super) fn send_batch(
-        &mut self,
-        now: Instant,
-        class: Class,
-        context: &mut Context,
-        jobs: &mut Jobs,
-    ) -> SendOutcome {
-        let Some(target) = self.target() else {
-            if !self.unsent[class].is_empty() && self.is_unavailable(now, &context.connections) {
-                for id in std::mem::take(&mut self.unsent[class]) {
+    /// Sends what the windows allow. If the shard is unavailable, it fails all that is unsent.
+    pub(super) fn send(&mut self, now: Instant, context: &mut Context, jobs: &mut Jobs) {
+        if let Some(target) = self.target() {
+            let may_write = now >= context.writes_from;
+            for lane in LaneId::ALL.into_iter().filter(|lane| may_write || !lane.writes) {
+                while let Some(id) = self.next_to_send(now, jobs, lane) {
+                    self.send_part(now, context, id, target);
+                }
+            }
+        } else if self.is_unavailable(now, &context.connections) {
+            for lane in LaneId::ALL {
+                self.lanes[lane].fail_waiting(jobs, |_, _| true);
+                while let Some(id) = self.lanes[lane].unsent.pop_front() {
                     self.fail(now, jobs, id, Failure::Unavailable);
                 }
             }
-            return SendOutcome::Done;
-        };
-        let mut sent = 0;
-        while let Some(id) = self.next_to_send(now, class, context) {
-            let pending = &self.pending[&id];
-            let use_reserve =
-                self.unsent.iter().map(BTreeSet::len).sum::<usize>() == self.pending.len();
-            if now.since(pending.arrived) > SEND_DEADLINE || !jobs.is_wanted(pending.part.tag) {
-                self.fail(now, jobs, id, Failure::Unavailable);
-            } else if !context.window(target, class).has_room_for(use_reserve) {
-                let can_wait = now.since(pending.arrived) < URGENT_AFTER;
-                return SendOutcome::WindowFull(WindowWait {
-                    node: target,
-                    class,
-                    can_wait,
-                    use_reserve,
-                });
-            } else if sent >= PART_MAX {
-                return SendOutcome::More;
-            } else {
-                sent += self.send(now, context, id, target);
-            }
         }
-        SendOutcome::Done
     }
 
-    fn next_to_send(&self, now: Instant, class: Class, context: &Context) -> Option<RequestId> {
-        let is_write = |id| self.pending[id].part.command.is_logged();
-        self.unsent[class].iter().find(|id| now >= context.writes_from || !is_write(id)).copied()
+    fn next_to_send(&mut self, now: Instant, jobs: &mut Jobs, lane: LaneId) -> Option<RequestId> {
+        while self.lanes[lane].window.has_room(0) {
+            let Some(id) = self.lanes[lane].unsent.pop_front() else {
+                let request = self.lanes[lane].next_to_start(now, jobs)?;
+                self.start(now, jobs, lane, request);
+                continue;
+            };
+            let Pending { part, arrived, started, .. } = &self.pending[&id];
+            if now.since(*arrived) > SEND_DEADLINE {
+                self.lanes[lane].note_missed_deadline(now, started.since(*arrived));
+            } else if jobs.is_wanted(part.tag) {
+                return Some(id);
+            }
+            self.fail(now, jobs, id, Failure::Unavailable);
+        }
+        None
     }
 
-    fn send(&mut self, now: Instant, context: &mut Context, id: RequestId, to: NodeId) -> u64 {
+    fn send_part(&mut self, now: Instant, context: &mut Context, id: RequestId, to: NodeId) {
         let low_water = self.pending.first_key_value().map_or(id, |(oldest, _)| *oldest);
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
-        self.unsent[pending.class()].remove(&id);
         let volume = pending.volume;
         let origin =
             Origin { gateway: context.id, incarnation: context.incarnation, id, low_water };
@@ -322,14 +272,12 @@ impl Shard {
         };
         context.connections.send(Peer::Node(to), self.group, GroupMessage::Request(id, request));
         pending.in_flight = Some((to, now));
-        context.window(to, pending.class()).take(pending.cost());
-        pending.cost()
+        self.lanes[pending.lane].window.take(pending.cost());
     }
 
     pub(super) fn handle_reply(
         &mut self,
         now: Instant,
-        context: &mut Context,
         jobs: &mut Jobs,
         from: NodeId,
         id: RequestId,
@@ -342,10 +290,20 @@ impl Shard {
         };
         let Some(pending) = self.pending.get_mut(&id) else { return };
         let Some((_, sent)) = pending.in_flight.take_if(|(to, _)| *to == from) else { return };
-        context.window(from, pending.class()).complete(pending.cost(), now.since(sent));
+        self.lanes[pending.lane].window.complete(now, pending.cost(), now.since(sent));
         match reply {
             Reply::Done(outcome) => {
                 jobs.finish_part(pending.part.tag, Ok(outcome));
+                self.pending.remove(&id);
+            }
+            Reply::Written(replica) => {
+                if pending.part.sampled {
+                    let (gateway_queue, round_trip) =
+                        (sent.since(pending.arrived), now.since(sent));
+                    let times = WriteTimes { gateway_queue, round_trip, replica };
+                    jobs.report_times(pending.part.tag, times);
+                }
+                jobs.finish_part(pending.part.tag, Ok(Outcome::Written));
                 self.pending.remove(&id);
             }
             // The log refuses every duplicate of this write too, so there is no need to wait for
@@ -355,7 +313,7 @@ impl Shard {
                 self.fail(now, jobs, id, failure);
             }
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
-            Reply::Retry => _ = self.unsent[pending.class()].insert(id),
+            Reply::Retry => self.lanes[pending.lane].add_unsent(id),
         }
     }
 
@@ -363,7 +321,7 @@ impl Shard {
     /// scan reports it.
     fn fail(&mut self, now: Instant, jobs: &mut Jobs, id: RequestId, failure: Failure) {
         let pending = self.pending.get_mut(&id).expect("a request fails once");
-        self.unsent[pending.class()].remove(&id);
+        self.lanes[pending.lane].remove_unsent(id);
         pending.failure = Some(failure);
         if now >= pending.live_until {
             jobs.finish_part(pending.part.tag, Err(failure));
@@ -371,16 +329,17 @@ impl Shard {
         }
     }
 
-    pub(super) fn fail_overdue(&mut self, now: Instant, context: &mut Context, jobs: &mut Jobs) {
+    pub(super) fn fail_overdue(&mut self, now: Instant, jobs: &mut Jobs) {
+        self.lanes.iter_mut().for_each(|lane| lane.fail_overdue(now, jobs));
         let failure_of = |(id, pending): (&RequestId, &Pending)| {
             let overdue = now.since(pending.arrived) > DEADLINE;
             Some((*id, pending.failure.or(overdue.then_some(Failure::Unavailable))?))
         };
         for (id, failure) in self.pending.iter().filter_map(failure_of).collect::<Vec<_>>() {
             if let Some(pending) = self.pending.get_mut(&id)
-                && let Some((node, sent)) = pending.in_flight.take()
+                && let Some((_, sent)) = pending.in_flight.take()
             {
-                context.window(node, pending.class()).complete(pending.cost(), now.since(sent));
+                self.lanes[pending.lane].window.complete(now, pending.cost(), now.since(sent));
             }
             self.fail(now, jobs, id, failure);
         }

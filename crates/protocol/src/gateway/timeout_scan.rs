@@ -2,14 +2,11 @@
 
 use std::hash::Hash;
 
+use crate::flow::tuning::TICKS_PER_SCAN;
 use crate::util::tables::Set;
 
 /// The least number of items that one tick visits, if the scan has that many left.
 const BATCH_MIN: usize = 256;
-
-/// The most ticks that one scan takes. Two scans fit between a request's deadline and the promised
-/// 10 s.
-const TICKS_PER_SCAN: usize = 8;
 
 pub(super) struct TimeoutScan<T> {
     items: Set<T>,

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Roughly how far one shard's copy at the absent site is behind.
+/// Roughly how far one shard's replica at the absent site is behind.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -21,7 +21,7 @@ pub struct Backlog {
     /// The total size of the shard's volumes, in bytes.
     pub protects: u64,
     /// Whether hosts' writes wait for the resync, so that it takes more of the link than is spare.
-    pub pressing: bool,
+    pub blocks_writes: bool,
 }
 
 /// The backlogs of all a group's shards.
@@ -29,8 +29,8 @@ pub struct Backlog {
 pub struct GroupBacklog {
     /// Whether any shard is [`Backlog::waiting`].
     pub waiting: bool,
-    /// Whether any shard is [`Backlog::pressing`].
-    pub pressing: bool,
+    /// Whether [`Backlog::blocks_writes`] is set for any shard.
+    pub blocks_writes: bool,
     /// The most bytes that any one shard has left to copy.
     pub most_left: u64,
     /// The bytes that the shards have left to copy, for each million bytes of their volumes.
@@ -44,7 +44,7 @@ impl GroupBacklog {
         for shard in shards {
             group_backlog.waiting |= shard.is_none_or(|shard| shard.waiting);
             let Some(shard) = shard else { continue };
-            group_backlog.pressing |= shard.pressing;
+            group_backlog.blocks_writes |= shard.blocks_writes;
             group_backlog.most_left = group_backlog.most_left.max(shard.left);
             work += u128::from(if shard.comparing { shard.protects } else { shard.left });
             protects += u128::from(shard.protects);

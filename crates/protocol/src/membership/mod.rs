@@ -1,10 +1,11 @@
-//! Decides which copies are a group's members, by Vertical Paxos with a witness that may lose its
+//! Decides which replicas are a group's members, by Vertical Paxos with a witness that may lose its
 //! state.
 //!
-//! The witness is the proposer, and the copies are the acceptors. The witness **proposes** a
-//! configuration. Each copy named in it **accepts** it, which stops that copy from serving under
-//! the old one. When all have accepted, the witness records that the configuration is **active**,
-//! and only then is it used. Until that moment the witness may drop a proposal for another.
+//! The witness is the proposer, and the replicas are the acceptors. The witness **proposes** a
+//! configuration. Each replica named in it **accepts** it, which stops that replica from serving
+//! under the old one. When all have accepted, the witness records that the configuration is
+//! **active**, and only then is it used. Until that moment the witness may drop a proposal for
+//! another.
 //!
 //! A witness works in a **term**, and decides nothing until a quorum of members has **promised**
 //! that term, and so stopped accepting the proposals of older terms. Each new configuration keeps a
@@ -13,9 +14,9 @@
 //! happened. A witness therefore recovers by starting a new term, whether it has restarted, has an
 //! old or empty disk, or is a standby.
 //!
-//! [`Acceptor`] is a copy's side and [`Proposer`] is the witness's. A copy sends its whole state in
-//! a [`Report`], and the witness sends its own in an [`Announcement`]. Neither side knows of
-//! clocks, logs or connections, so that `tests/membership_model` can explore them exhaustively.
+//! [`Acceptor`] is a replica's side and [`Proposer`] is the witness's. A replica sends its whole
+//! state in a [`Report`], and the witness sends its own in an [`Announcement`]. Neither side knows
+//! of clocks, logs or connections, so that `tests/membership_model` can explore them exhaustively.
 
 mod acceptor;
 mod group_backlog;
@@ -25,91 +26,87 @@ mod rearrange;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::acceptor::{Acceptor, AcceptorStep, Image};
+pub use self::acceptor::{Acceptor, AcceptorStep};
 pub use self::group_backlog::{Backlog, GroupBacklog};
 pub use self::proposer::{Promotion, PromotionRefused, Proposer, StepContext, Timeout, Watermarks};
 pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{Incarnation, NodeId, newtype};
 use crate::types::layout::Placement;
 use crate::types::log::Index;
 use crate::util::tables::SmallVec;
 
 newtype! {
-    /// Numbers the health checks of one term. A copy answers a health check only after a write to
-    /// its disk.
+    /// Numbers the health checks of one term. A replica answers a health check only after a write
+    /// to its disk.
     HealthCheck(u32)
 }
 
-/// A copy's membership state, as sent to a witness. It is sent only once that state is durable.
+/// A replica's membership state, as sent to a witness. It is sent only once that state is durable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub placement: Placement,
     pub incarnation: Incarnation,
     pub promised: Option<Term>,
-    /// Whether the copy's node knows of only one witness, or else has heard a witness decide since
-    /// it started and has promised no other witness since.
+    /// Whether the replica's node knows of only one witness, or else has heard a witness decide
+    /// since it started and has promised no other witness since.
     pub has_sole_witness: bool,
     pub active_config: Option<Config>,
     pub accepted: Option<Config>,
-    pub fitness: Fitness,
+    /// The latest term in which the replica has accepted `accepted` again.
+    pub reaccepted: Option<Term>,
+    pub disk_state: DiskState,
     pub omissions: Omissions,
-    /// Whether the copy is known to have lost journal records that had been durable.
+    /// Whether the replica is known to have lost journal records that had been durable. This is set
+    /// in any state, and not only in [`DiskState::Damaged`].
     pub damaged: bool,
-    /// The end of the copy's log. A trusted member's log grows constantly, so it reports its commit
-    /// index at the last health check instead.
+    /// The end of the replica's log. A trusted member's log grows constantly, so it reports its
+    /// commit index at the last health check instead.
     pub log_point: LogPoint,
-    /// Where the copy's log will end if the admission that it has accepted becomes active.
+    /// Where the replica's log will end if the admission that it has accepted becomes active.
     pub sealed: Option<(Seal, LogPoint)>,
+    /// The last health check that the replica has answered.
     pub answered: HealthCheck,
-    /// The members of the copy's shard that it cannot work with.
+    /// The members of the replica's shard that it cannot work with.
     pub suspects: SmallVec<NodeId>,
-    /// Whether the copy is connected to any of the group's copies at the other site. It finds that
-    /// out only while it has suspects, or some site has only part of the group.
+    /// Whether the replica is connected to any of the group's replicas at the other site. It finds
+    /// that out only while it has suspects, or some site has only part of the group.
     pub reaches_other_site: bool,
-    /// The incarnation of each other member that the copy last worked with.
+    /// The incarnation of each other member that the replica last worked with.
     pub met: SmallVec<(NodeId, Incarnation)>,
-    /// The joiners whose resync from this copy is nearly complete, each with its seal if it has
+    /// The joiners whose resync from this replica is nearly complete, each with its seal if it has
     /// one.
     pub joiners: Vec<(NodeId, Option<Seal>)>,
-    /// The backlog of the resync that this copy feeds at the absent site, if the group has several
-    /// shards.
+    /// The backlog of the resync that this replica is the source of, at the absent site, if the
+    /// group has several shards.
     pub backlog: Option<Backlog>,
-    /// Whether the copy asks to be removed, because its node is shutting down or its disk is full.
+    /// Whether the replica asks to be removed, because its node is shutting down or its disk is
+    /// full.
     pub shutting_down: bool,
-    /// Whether the copy asks to be removed, and its site's hosts would have no stale caches even if
-    /// the whole site left with it.
+    /// Whether the replica asks to be removed, and its site's hosts would have no stale caches even
+    /// if the whole site left with it.
     pub clean_exit: bool,
+    /// The layout that the manager wants, if the configuration does not match it yet.
     pub target: Option<TargetLayout>,
 }
 
-/// How far a copy's disk can be relied on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Fitness {
-    /// The copy's disk is empty.
-    Blank,
-    /// The copy has an image that is known to be old.
-    Stale,
-    /// A member that has restarted, and that nobody has vouched for yet.
-    Unvouched,
-    /// A member whose disk may be old, and that only an operator can vouch for.
-    Doubtful,
-    /// A member that holds every acknowledged write, unless it has been [omitted](Omissions).
-    Trusted,
-}
-
-/// A witness's state for one group, as sent to one copy.
+/// A witness's state for one group, as sent to one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Announcement {
     pub term: Term,
+    /// Whether the witness is connected to every member of its active configuration.
     pub hears_all: bool,
     pub active_config: Option<Config>,
     pub proposal: Option<Config>,
-    /// Whether the term has all the promises that it needs, this copy's included.
+    /// An older term's proposal, which this term will make active once all its members have
+    /// accepted it again.
+    pub inherits: Option<ConfigId>,
+    /// Whether the term has all the promises that it needs, this replica's included.
     pub decides: bool,
     pub health_check: HealthCheck,
-    /// The joiners whose sources should pause writes and seal them.
+    /// The joiners whose sources should freeze their shards and seal them.
     pub sealing: Vec<NodeId>,
     /// The progress of the whole group's resync. It is sent to members while any shard reports a
     /// backlog.
@@ -127,13 +124,13 @@ impl Report {
         self.accepted.as_ref().map(|config| config.id)
     }
 
-    /// Whether the copy is staying and suspects no member. Admitting any other copy would only lead
-    /// to another removal.
+    /// Whether the replica is staying and suspects no member. Admitting any other replica would
+    /// only lead to another removal.
     fn is_fully_connected(&self) -> bool {
         self.suspects.is_empty() && !self.shutting_down
     }
 
     fn is_out(&self) -> bool {
-        matches!(self.fitness, Fitness::Blank | Fitness::Stale)
+        !self.disk_state.is_member()
     }
 }

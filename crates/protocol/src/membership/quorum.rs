@@ -6,9 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fitness, Report};
+use super::Report;
 use crate::mutants::{self, Mutant};
 use crate::types::config::Config;
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{NodeId, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::util::tables::SmallVec;
@@ -44,8 +45,8 @@ impl Omissions {
         (keeps_enough && !keeps_any_of(&self.omitted)) || mutants::active(Mutant::KeepOmitted)
     }
 
-    /// Whether `next` records each of these omissions for the copies that it removes. A promotion
-    /// could otherwise take such a copy for one that has every write from before it left.
+    /// Whether `next` records each of these omissions for the replicas that it removes. A promotion
+    /// could otherwise take such a replica for one that has every write from before it left.
     pub fn are_recorded_in(&self, next: &Config) -> bool {
         self.omitted
             .iter()
@@ -75,6 +76,8 @@ impl Config {
     /// Whether the reports show that `kept` hold every acknowledged write. Each shard needs a trusted
     /// member that was not omitted. If it may have been, it needs a second member to stay with it, and
     /// the word of a trusted member or of two others, since only one of those can have an old disk.
+    /// A damaged log may have lost its record of an omission, so it counts as one of the two only if
+    /// no member is left to hear.
     pub(super) fn is_current_in<'a>(
         &self,
         kept: &[Placement],
@@ -84,15 +87,16 @@ impl Config {
             let kept = || kept.iter().filter(|it| it.shard == member.shard);
             let reports = kept().filter_map(|placement| report(placement.node));
             let trusted: SmallVec<_, 4> =
-                reports.filter(|it| it.fitness == Fitness::Trusted).collect();
+                reports.filter(|it| it.disk_state == DiskState::Trusted).collect();
             let is_cleared_by_two = |node| {
-                let others =
-                    self.members_of(member.shard).filter(|placement| placement.node != node);
-                let reports = others.filter_map(|placement| report(placement.node));
-                let clearing: SmallVec<_, 4> = reports
-                    .filter(|it| !it.is_out() && !it.omissions.omitted.contains(&node))
-                    .collect();
-                clearing.len() >= 2 && clearing.iter().any(|it| !it.damaged)
+                let others = self.members_of(member.shard).filter(|it| it.node != node);
+                let reports: SmallVec<_, 4> = others.map(|it| report(it.node)).collect();
+                let heard = reports.iter().flatten();
+                let clearing =
+                    heard.filter(|it| !it.is_out() && !it.omissions.omitted.contains(&node));
+                let undamaged = clearing.clone().filter(|it| !it.damaged).count();
+                let is_all_heard = reports.iter().all(Option::is_some);
+                undamaged >= 2 || (undamaged == 1 && clearing.count() >= 2 && is_all_heard)
             };
             trusted.len() >= 2
                 || trusted.iter().any(|report| {

@@ -1,5 +1,5 @@
-//! The changes that the manager asks for while all members are healthy: moving copies, adding
-//! shards and changing the preferred site. A copy that replaces another is resynced like any
+//! The changes that the manager asks for while all members are healthy: moving replicas, adding
+//! shards and changing the preferred site. A replica that replaces another is resynced like any
 //! joiner.
 
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ impl TargetLayout {
             .then(|| TargetLayout { prefer: layout.prefer, placements: layout.placements.clone() })
     }
 
-    /// The next step from `base`, if one can be taken. `founder` says whether the copy in a
+    /// The next step from `base`, if one can be taken. `founder` says whether the replica in a
     /// placement is connected and empty.
     pub(super) fn next_step(
         &self,

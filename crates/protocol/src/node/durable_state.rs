@@ -9,21 +9,22 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::damage::LogDamage;
-use super::resync::{DirtyLog, DirtyLogStep, Staging, StagingStep};
-use crate::gateway::Failure;
-use crate::membership::{Acceptor, AcceptorStep, Image};
+use super::resync::{Staging, StagingStep};
+use crate::membership::{Acceptor, AcceptorStep};
+use crate::mutants::{self, Mutant};
+use crate::types::at_risk::AtRisk;
 use crate::types::config::{Config, Timeline};
-use crate::types::extent::Piece;
+use crate::types::disk_state::DiskState;
+use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
 use crate::types::ids::{GroupId, NodeId, VolumeId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
-use crate::types::log::{Applied, Entry, Index, Log, Tail, View, Write};
+use crate::types::log::{Applied, Entry, Index, Log, Tail, View};
+use crate::types::outcome::Failure;
+use crate::types::resync::{BadSectors, Basis, DirtyLog, DirtyLogStep};
 use crate::types::scrub::Rescrub;
-use crate::types::status::Exposure;
 use crate::types::store::{Change, Unencoded};
 use crate::util::tables::{Map, SmallVec};
-use crate::wire::message::Basis;
 use crate::wire::message::QuorumState;
 
 /// One record of the journal.
@@ -33,35 +34,44 @@ pub enum Record {
     Damaged,
     /// Changes nothing, but forces the lazy records before it to be written.
     Flush,
+    /// A group's new layout, and the id of this node.
     Layout(NodeId, Box<Layout>),
     DeleteGroup(GroupId),
-    /// Drops this node's copy of a group that goes on at other nodes.
+    /// Drops this node's replica of a group that goes on at other nodes.
     DropReplica(GroupId),
     Step(GroupId, Step),
     ResyncLimit(ResyncLimit),
 }
 
-/// A record about one copy.
+/// A record about one replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
+    /// Adds an entry to the end of the log.
     Append(Entry),
+    /// Applies the log's entries up to this index.
     Commit(Index),
+    /// Enters a view, with the tail of its opener's log.
     Enter(View, Box<Tail>),
     Acceptor(Box<AcceptorStep>),
-    /// Changes nothing. Writing it shows a witness that the disk works.
+    /// Changes nothing. Once it is durable, the disk is known to work, and every earlier record is
+    /// durable too.
     Probe,
     /// Another member has vouched for a log that was damaged.
     Vouched,
     /// Good sectors from another member, in place of ones that failed their checksum.
     Repair(VolumeId, Vec<Piece>),
+    /// Changes the record of what this absent replica has missed.
     DirtyLog(NodeId, DirtyLogStep),
     /// Replaces the list of members that have been omitted from a view and may not have caught up.
     Omit(SmallVec<NodeId>),
-    /// The copy will offer no further view nonce for a view with this number, nor for a lower one.
+    /// The replica will offer no further view nonce for a view with this number, nor for a lower
+    /// one.
     PromiseView(u32),
     Staging(StagingStep),
     /// The log has turned out to be short of the witness's watermark, so it has lost entries.
     FellShort,
+    /// These sectors failed their checksum, and no other member can read them either.
+    LostEverywhere(VolumeId, Vec<Extent>),
 }
 
 impl Record {
@@ -69,7 +79,7 @@ impl Record {
     /// sync.
     pub fn is_lazy(&self) -> bool {
         match self {
-            Record::Step(_, Step::Commit(_)) => true,
+            Record::Step(_, Step::Commit(_) | Step::LostEverywhere(..)) => true,
             Record::Step(_, Step::DirtyLog(_, step)) => step.is_lazy(),
             _ => false,
         }
@@ -84,13 +94,17 @@ impl Record {
     }
 }
 
-/// Everything that a node's journal records, for all of its copies.
+/// Everything that a node's journal records, for all of its replicas.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DurableState {
     /// Each replica is shared with a checkpoint's snapshot until it next changes.
     replicas: Map<GroupId, Arc<DurableReplica>>,
     /// The deleted groups, kept so that an old catalog cannot bring one back.
     deleted: BTreeSet<GroupId>,
+    /// What each dropped replica had promised and learnt. A later replica of the same group starts
+    /// from it, because this node may be the only one that can tell a witness with an old disk that
+    /// a configuration has been replaced.
+    dropped: BTreeMap<GroupId, Acceptor>,
     pub(super) resync_limit: ResyncLimit,
 }
 
@@ -101,8 +115,8 @@ impl DurableState {
             Record::Damaged => {
                 for durable in self.replicas.values_mut() {
                     let durable = Arc::make_mut(durable);
-                    (durable.damage, durable.rescrub) =
-                        (LogDamage::SinceAcceptance, Rescrub::Wanted);
+                    (durable.damaged, durable.damaged_since_acceptance) = (true, true);
+                    durable.rescrub = Rescrub::Wanted;
                 }
             }
             Record::Flush => {}
@@ -117,16 +131,23 @@ impl DurableState {
                             .any(|placement| placement.node == *node)
                     });
                 }
-                None => self.replicas.extend(
-                    DurableReplica::new(*node, layout).map(|c| (layout.group, Arc::new(c))),
-                ),
+                None => {
+                    let Some(mut durable) = DurableReplica::new(*node, layout) else { return };
+                    if let Some(acceptor) = self.dropped.remove(&layout.group) {
+                        durable.acceptor = acceptor;
+                    }
+                    self.replicas.insert(layout.group, Arc::new(durable));
+                }
             },
             Record::DeleteGroup(group) | Record::DropReplica(group) => {
+                let removed = self.replicas.swap_remove(group);
                 if matches!(record, Record::DeleteGroup(_)) {
                     self.deleted.insert(*group);
+                    self.dropped.remove(group);
+                } else if let Some(durable) = &removed {
+                    self.dropped.insert(*group, durable.acceptor.without_image());
                 }
-                let volumes =
-                    self.replicas.swap_remove(group).map(|durable| durable.log.volumes().clone());
+                let volumes = removed.map(|durable| durable.log.volumes().clone());
                 changes.push(Change::DiscardStaged { group: *group });
                 let volumes = volumes.unwrap_or_default().into_keys();
                 changes.extend(volumes.map(|volume| Change::DropVolume { volume }));
@@ -139,7 +160,7 @@ impl DurableState {
         }
     }
 
-    /// The writes that a copy's image has on top of the store: those of its unapplied log.
+    /// The writes that a replica's image has on top of the store: those of its unapplied log.
     pub fn unapplied(&self, group: GroupId) -> Vec<Change> {
         let mut changes = Vec::new();
         if let Some(mut durable) = self.replica(group).cloned() {
@@ -148,7 +169,7 @@ impl DurableState {
         changes
     }
 
-    /// The volumes that a copy would offer to hosts once its whole log has been applied.
+    /// The volumes that a replica would offer to hosts once its whole log has been applied.
     pub fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
         let Some(mut durable) = self.replica(group).cloned() else { return Vec::new() };
         durable.commit(durable.log.end().index, &mut Vec::new());
@@ -159,12 +180,12 @@ impl DurableState {
         self.replica(group).map(|durable| durable.log.end().index)
     }
 
-    /// Whether a copy's log lets the other members commit without it.
+    /// Whether a replica's log lets the other members commit without it.
     pub fn may_be_omitted(&self, group: GroupId) -> bool {
         self.replica(group).is_some_and(|durable| durable.quorum() != QuorumState::All)
     }
 
-    /// The policy that a copy would put into its log, from all the layouts that it has had.
+    /// The policy that a replica would put into its log, from all the layouts that it has had.
     pub fn wanted_fences(&self, group: GroupId, volume: VolumeId) -> Option<&FencePolicy> {
         let mut wanted = self.replica(group)?.wanted_fences.iter();
         wanted.find(|(id, _)| *id == volume).map(|(_, policy)| policy)
@@ -177,7 +198,9 @@ impl DurableState {
         })
     }
 
-    pub(super) fn is_news(&self, node: NodeId, layout: &Layout) -> bool {
+    /// Whether `layout` must be journalled: it changes a replica's layout, or gives `node` a new
+    /// replica.
+    pub(super) fn is_new_layout(&self, node: NodeId, layout: &Layout) -> bool {
         match self.replicas.get(&layout.group) {
             Some(durable) => {
                 layout.revision >= durable.layout.revision && *layout != durable.layout
@@ -199,7 +222,7 @@ impl DurableState {
     }
 }
 
-/// The durable state of one copy of one shard.
+/// The durable state of one replica of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DurableReplica {
     pub(super) placement: Placement,
@@ -209,14 +232,20 @@ pub(super) struct DurableReplica {
     pub(super) log: Log,
     /// The timeline whose history the log belongs to.
     pub(super) timeline: Timeline,
-    pub(super) damage: LogDamage,
+    /// Whether the log is known to have lost records that had been durable.
+    pub(super) damaged: bool,
+    /// Whether recovery has found such a loss since this replica last accepted a proposal.
+    damaged_since_acceptance: bool,
     pub(super) rescrub: Rescrub,
+    /// The sectors that this replica lacks, and that no member could supply when it was last asked.
+    pub(super) bad_sectors: BadSectors,
     pub(super) at_risk: AtRisk,
-    /// Whether this copy was a member until a promotion left it out.
+    /// Whether this replica was a member until a promotion left it out.
     pub(super) deposed: bool,
-    /// What each absent copy has missed. Boxed, since a tree makes room for eleven at once.
+    /// What each absent replica has missed. The values are boxed, because each node of a `BTreeMap`
+    /// has room for eleven.
     pub(super) dirty_logs: BTreeMap<NodeId, Box<DirtyLog>>,
-    /// The members that are known to have been omitted from a view. Each has a dirty map too.
+    /// The members that are known to have been omitted from a view. Each has a dirty log too.
     pub(super) omitted: SmallVec<NodeId>,
     /// The view number in the last [`Step::PromiseView`].
     pub(super) promised_view: u32,
@@ -224,40 +253,6 @@ pub(super) struct DurableReplica {
     /// The entries that the latest commit refused, for the leader that has to answer them.
     #[serde(skip)]
     pub(super) refused: Vec<(Index, Failure)>,
-}
-
-/// The writes that only this site holds.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct AtRisk {
-    /// While the shard's members lie in one site: the last view in which they did not.
-    after: Option<View>,
-    pub(super) total: Exposure,
-}
-
-impl AtRisk {
-    pub(super) fn is_exposed(&self) -> bool {
-        self.after.is_some()
-    }
-
-    fn count(&mut self, view: View, write: &Write) {
-        if self.after.is_some_and(|safe| view > safe) {
-            self.total.writes += u64::from(write.first);
-            self.total.bytes += write.piece.extent().len;
-        }
-    }
-
-    /// What the total will be once the tail of `log` has been applied.
-    pub(super) fn with_tail_of(mut self, log: &Log) -> Exposure {
-        if self.is_exposed() && log.unapplied().next().is_some() {
-            let mut log = log.clone();
-            while log.committed().index < log.end().index {
-                if let Some(Applied::Write(view, write)) = log.apply_next() {
-                    self.count(view, &write);
-                }
-            }
-        }
-        self.total
-    }
 }
 
 impl DurableReplica {
@@ -272,8 +267,10 @@ impl DurableReplica {
             },
             log: Log::default(),
             timeline: Timeline::default(),
-            damage: LogDamage::None,
+            damaged: false,
+            damaged_since_acceptance: false,
             rescrub: Rescrub::NotNeeded,
+            bad_sectors: BadSectors::default(),
             at_risk: AtRisk::default(),
             deposed: false,
             dirty_logs: BTreeMap::new(),
@@ -288,15 +285,21 @@ impl DurableReplica {
         match step {
             Step::Append(entry) => self.log.append(entry.clone()),
             Step::Commit(index) => self.commit(*index, changes),
-            Step::Enter(view, tail) => self.log.enter(*view, tail),
+            Step::Enter(view, tail) => {
+                self.log.enter(*view, tail);
+                self.bad_sectors.ask_again(&self.log);
+                if mutants::active(Mutant::ForgetLostSectors) {
+                    self.bad_sectors = BadSectors::default();
+                }
+            }
             Step::Acceptor(step) => match &**step {
-                AcceptorStep::Active(config) => self.come_under(config, changes),
+                AcceptorStep::Active(config) => self.activate(config, changes),
                 step @ AcceptorStep::Accept(_) => {
-                    self.damage.accept();
+                    self.damaged_since_acceptance = false;
                     self.acceptor.apply(step);
                 }
                 step @ AcceptorStep::Readmit => {
-                    self.damage.accept();
+                    self.damaged_since_acceptance = false;
                     self.admit_staged(changes);
                     self.acceptor.apply(step);
                     self.omitted.clear();
@@ -304,14 +307,24 @@ impl DurableReplica {
                 step => self.acceptor.apply(step),
             },
             Step::Probe => {}
-            Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAcceptance),
-            Step::Vouched => self.damage = LogDamage::None,
+            Step::FellShort => self.damaged = true,
+            Step::Vouched => (self.damaged, self.damaged_since_acceptance) = (false, false),
             Step::Repair(volume, pieces) => {
                 self.dirty_logs
                     .values_mut()
                     .for_each(|dirty_log| dirty_log.note_repaired(*volume, pieces));
+                pieces.iter().for_each(|it| self.bad_sectors.note_written(*volume, it.extent()));
                 let write = |piece| Change::Write { volume: *volume, piece };
                 changes.extend(pieces.iter().cloned().map(write));
+            }
+            Step::LostEverywhere(volume, extents) => {
+                self.bad_sectors.note_own_loss(*volume, extents);
+                for extent in extents {
+                    self.bad_sectors.confirm(*volume, *extent);
+                    for dirty_log in self.dirty_logs.values_mut() {
+                        dirty_log.bad_sectors.confirm(*volume, *extent);
+                    }
+                }
             }
             Step::DirtyLog(node, step) => {
                 self.dirty_logs.entry(*node).or_default().apply(step, &self.log)
@@ -326,8 +339,24 @@ impl DurableReplica {
         }
     }
 
-    /// Starts a dirty map for a copy that has everything committed so far, unless it has one already.
-    /// If the copy turns out to have less, the resync compares the images instead.
+    /// The state that this disk shows by itself, which is the replica's state when its node starts.
+    pub(super) fn disk_state(&self) -> DiskState {
+        match self.acceptor.disk_state {
+            DiskState::Unverified if self.damaged => DiskState::Damaged,
+            disk_state => disk_state,
+        }
+    }
+
+    /// Notes that the replica has been admitted or promoted, or has founded a shard. That makes up
+    /// for the records that it had lost when it accepted the proposal. It does not make up for
+    /// later losses, which may include this very step and writes that the replica then
+    /// acknowledged.
+    pub(super) fn clear_earlier_damage(&mut self) {
+        self.damaged = self.damaged_since_acceptance;
+    }
+
+    /// Starts a dirty log for a replica that has everything committed so far, unless it has one
+    /// already. If the replica turns out to have less, the resync compares the images instead.
     fn track_writes_missed_by(&mut self, node: NodeId) {
         if self.layout.wants(node) {
             let basis = Basis::Log(self.timeline, self.log.committed());
@@ -340,17 +369,25 @@ impl DurableReplica {
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
             self.dirty_logs.values_mut().for_each(|dirty_log| dirty_log.note_applied(&applied));
+            self.at_risk.note_applied(&applied);
             match applied {
-                Applied::Write(view, write) => {
-                    self.at_risk.count(view, &write);
+                Applied::Write(_, write) => {
+                    self.bad_sectors.note_written(write.volume, write.piece.extent());
                     changes.push(Change::Write { volume: write.volume, piece: write.piece });
                 }
-                Applied::Deleted(volume) => changes.push(Change::DropVolume { volume }),
+                Applied::Deleted(volume) => {
+                    self.bad_sectors.remove_volume(volume);
+                    changes.push(Change::DropVolume { volume });
+                }
                 Applied::Refused(why) => self.refused.push((self.log.committed().index, why)),
-                Applied::Rescrub(node) if node == self.placement.node => {
+                // A pass from an earlier view may have read this replica before its latest damage.
+                Applied::Rescrub(node)
+                    if node == self.placement.node
+                        && self.log.committed().view == self.log.end().view =>
+                {
                     self.rescrub = Rescrub::Running
                 }
-                Applied::Created(_) | Applied::Rescrub(_) => {}
+                Applied::Repeat(..) | Applied::Created(_) | Applied::Rescrub(_) => {}
             }
         }
         if self.rescrub == Rescrub::Running && !self.log.scrub().after_damage {
@@ -359,23 +396,24 @@ impl DurableReplica {
     }
 
     /// Records that `config` is active, and merges the staged layer into the image if `config`
-    /// admits it. A copy that is then a member starts counting what is at risk, and starts a dirty
-    /// map for each copy that has just been removed.
-    fn come_under(&mut self, config: &Config, changes: &mut Vec<Change>) {
+    /// admits it. A replica that is then a member starts counting what is at risk, and starts a
+    /// dirty log for each replica that has just been removed.
+    fn activate(&mut self, config: &Config, changes: &mut Vec<Change>) {
         let mut before = self.acceptor.membership().cloned();
         if self.acceptor.is_admitted_by(config) {
             before.clone_from(&self.acceptor.active_config);
             self.admit_staged(changes);
         }
         if self.acceptor.accepted.as_ref() == Some(config) && self.acceptor.is_founded_by(config) {
-            self.damage.start_afresh();
+            self.clear_earlier_damage();
         }
         self.acceptor.apply(&AcceptorStep::Active(config.clone()));
-        let current = self.acceptor.image == Image::Current;
+        let current = self.acceptor.disk_state.is_member();
         self.deposed = !current
             && (self.deposed
                 || before.as_ref().is_some_and(|it| it.id.timeline != config.id.timeline));
-        // A copy accepts no configuration that keeps a member which it knows to have been omitted.
+        // A replica accepts no configuration that keeps a member which it knows to have been
+        // omitted.
         self.omitted.clear();
         if !current {
             return self.dirty_logs.clear();
@@ -383,13 +421,13 @@ impl DurableReplica {
 
         if std::mem::replace(&mut self.timeline, config.id.timeline) != config.id.timeline {
             self.discard_staged(changes);
-            self.damage.start_afresh();
+            self.clear_earlier_damage();
         }
         let before = before.filter(|before| before.id.timeline == config.id.timeline);
         let shard = self.placement.shard;
         if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before, shard)) {
             let after = config.exposure_of(shard).map(|_| self.log.end().view);
-            self.at_risk = AtRisk { after, total: Exposure::default() };
+            self.at_risk = AtRisk::after(after);
         }
         self.dirty_logs.retain(|node, _| before.is_some() && !config.has(*node));
         let former = before.iter().flat_map(|before| before.members_of(shard));
@@ -405,7 +443,7 @@ mod tests {
     use crate::types::config::Seal;
     use crate::types::ids::{ShardIndex, Site};
     use crate::types::layout::{Resume, WhenStale};
-    use crate::wire::message::StagingId;
+    use crate::types::resync::StagingId;
 
     const GROUP: GroupId = GroupId(0);
     const ME: NodeId = NodeId(0);
@@ -435,7 +473,7 @@ mod tests {
         Record::Step(GROUP, Step::Acceptor(Box::new(step)))
     }
 
-    /// A copy that has resigned takes `steps`, and then `proposal` becomes active.
+    /// A replica that has resigned takes `steps`, and then `proposal` becomes active.
     fn check_fresh_start(steps: &[Record], proposal: Config) {
         let accept = acceptor_record(AcceptorStep::Accept(proposal.clone()));
         for (order, stays_damaged) in
@@ -449,8 +487,8 @@ mod tests {
                 durable_state.apply(&record, &mut Vec::new());
             }
             let durable = durable_state.replica(GROUP).unwrap();
-            assert_eq!(durable.acceptor.image, Image::Current);
-            assert_eq!(durable.damage.exists(), stays_damaged);
+            assert!(durable.acceptor.disk_state.is_member());
+            assert_eq!(durable.damaged, stays_damaged);
         }
     }
 
@@ -475,8 +513,8 @@ mod tests {
                 durable_state.apply(&record, &mut Vec::new());
             }
             let durable = durable_state.replica(GROUP).unwrap();
-            assert_eq!(durable.acceptor.image, Image::Current);
-            assert_eq!(durable.damage.exists(), stays_damaged);
+            assert!(durable.acceptor.disk_state.is_member());
+            assert_eq!(durable.damaged, stays_damaged);
         }
     }
 
@@ -498,5 +536,59 @@ mod tests {
         let mut proposal = Config::first(&layout());
         proposal.id.timeline = Timeline { promotions: 1, ..proposal.id.timeline };
         check_fresh_start(&[], proposal);
+    }
+
+    #[test]
+    fn a_pass_from_before_the_damage_does_not_make_up_for_it() {
+        let mut durable_state = DurableState::default();
+        let step = |step| Record::Step(GROUP, step);
+        let mut take = |records: &[Record]| {
+            records.iter().for_each(|record| durable_state.apply(record, &mut Vec::new()));
+            let durable = durable_state.replica(GROUP).unwrap();
+            (durable.rescrub, Box::new(durable.log.tail().clone()))
+        };
+        let pass =
+            [Entry::Rescrub(ME), Entry::Scrubbed(Box::default())].map(|it| step(Step::Append(it)));
+        take(&[Record::Layout(ME, Box::new(layout())), Record::Damaged]);
+        take(&pass);
+        // The replica has answered the pass, but crashes before the commit is durable.
+        let (_, tail) = take(&[Record::Damaged]);
+        let enter = step(Step::Enter(View { number: 1, ..View::default() }, tail));
+        assert_eq!(take(&[enter, step(Step::Commit(Index(2)))]).0, Rescrub::Wanted);
+        take(&pass);
+        assert_eq!(take(&[step(Step::Commit(Index(4)))]).0, Rescrub::NotNeeded);
+    }
+
+    /// The message with which a founding member stops when it takes `steps`.
+    fn broken_invariant(steps: &[Step]) -> String {
+        let take_steps = || {
+            let mut durable = DurableReplica::new(ME, &layout()).unwrap();
+            steps.iter().for_each(|step| durable.apply_checked(step, &mut Vec::new()));
+        };
+        let panic = std::panic::catch_unwind(std::panic::AssertUnwindSafe(take_steps)).unwrap_err();
+        panic.downcast_ref::<&str>().unwrap().to_string()
+    }
+
+    #[test]
+    fn a_step_that_breaks_an_invariant_stops_the_node() {
+        let acceptor = |step| Step::Acceptor(Box::new(step));
+        let first = Config::first(&layout());
+        let promise = acceptor(AcceptorStep::Promise(first.id.term));
+        let resign = acceptor(AcceptorStep::Resign);
+        let begin = StagingStep::Begin { id: StagingId(1), committed: Index(0) };
+        for (steps, invariant) in [
+            (vec![resign, Step::Append(Entry::Rescrub(ME))], "only a member appends"),
+            (vec![Step::Commit(Index(1))], "only entries in the log"),
+            (vec![Step::Enter(View::default(), Box::default())], "views in ascending order"),
+            (vec![Step::Staging(begin)], "never resynced"),
+            (vec![Step::Omit([ME].into_iter().collect())], "never omits itself"),
+            (vec![promise.clone(), promise], "higher than the last"),
+            (vec![acceptor(AcceptorStep::Accept(first.clone()))], "after it has promised"),
+            (vec![acceptor(AcceptorStep::Active(first))], "newer than the last"),
+            (vec![acceptor(AcceptorStep::Readmit)], "only if it is out"),
+        ] {
+            let message = broken_invariant(&steps);
+            assert!(message.contains(invariant), "{message}");
+        }
     }
 }

@@ -15,8 +15,8 @@ pub struct NodeOptions {
 }
 
 newtype! {
-    /// Counts the [`NodeOutput::GiveUp`]s of one run.
-    GiveUpId(u64)
+    /// Counts the [`NodeOutput::SaveDiverged`]s of one run.
+    DivergedSaveId(u64)
 }
 
 /// What the driver tells a node, apart from ticks and network events.
@@ -35,7 +35,7 @@ pub enum NodeInput {
     CheckpointDue,
     /// Whether the disk is full or has been stuck for [`crate::types::time::DISK_TIMEOUT`].
     DiskStalled(bool),
-    /// The process is about to stop. The other copies take over without waiting out any lease:
+    /// The process is about to stop. The other replicas take over without waiting out any lease:
     /// see [`Node::has_handed_over`](super::Node::has_handed_over).
     Shutdown,
     /// The node's resync limit, from the manager. The node journals it.
@@ -49,8 +49,8 @@ pub enum NodeInput {
     /// that it keeps the space that a deletion or a restart needs. It leaves the groups that can go
     /// on without it.
     Full(bool),
-    /// The diverged blocks of every [`NodeOutput::GiveUp`] up to this one are durable.
-    DivergedSaved(GiveUpId),
+    /// The diverged blocks of every [`NodeOutput::SaveDiverged`] up to this one are durable.
+    DivergedSaved(DivergedSaveId),
 }
 
 /// What a node asks of its driver, apart from network operations.
@@ -60,7 +60,7 @@ pub enum NodeOutput {
     Journal(Lsn, Record),
     Store(StoreOp),
     /// Keep these diverged blocks for the operator. The same block may come twice.
-    GiveUp(GiveUpId, Diverged),
+    SaveDiverged(DivergedSaveId, Diverged),
     /// The order to delete this group was accepted, so the blocks kept from it can go too.
     GroupDeleted(GroupId),
     /// An order about this group has been ignored.

@@ -1,16 +1,16 @@
 //! A storage node.
 //!
 //! The node's durable state is the [`DurableState`], which changes only by journal [`Record`]s.
-//! Each copy in it also has a volatile `Replica`. All replicas use one `Shared`, which holds the
+//! Each replica in it also has a volatile `Replica`. All replicas use one `Shared`, which holds the
 //! connections, the journal and the write windows.
 //!
 //! Handling an event mostly just records it and marks the replicas that it affects.
 //! [`Machine::poll`] then advances each marked replica, so that a batch of events costs one round
 //! of acknowledgements.
 
-mod damage;
 mod durable_state;
 mod interface;
+mod invariants;
 mod other_shards;
 mod peers;
 mod proposer_client;
@@ -18,16 +18,18 @@ mod replica;
 mod resync;
 mod shared;
 mod shutdown;
+mod traffic;
 mod view;
 
 use std::time::Duration;
 
 pub use self::durable_state::{DurableState, Record, Step};
-pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
+pub use self::interface::{DivergedSaveId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-pub use self::resync::{DirtyLogStep, DirtyMap, Diverged, ReplicaSnapshot, StagingStep};
+pub use self::resync::{Diverged, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
+use self::traffic::TrafficCounter;
 use crate::connections::{Change, Heard};
 use crate::machine::GROUPS_PER_POLL;
 use crate::mutants::{self, Mutant};
@@ -35,6 +37,7 @@ use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::Instant;
+use crate::types::traffic::TrafficSample;
 use crate::util::tables::{Map, Set};
 use crate::wire::message::{GroupMessage, Reply, ResyncMessage, Route};
 use crate::{Effect, Event, Machine};
@@ -44,13 +47,14 @@ use crate::{Effect, Event, Machine};
 /// the last, and keeps the work in progress in the CPU's caches.
 const TIMERS_PER_TICK: usize = 2048;
 
-/// The state machine of a storage node, which holds copies of shards for many groups.
+/// The state machine of a storage node, which holds replicas of shards for many groups.
 pub struct Node {
     durable_state: DurableState,
     replicas: Map<GroupId, Box<Replica>>,
     shared: Shared,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
+    traffic: TrafficCounter,
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
 }
@@ -64,6 +68,7 @@ impl Node {
             replicas: Map::default(),
             shared,
             changed: Set::default(),
+            traffic: TrafficCounter::new(now),
             shutdown: None,
         };
         node.wake_all(now);
@@ -90,6 +95,11 @@ impl Node {
         changes
     }
 
+    /// The gateways' requests since the last call, by volume.
+    pub fn take_traffic(&mut self, now: Instant) -> TrafficSample {
+        self.traffic.take(now)
+    }
+
     fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {
         Some(self.replicas.get(&group)?.status(
             now,
@@ -110,12 +120,16 @@ impl Node {
         both.is_some_and(|(replica, durable)| replica.awaits_handover(durable))
     }
 
-    /// Creates the replica for `group` if the node has a copy without one, and makes it reconcile.
+    /// Creates the replica for `group` if the node has a replica without one, and makes it
+    /// reconcile.
     fn wake(&mut self, now: Instant, group: GroupId) {
-        if self.durable_state.replica(group).is_some() && !self.replicas.contains_key(&group) {
-            self.replicas
-                .insert(group, Box::new(Replica::new(&mut self.shared, self.shutdown.is_some())));
-            self.with(now, group, Replica::meet_peers);
+        if let Some(durable) = self.durable_state.replica(group)
+            && !self.replicas.contains_key(&group)
+        {
+            let replica =
+                Replica::new(&mut self.shared, durable.disk_state(), self.shutdown.is_some());
+            self.replicas.insert(group, Box::new(replica));
+            self.with(now, group, Replica::refresh_peers);
         }
         self.touch(now, group, |replica, _| replica.request_reconcile());
     }
@@ -159,8 +173,10 @@ impl Node {
                     self.shared.resync.lose(node);
                 }
                 for (group, replica) in &mut self.replicas {
-                    let durable =
-                        self.durable_state.replica_mut(*group).expect("a replica without a copy");
+                    let durable = self
+                        .durable_state
+                        .replica_mut(*group)
+                        .expect("a replica without durable state");
                     let mut cx = Cx { now, group: *group, durable, shared: &mut self.shared };
                     if replica.handle_change(&mut cx, change) {
                         self.changed.insert(*group);
@@ -175,6 +191,9 @@ impl Node {
         if matches!(&message, GroupMessage::Resync(_, message) if matches!(**message, ResyncMessage::Chunk { .. }))
         {
             self.shared.connections.send(peer, group, GroupMessage::Receipt);
+        }
+        if let (Peer::Gateway(_), GroupMessage::Request(_, request)) = (peer, &message) {
+            self.traffic.count(&self.durable_state, group, request);
         }
         let known = self.replicas.contains_key(&group);
         match (peer, message) {
@@ -272,7 +291,7 @@ impl Node {
     }
 
     fn follow(&mut self, now: Instant, layout: Layout) {
-        if self.durable_state.is_news(self.shared.id, &layout) {
+        if self.durable_state.is_new_layout(self.shared.id, &layout) {
             let group = layout.group;
             self.record(Record::Layout(self.shared.id, Box::new(layout)));
             self.wake(now, group);
@@ -297,7 +316,7 @@ impl Node {
         {
             return Err(OrderRefused::GroupNotEmpty(*live));
         }
-        self.with(now, group, Replica::dissolve);
+        self.with(now, group, Replica::close);
         self.replicas.swap_remove(&group);
         self.record(Record::DeleteGroup(group));
         Ok(())
@@ -309,7 +328,7 @@ impl Node {
             replica.may_be_dropped(cx).then(|| cx.durable.layout.clone())
         });
         if let Some(layout) = redundant.flatten() {
-            self.with(now, group, Replica::dissolve);
+            self.with(now, group, Replica::close);
             self.replicas.swap_remove(&group);
             self.record(Record::DropReplica(group));
             // The node may have been given another placement in the same group.
@@ -355,7 +374,10 @@ impl Machine for Node {
                 self.handle_input(now, input);
                 self.handle_changes(now);
             }
-            None => {}
+            None => {
+                let Shared { touched, awaiting_echo, .. } = &mut self.shared;
+                touched.extend(std::iter::from_fn(|| awaiting_echo.pop()));
+            }
         }
     }
 
@@ -363,11 +385,16 @@ impl Machine for Node {
         while let Some(group) = self.shutdown.as_mut().and_then(|it| it.begin_next(now)) {
             self.touch(now, group, |replica, _| replica.begin_shutdown());
         }
+        for admission in &mut self.shared.admissions {
+            admission.follow(now, self.shared.resync.probe_rtt);
+        }
         for _ in 0..GROUPS_PER_POLL {
             let Some(group) = self.shared.touched.pop() else { break };
             self.advance(now, group);
         }
-        while let Some((group, class)) = self.shared.writes.next_turn(now) {
+        while let Some((group, class)) =
+            self.shared.admissions.iter_mut().find_map(|it| it.next_turn(now))
+        {
             self.with(now, group, |replica, cx| replica.admit_writes(cx, class));
         }
         while let Some(group) = self.shared.resync.next_turn(now) {

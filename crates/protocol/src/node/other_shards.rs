@@ -1,7 +1,7 @@
-//! Connections to the copies of a group's other shards.
+//! Connections to the replicas of a group's other shards.
 //!
-//! Shards have nothing to say to one another while one site has them all, so these
-//! connections are opened only when they are needed.
+//! A replica uses them to find out whether it can reach the other site. That matters only if the
+//! group may come to need both sites, so they are opened only then.
 
 use super::shared::Cx;
 use crate::types::ids::{NodeId, Peer};
@@ -14,8 +14,8 @@ pub(super) struct OtherShards {
 }
 
 impl OtherShards {
-    /// Connects to every copy of the other shards if that is `needed`, and otherwise to none. Of each
-    /// pair the node with the lower id dials, so both must see the need.
+    /// Connects to every replica of the other shards if that is `needed`, and otherwise to none. Of
+    /// each pair the node with the lower id dials, so both must see the need.
     pub(super) fn connect(&mut self, cx: &mut Cx, needed: bool) {
         let (me, config) = (cx.durable.placement, cx.durable.acceptor.active_config.as_ref());
         let mut placements = SmallVec::new();

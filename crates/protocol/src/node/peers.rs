@@ -1,4 +1,4 @@
-//! What a replica knows of the other copies of its shard: their status, the leases that they may
+//! What a replica knows of the other replicas of its shard: their status, the leases that they may
 //! hold, and which of them it suspects of having failed.
 
 use std::time::Duration;
@@ -13,36 +13,39 @@ use crate::util::tables::SmallVec;
 use crate::wire::message::{MemberState, PeerStatus, Reached, Readiness, ViewNonce};
 
 /// How long a member may be silent or unconfirmed before it is suspected.
-const SUSPICION: Duration = Duration::from_secs(1);
+const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 
 /// How long a member may be unable to reach a third member before it is suspected. This is longer
-/// than [`SUSPICION`], so that those two report each other first.
-const SUSPICION_OF_BLOCKED: Duration = Duration::from_secs(3);
+/// than [`SUSPECT_AFTER`], so that those two report each other first.
+const SUSPECT_BLOCKED_AFTER: Duration = Duration::from_secs(3);
 
 /// How much longer a member is given if only the path to it seems to be at fault. Networks delay a
 /// flow for a second now and then, and this covers the heartbeats before that and the redialling
-/// after. No extra time is given when the whole link is lost, since a stampede may follow.
-const BLIP: Duration = Duration::from_millis(400);
+/// after. No extra time is given when the whole link is lost, since thousands of groups may then
+/// have to fail over.
+const PATH_FAULT_GRACE: Duration = Duration::from_millis(400);
 
-/// What a replica knows of one other copy of its shard.
+/// What a replica knows of one other replica of its shard.
 pub(super) struct PeerReplica {
     pub(super) placement: Placement,
     /// The peer's latest status on the present connection.
     pub(super) peer_status: Option<PeerStatus>,
+    /// How far the peer last said that its log had got, and in which view.
     pub(super) reached: Option<(View, Reached)>,
     /// The view nonce that the peer used for the last view that we entered with it.
-    pub(super) spent: Option<ViewNonce>,
+    pub(super) used_view_nonce: Option<ViewNonce>,
     /// The peer's incarnation when we last heard from it as a member.
     met: Option<Incarnation>,
-    /// Whether, since this node started, it has heard from the peer while that had no proposal
-    /// accepted.
-    pub(super) was_heard_unbound: bool,
+    /// Whether this incarnation has had a status from the peer in which the peer had no accepted
+    /// proposal pending.
+    pub(super) was_heard_without_proposal: bool,
     /// When the leases that the peer held in our last view run out.
     leased_until: Instant,
-    /// When the peer and this copy last became members together. Trouble before that does not
-    /// count.
-    fellow_since: Instant,
-    troubled_since: Option<Instant>,
+    /// When the peer and this replica last became members together. Time before that does not count
+    /// towards suspecting it.
+    members_together_since: Instant,
+    /// Since when the peer has been silent, unconfirmed or unable to reach another member.
+    unwell_since: Option<Instant>,
     /// Since when the peer has been reporting that its disk is full.
     pub(super) full_since: Option<Instant>,
 }
@@ -53,13 +56,13 @@ impl PeerReplica {
             placement,
             peer_status: None,
             reached: None,
-            spent: None,
+            used_view_nonce: None,
             met: None,
-            was_heard_unbound: false,
-            // For all we know, our last run gave a lease just before it ended.
+            was_heard_without_proposal: false,
+            // This node's previous incarnation may have given a lease just before it ended.
             leased_until: now + with_drift(LEASE),
-            fellow_since: now,
-            troubled_since: None,
+            members_together_since: now,
+            unwell_since: None,
             full_since: None,
         }
     }
@@ -81,12 +84,14 @@ impl PeerReplica {
     /// The peer's view nonce, unless a view has used it.
     pub(super) fn fresh_view_nonce(&self) -> Option<ViewNonce> {
         let view_nonce = self.peer_status.as_ref()?.view_nonce;
-        self.spent.is_none_or(|spent| view_nonce.supersedes(spent)).then_some(view_nonce)
+        self.used_view_nonce
+            .is_none_or(|used_view_nonce| view_nonce.supersedes(used_view_nonce))
+            .then_some(view_nonce)
     }
 
     /// When the peer can no longer be serving in our last view. A peer that has sent a new view
     /// nonce has left that view, and so has handed its leases back.
-    pub(super) fn fenced_at(&self) -> Instant {
+    pub(super) fn leases_expire_at(&self) -> Instant {
         if self.fresh_view_nonce().is_some() { Instant::default() } else { self.leased_until }
     }
 
@@ -96,44 +101,51 @@ impl PeerReplica {
 
     pub(super) fn hear(&mut self, now: Instant, peer_status: PeerStatus) {
         self.full_since = peer_status.full.then(|| self.full_since.unwrap_or(now));
-        self.was_heard_unbound |= !peer_status.has_accepted;
+        self.was_heard_without_proposal |= !peer_status.has_accepted;
         if matches!(peer_status.member_state, MemberState::Member { .. }) {
             self.met = Some(peer_status.view_nonce.incarnation);
         }
         self.peer_status = Some(peer_status);
     }
 
-    pub(super) fn lose(&mut self) {
-        (self.peer_status, self.reached, self.spent) = (None, None, None);
+    pub(super) fn handle_disconnect(&mut self) {
+        (self.peer_status, self.reached, self.used_view_nonce) = (None, None, None);
     }
 
+    /// Whether the peer is out, or has been unwell for long enough to be reported to the witness.
     fn is_suspect(&mut self, cx: &mut Cx, config: &Config) -> bool {
         let grace = match self.member_state(config) {
             Some(MemberState::Out) => return true,
-            Some(MemberState::Member { readiness: Readiness::Blocked, .. }) => SUSPICION_OF_BLOCKED,
+            Some(MemberState::Member { readiness: Readiness::Blocked, .. }) => {
+                SUSPECT_BLOCKED_AFTER
+            }
             Some(MemberState::Member { .. }) => {
-                self.troubled_since = None;
+                self.unwell_since = None;
                 return false;
             }
-            Some(MemberState::Unconfirmed) | None => SUSPICION,
+            Some(MemberState::Unconfirmed) | None => SUSPECT_AFTER,
         };
         let connections = &cx.shared.connections;
         let onset = match connections.is_up(self.id()) {
             true => cx.now,
             false => connections.silent_since(self.id()),
         };
-        let since = *self.troubled_since.get_or_insert(onset.max(self.fellow_since));
+        let since = *self.unwell_since.get_or_insert(onset.max(self.members_together_since));
         let due = since.max(connections.awake_since()) + grace;
-        cx.has_passed(due) && (!self.may_be_a_blip(cx) || cx.has_passed(due + BLIP))
+        cx.has_passed(due)
+            && (!self.only_path_seems_faulty(cx) || cx.has_passed(due + PATH_FAULT_GRACE))
     }
 
-    fn may_be_a_blip(&self, cx: &Cx) -> bool {
+    /// Whether the peer went silent, instead of closing its connection, while the rest of its site
+    /// is still reachable.
+    fn only_path_seems_faulty(&self, cx: &Cx) -> bool {
         let site = self.placement.site;
         cx.shared.connections.went_silent(self.id())
             && (site == cx.durable.placement.site || cx.shared.hears_a_node_at(site))
     }
 }
 
+/// The other replicas of the shard: its members, and those that the layout places.
 #[derive(Default)]
 pub(super) struct PeerReplicas {
     all: Vec<PeerReplica>,
@@ -150,7 +162,7 @@ impl PeerReplicas {
         let placements: Vec<_> =
             members.chain(others).filter(|placement| placement.node != me.node).collect();
 
-        self.part_with(cx, |peer| !placements.contains(&peer.placement));
+        self.remove_where(cx, |peer| !placements.contains(&peer.placement));
         let known = self.all.len();
         for placement in placements {
             if self.get(placement.node).is_none() {
@@ -164,7 +176,7 @@ impl PeerReplicas {
         self.all[known..].iter().map(|peer| peer.placement.node).collect()
     }
 
-    pub(super) fn part_with(&mut self, cx: &mut Cx, leaves: impl Fn(&PeerReplica) -> bool) {
+    pub(super) fn remove_where(&mut self, cx: &mut Cx, leaves: impl Fn(&PeerReplica) -> bool) {
         for peer in self.all.extract_if(.., |peer| leaves(peer)) {
             if peer.placement.node > cx.durable.placement.node {
                 cx.shared.connections.release(cx.now, peer.id());
@@ -192,7 +204,7 @@ impl PeerReplicas {
     }
 
     /// Notes the leases outstanding as a view ends. Later ones do not cover that view.
-    pub(super) fn close_leases(&mut self, cx: &Cx) {
+    pub(super) fn note_outstanding_leases(&mut self, cx: &Cx) {
         for peer in &mut self.all {
             peer.leased_until =
                 peer.leased_until.max(cx.shared.connections.granted_until(peer.id()));
@@ -200,23 +212,25 @@ impl PeerReplicas {
     }
 
     /// When the members that `proposal` removes from `config` can no longer serve.
-    pub(super) fn fenced_at(&self, config: &Config, proposal: &Config) -> Instant {
+    pub(super) fn leases_expire_at(&self, config: &Config, proposal: &Config) -> Instant {
         let removed = self.members(config).filter(|peer| !proposal.has(peer.placement.node));
-        removed.map(PeerReplica::fenced_at).max().unwrap_or_default()
+        removed.map(PeerReplica::leases_expire_at).max().unwrap_or_default()
     }
 
+    /// The incarnation in which each other member was last heard from as a member.
     pub(super) fn met(&self, config: &Config) -> SmallVec<(NodeId, Incarnation)> {
         self.members(config).filter_map(|peer| Some((peer.placement.node, peer.met?))).collect()
     }
 
-    /// Called just before the configuration changes. A peer that is not yet a fellow member has its
-    /// earlier trouble forgotten.
-    pub(super) fn turn_over(&mut self, cx: &Cx) {
-        let fellow = |peer: &PeerReplica| {
+    /// Restarts the timers of suspicion for the peers that are not members together with this
+    /// replica. It is called just before the configuration changes, so that a joiner is not
+    /// suspected for its time away.
+    pub(super) fn reset_suspicion_of_non_members(&mut self, cx: &Cx) {
+        let is_member = |peer: &PeerReplica| {
             cx.membership().is_some_and(|config| config.has(peer.placement.node))
         };
-        for peer in self.all.iter_mut().filter(|peer| !fellow(peer)) {
-            (peer.fellow_since, peer.troubled_since) = (cx.now, None);
+        for peer in self.all.iter_mut().filter(|peer| !is_member(peer)) {
+            (peer.members_together_since, peer.unwell_since) = (cx.now, None);
         }
     }
 
@@ -225,6 +239,7 @@ impl PeerReplicas {
         down.map(|peer| peer.placement.node).collect()
     }
 
+    /// The members that this replica reports to the witness as failed.
     pub(super) fn suspects(&mut self, cx: &mut Cx, config: &Config) -> SmallVec<NodeId> {
         let members = self.all.iter_mut().filter(|peer| config.has(peer.placement.node));
         let mut suspects: SmallVec<_> = members

@@ -18,39 +18,45 @@ use crate::types::time::Instant;
 use crate::util::tables::{SmallMap, SmallVec};
 use crate::wire::message::{GroupMessage, Progress};
 
-/// How long our witness may be silent before we also turn to the others.
-const SILENCE: Duration = Duration::from_secs(1);
+/// How long the promised witness may be silent before the replica also reports to the standbys.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long our witness may be connected but unable to decide before we also turn to the others.
-const INDECISION: Duration = Duration::from_secs(3);
+/// How long the promised witness may be connected but unable to decide before the replica also
+/// reports to the standbys.
+const INDECISION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How often progress is reported while the shard's members lie in one site. A rollback of that
 /// site by less than this may go unnoticed.
 const PROGRESS_PERIOD_EXPOSED: Duration = Duration::from_millis(100);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 
+/// What a replica has heard from the witnesses, and what it has sent them.
 pub(super) struct ProposerClient {
-    /// The latest announcement of the term that we have promised, on the present connection.
+    /// The latest announcement of the term that the replica has promised, on the present
+    /// connection.
     announcement: Option<Announcement>,
-    /// Whether the copy has learnt since it started that its configuration is the newest, from a
+    /// Whether the replica has learnt since it started that its configuration is the newest, from a
     /// witness that can decide or from all the other members.
     confirmed: bool,
-    /// Whether this run has heard a witness decide, and has promised no other since.
+    /// Whether this incarnation has heard from a witness that can decide, and has promised no other
+    /// since.
     witness_has_decided: bool,
     /// The highest watermark from a witness that can decide. It outlasts the connection.
     watermark: Option<(Timeline, Option<Index>)>,
-    /// Since when our own witness has been unable to decide.
+    /// Since when the promised witness has been unable to decide.
     undecided_since: Option<Instant>,
-    /// The highest term that any witness has told this run of.
+    /// The highest term that any witness has told this incarnation of.
     highest_term: Option<Term>,
+    /// The last health check that this replica answered.
     answered: HealthCheck,
-    /// The commit position at the last health check that this copy answered.
+    /// The commit position at the last health check that this replica answered.
     committed: LogPoint,
-    /// The other copies of the shard that have connected since that health check.
+    /// The other replicas of the shard that have connected since that health check.
     reconnected: SmallVec<NodeId>,
     /// The journal record that must be durable before a report goes out, so that a report tells
     /// only of durable state.
     acceptor_lsn: Lsn,
+    /// The last report that each witness was sent on its present connection.
     reported: SmallMap<WitnessId, Report, 1>,
     progress: Option<Progress>,
     next_progress: Instant,
@@ -101,7 +107,7 @@ impl ProposerClient {
         self.announcement().is_some_and(|announcement| announcement.decides)
     }
 
-    /// Whether no other witness can still be deciding with this copy's peers.
+    /// Whether no other witness can still be deciding with this replica's peers.
     pub(super) fn has_sole_witness(&self, cx: &Cx) -> bool {
         self.witness_has_decided || cx.shared.witnesses.len() == 1
     }
@@ -129,6 +135,7 @@ impl ProposerClient {
         self.acceptor_lsn = cx.record_and_wait(Step::Probe);
     }
 
+    /// Journals `step`, and holds reports back until it is durable.
     pub(super) fn persist(&mut self, cx: &mut Cx, step: AcceptorStep) {
         if let AcceptorStep::Promise(term) = step {
             self.witness_has_decided &=
@@ -149,7 +156,7 @@ impl ProposerClient {
         &self.reconnected
     }
 
-    /// Takes in an announcement. Returns its active configuration if this copy has promised its
+    /// Takes in an announcement. Returns its active configuration if this replica has promised its
     /// term.
     pub(super) fn hear(
         &mut self,
@@ -162,8 +169,8 @@ impl ProposerClient {
             config.share_with(cx.durable.acceptor.accepted.as_ref());
         }
         self.highest_term = self.highest_term.max(Some(announcement.term));
-        if let Some(promise) = cx.durable.acceptor.promise(&announcement) {
-            self.persist(cx, promise);
+        if let Some(step) = cx.durable.acceptor.answer(&announcement) {
+            self.persist(cx, step);
         }
         let promised = cx.durable.acceptor.promised.filter(|promised| promised.witness == from)?;
         self.announcement = Some(announcement).filter(|announcement| announcement.term == promised);
@@ -183,24 +190,25 @@ impl ProposerClient {
         active_config
     }
 
-    pub(super) fn lose(&mut self, witness: WitnessId) {
+    pub(super) fn handle_disconnect(&mut self, witness: WitnessId) {
         self.reported.remove(witness);
         self.announcement.take_if(|announcement| announcement.term.witness == witness);
     }
 
     /// Sends `report` to each witness that should have it and has not had it yet.
     pub(super) fn report(&mut self, cx: &mut Cx, report: &Report) {
+        assert!(cx.is_synced(self.acceptor_lsn), "a report tells only of durable promises");
         let own = report.promised.map(|promised| promised.witness).or(cx
             .shared
             .witnesses
             .first()
             .copied());
-        let turning = cx.shared.witnesses.len() > 1 && self.has_lost_faith(cx, own)
+        let to_all = cx.shared.witnesses.len() > 1 && self.should_try_standbys(cx, own)
             || own.is_some_and(|own| !cx.shared.witnesses.contains(&own));
         let successor = self.successor(cx);
         for witness in &cx.shared.witnesses {
             let peer = Peer::Witness(*witness);
-            let wanted = turning || [own, successor].contains(&Some(*witness));
+            let wanted = to_all || [own, successor].contains(&Some(*witness));
             let addressed = wanted && cx.shared.connections.is_up(peer);
             if addressed && self.reported.get(*witness) != Some(report) {
                 let message = GroupMessage::Report(cx.durable.layout.key, Box::new(report.clone()));
@@ -210,7 +218,7 @@ impl ProposerClient {
         }
     }
 
-    /// The witness that the members may have gone to before they were lost. A copy that is out
+    /// The witness that the members may have gone to before they were lost. A replica that is out
     /// reports there as well, since a promotion needs one witness to hear all of a site's images.
     fn successor(&self, cx: &Cx) -> Option<WitnessId> {
         let announcement =
@@ -218,7 +226,8 @@ impl ProposerClient {
         self.highest_term.filter(|term| *term > announcement.term).map(|term| term.witness)
     }
 
-    fn has_lost_faith(&mut self, cx: &mut Cx, own: Option<WitnessId>) -> bool {
+    /// Whether the replica's `own` witness has been silent, or unable to decide, for too long.
+    fn should_try_standbys(&mut self, cx: &mut Cx, own: Option<WitnessId>) -> bool {
         let Some(own) = own.map(Peer::Witness) else { return false };
         if self.has_witness() {
             self.undecided_since = None;
@@ -226,8 +235,8 @@ impl ProposerClient {
         }
         let since = *self.undecided_since.get_or_insert(cx.now);
         let silent_since = cx.shared.connections.silent_since(own);
-        (!cx.shared.connections.is_up(own) && cx.has_passed(silent_since + SILENCE))
-            || cx.has_passed(since + INDECISION)
+        (!cx.shared.connections.is_up(own) && cx.has_passed(silent_since + SILENCE_TIMEOUT))
+            || cx.has_passed(since + INDECISION_TIMEOUT)
     }
 
     /// Makes the next progress report go out at once, for a witness that has just connected.
@@ -241,8 +250,8 @@ impl ProposerClient {
     /// lower bound, and a survivor whose witness has lost the count may not be trusted for a long
     /// time.
     pub(super) fn report_progress(&mut self, cx: &mut Cx, trusted: bool, at_risk: Exposure) {
-        let has_something_to_tell = trusted || at_risk != Exposure::default();
-        let Some(config) = cx.membership().filter(|_| has_something_to_tell) else { return };
+        let has_news = trusted || at_risk != Exposure::default();
+        let Some(config) = cx.membership().filter(|_| has_news) else { return };
         let period = config
             .exposure_of(cx.durable.placement.shard)
             .map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);

@@ -13,7 +13,7 @@ const UNDER_WAY_MAX: usize = 256;
 
 /// How long a handover counts as under way. One that takes longer may never end, so the next
 /// begins.
-const PATIENCE: Duration = Duration::from_millis(500);
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct Shutdown {
     waiting: Vec<GroupId>,
@@ -40,7 +40,7 @@ impl Shutdown {
     }
 
     pub(super) fn pass_over_stragglers(&mut self, now: Instant) {
-        self.under_way.retain(|_, began| now.since(*began) < PATIENCE);
+        self.under_way.retain(|_, began| now.since(*began) < HANDOVER_TIMEOUT);
     }
 
     pub(super) fn has_begun_all(&self) -> bool {
@@ -59,8 +59,8 @@ mod tests {
         assert_eq!(begin(&mut shutdown, Instant(0)), UNDER_WAY_MAX);
         shutdown.finish(GroupId(999));
         assert_eq!(begin(&mut shutdown, Instant(1)), 1);
-        shutdown.pass_over_stragglers(Instant(0) + PATIENCE);
-        assert_eq!(begin(&mut shutdown, Instant(0) + PATIENCE), UNDER_WAY_MAX - 1);
+        shutdown.pass_over_stragglers(Instant(0) + HANDOVER_TIMEOUT);
+        assert_eq!(begin(&mut shutdown, Instant(0) + HANDOVER_TIMEOUT), UNDER_WAY_MAX - 1);
         assert!(!shutdown.has_begun_all());
     }
 }

@@ -1,11 +1,11 @@
-//! A group's configuration: which of its copies are in sync.
+//! A group's configuration: which of its replicas are in sync.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::ids::{NodeId, ShardIndex, Site, WitnessId, newtype};
+use crate::types::ids::{Incarnation, NodeId, ShardIndex, Site, WitnessId, newtype};
 use crate::types::layout::{Layout, Placement, Resume};
 use crate::types::log::Index;
 use crate::types::time::WallTime;
@@ -13,7 +13,7 @@ use crate::util::rng::Rng;
 use crate::util::tables::SmallVec;
 
 /// A period in which one witness decides for a group, like a Paxos ballot. The nonce tells apart
-/// two runs of a witness that remember nothing of each other.
+/// two incarnations of a witness that remember nothing of each other.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -23,13 +23,14 @@ pub struct Term {
     pub nonce: u32,
 }
 
-/// Names a configuration, and orders it among the group's others.
+/// Identifies a configuration. A later configuration of the group has a greater id.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct ConfigId {
     pub timeline: Timeline,
     pub term: Term,
+    /// Counts the proposals of one term.
     pub epoch: u32,
 }
 
@@ -40,13 +41,14 @@ pub struct ConfigId {
 pub struct Timeline {
     pub promotions: u32,
     /// The term that proposed the latest promotion. Two witnesses that are each told to promote may
-    /// both make their proposal active, and the later must win: it is the one that the copies went
-    /// on with.
+    /// both make their proposal active, and the later must win: it is the one that the replicas
+    /// went on with.
     pub term: Term,
 }
 
 newtype! {
-    /// Names a staged layer that is complete up to a point at which the source had paused its log.
+    /// Names a staged layer that is complete up to a point at which the source had frozen its
+    /// shard.
     Seal(u64)
 }
 
@@ -59,17 +61,18 @@ pub struct LogPoint {
     pub index: Index,
 }
 
-/// What an absent copy had when it left.
+/// What an absent replica had when it left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RemovedReplica {
     pub node: NodeId,
     pub at: WallTime,
-    /// A lower bound on the end of the copy's log. A shorter log has been rolled back, or omitted.
+    /// A lower bound on the end of the replica's log. A shorter log has been rolled back, or
+    /// omitted.
     pub log_point: LogPoint,
     /// Whether the other members had already committed without it. It may then lack writes from
     /// before `at`, however long its log is.
     pub omitted: bool,
-    /// Whether an older image has since been promoted, so that this copy has diverged writes.
+    /// Whether an older image has since been promoted, so that this replica has diverged writes.
     pub passed_over: bool,
 }
 
@@ -96,17 +99,20 @@ pub struct ConfigInner {
     pub prefer: Site,
     /// Decides which of a site's members leads. It differs from group to group, and never changes.
     pub leader_seed: u32,
-    /// The in-sync copies, sorted. A site normally has members for every shard or for none. It has
-    /// some only where that gives up no ordered image of the group: see `journal/crossed-shards.md`.
+    /// The in-sync replicas, sorted. A site normally has members for every shard or for none. It
+    /// has some only where that gives up no ordered image of the group: see
+    /// `journal/crossed-shards.md`.
     pub members: SmallVec<Placement, 4>,
-    /// Copies that have been members, sorted.
+    /// Replicas that have been members, sorted.
     pub absent: SmallVec<Placement, 4>,
-    /// What each absent copy had when it left.
+    /// What each absent replica had when it left.
     pub removed_replicas: SmallVec<RemovedReplica, 1>,
-    /// While a site is out, the copies that it had when it dropped out. Only together do their
-    /// images keep the order of writes.
+    /// While a site is out, the members that it had when it dropped out. Their images are all from
+    /// that moment, so together they form an **ordered image** of the group, which a promotion can
+    /// use.
     pub fallback: SmallVec<NodeId>,
-    /// Each copy's latest admission. It is how a copy learns that its staged layer counts.
+    /// Each replica's latest admission. A replica that finds its seal here makes its staged layer
+    /// part of its image.
     pub admissions: SmallVec<(NodeId, Seal)>,
     /// How often each site has dropped out.
     pub losses: [u32; 2],
@@ -115,16 +121,20 @@ pub struct ConfigInner {
     pub last_unclean_exit: [u32; 2],
     /// The shards whose members all lie in one site, sorted.
     pub exposed: SmallVec<ExposedShard, 1>,
-    /// The empty copies with which this very promotion restarts shards that had lost every image.
+    /// The empty replicas with which the promotion that made this configuration restarts shards
+    /// that had lost every image.
     pub started_empty: SmallVec<NodeId>,
     /// The timeline in which each such shard last started again. An image from an earlier timeline holds
     /// volumes that the group no longer has anywhere.
     pub restarts: SmallVec<(ShardIndex, Timeline), 1>,
+    /// The incarnation of each member when this was proposed. No other incarnation may accept it, so
+    /// a refusal cannot be undone by a rollback.
+    pub proposed_to: SmallVec<(NodeId, Incarnation), 4>,
 }
 
 impl From<ConfigInner> for Config {
-    fn from(roster: ConfigInner) -> Config {
-        Config(Arc::new(roster))
+    fn from(inner: ConfigInner) -> Config {
+        Config(Arc::new(inner))
     }
 }
 
@@ -160,6 +170,7 @@ impl Config {
             last_unclean_exit: [0; 2],
             exposed: SmallVec::new(),
             started_empty: SmallVec::new(),
+            proposed_to: SmallVec::new(),
             restarts: SmallVec::new(),
         })
     }
@@ -171,6 +182,11 @@ impl Config {
         }
     }
 
+    pub(crate) fn is_proposed_to(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.proposed_to.contains(&(node, incarnation))
+    }
+
+    /// Whether `node` is a member.
     pub fn has(&self, node: NodeId) -> bool {
         self.members.iter().any(|placement| placement.node == node)
     }
@@ -199,14 +215,15 @@ impl Config {
     }
 
     /// Whether `placement` may have its site's last image of its shard, in a group that needs both
-    /// sites. Such a copy is not a [fallback](ConfigInner::fallback), but a promotion of its site
-    /// would need it.
+    /// sites. Such a replica is not a [fallback](ConfigInner::fallback), but a promotion of its
+    /// site would need it.
     pub fn may_need_for_promotion(&self, placement: Placement) -> bool {
         self.is_crossed()
             && self.absent.contains(&placement)
             && self.site_leader(placement.shard, placement.site).is_none()
     }
 
+    /// The shard's current period of exposure, if all its members lie in one site.
     pub fn exposure_of(&self, shard: ShardIndex) -> Option<&ExposedShard> {
         self.exposed.iter().find(|exposed| exposed.shard == shard)
     }
@@ -232,7 +249,7 @@ impl Config {
         self.exposed = shards.into_iter().filter_map(exposure).collect();
     }
 
-    /// Members and absent copies alike.
+    /// The placements of the members, and then those of the absent replicas.
     pub fn placements(&self) -> impl Iterator<Item = Placement> + '_ {
         self.members.iter().chain(&self.absent).copied()
     }
@@ -241,9 +258,9 @@ impl Config {
         self.members.iter().copied().filter(move |placement| placement.shard == shard)
     }
 
-    /// The copy that a site's gateways use for a shard, if they can. It has most of the work, so it
-    /// is chosen pseudo-randomly, and every node leads about half of the groups in which it has a
-    /// sibling.
+    /// The site's leader for a shard: the member that the site's gateways use if they can. It has
+    /// most of the work, so it is chosen pseudo-randomly, and every node leads about half of the
+    /// groups in which it has a sibling.
     pub fn site_leader(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
         let draw = |node: &NodeId| {
             Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).next_u64()
@@ -257,7 +274,7 @@ impl Config {
         self.site_leader(shard, site).or_else(|| self.site_leader(shard, site.other()))
     }
 
-    /// The copy that numbers a shard's log.
+    /// The replica that numbers a shard's log.
     pub fn sequencer(&self, shard: ShardIndex) -> Option<NodeId> {
         self.nearest_leader(shard, self.prefer)
     }
@@ -270,12 +287,12 @@ impl Config {
         self.admissions.iter().find(|(admitted, _)| *admitted == node).map(|(_, seal)| *seal)
     }
 
-    /// The member that catches up an absent copy.
+    /// The member that catches up an absent replica.
     pub fn source_of(&self, joiner: Placement) -> Option<NodeId> {
         self.nearest_leader(joiner.shard, joiner.site)
     }
 
-    /// The copies that this configuration adds to `base` and that `source` caught up.
+    /// The replicas that this configuration adds to `base` and that `source` caught up.
     pub(crate) fn joiners_of(&self, source: NodeId, base: &Config) -> impl Iterator<Item = NodeId> {
         let added = self.members.iter().filter(|placement| !base.has(placement.node));
         added
@@ -301,7 +318,7 @@ impl Config {
         reduced
     }
 
-    /// The successor with these members. It still has to be given an id.
+    /// The next configuration, with these members. The proposer gives it its id.
     pub(crate) fn keeping(&self, mut members: Vec<Placement>) -> Config {
         members.sort();
         let mut absent: SmallVec<_, 4> = self
@@ -314,6 +331,7 @@ impl Config {
             members,
             absent,
             started_empty: SmallVec::new(),
+            proposed_to: SmallVec::new(),
             ..ConfigInner::clone(self)
         });
         match next.sole_site().map(Site::other) {
@@ -335,12 +353,12 @@ impl Config {
     }
 
     /// Whether the hosts at `site` must wait for the operator before they may use the group again.
-    pub fn holds(&self, site: Site, resume: Resume) -> bool {
+    pub fn awaits_resume(&self, site: Site, resume: Resume) -> bool {
         matches!(resume, Resume::Manual { acknowledged }
             if self.last_unclean_exit[site.index()] > acknowledged[site.index()])
     }
 
-    /// The successor that adds these sealed copies.
+    /// The next configuration, which adds these sealed replicas.
     pub(crate) fn admitting(&self, sealed: &[(Placement, Seal)]) -> Config {
         let joiners = sealed.iter().map(|(placement, _)| *placement);
         let mut next = self.keeping(self.members.iter().copied().chain(joiners).collect());
@@ -376,6 +394,7 @@ mod tests {
                 last_unclean_exit: Default::default(),
                 exposed: SmallVec::new(),
                 started_empty: SmallVec::new(),
+                proposed_to: SmallVec::new(),
                 restarts: SmallVec::new(),
             })
         };

@@ -12,6 +12,9 @@ pub const BLOCK: u64 = 4096;
 /// The largest volume, in bytes.
 pub const VOLUME_SIZE_MAX: u64 = 1 << 50;
 
+/// The most data that one request or one resync chunk carries.
+pub const PART_MAX: u64 = 256 << 10;
+
 /// A range of bytes in a volume, aligned to sectors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {

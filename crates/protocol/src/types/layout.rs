@@ -1,4 +1,4 @@
-//! What the manager wants a group to be. Nodes and gateways keep a copy on disk.
+//! What the manager wants a group to be. Nodes and gateways keep a replica on disk.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use crate::types::fence::FencePolicy;
 use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use crate::util::tables::SmallVec;
 
-/// The place of one copy. A node holds at most one copy in a group, so the node names the copy.
+/// The place of one replica. A node holds at most one replica in a group, so the node names the
+/// replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Placement {
     pub shard: ShardIndex,
@@ -18,7 +19,7 @@ pub struct Placement {
     pub node: NodeId,
 }
 
-/// The manager's description of one group: where its copies belong, its volumes and its settings.
+/// The manager's description of one group: where its replicas belong, its volumes and its settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub group: GroupId,
@@ -32,8 +33,8 @@ pub struct Layout {
     /// added at any time. A member gives up its placement only when all its replacements have been
     /// admitted.
     pub placements: Vec<Placement>,
-    /// Placements that are no longer wanted but may still be members. A node drops its copy once it is
-    /// in neither list and the group no longer needs it.
+    /// Placements that are no longer wanted but may still be members. A node drops its replica once
+    /// it is in neither list and the group no longer needs it.
     pub vacating: Vec<Placement>,
     /// False only until the node of every placement has reported the first configuration. Until
     /// then the group has no volumes. Afterwards, a node that does not know the group has lost its
@@ -44,7 +45,7 @@ pub struct Layout {
     pub deleted_volumes: Vec<VolumeId>,
     /// For the volumes whose policy is not the default. Absence from this list lifts nothing.
     pub fences: Vec<(VolumeId, FencePolicy)>,
-    /// A counter that the manager raises to have the copies compared.
+    /// A counter that the manager raises to have the replicas compared.
     pub verify: u64,
     /// How long the background scrub takes for one pass over the group.
     pub scrub_period: Duration,
@@ -60,7 +61,7 @@ pub struct ResyncPolicy {
 }
 
 /// The operator's settings for all the resyncs that one node feeds. Under a cap, live writes never
-/// wait for a resync, so one that they outrun does not end.
+/// wait for a resync, so a resync never ends if hosts write faster than it copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResyncLimit {
     pub paused: bool,
@@ -75,7 +76,7 @@ pub struct VolumeSpec {
     pub size: u64,
 }
 
-/// What a gateway does when only the other site has a current copy.
+/// What a gateway does when only the other site has a current replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "lowercase")]
@@ -203,7 +204,7 @@ impl Layout {
             .find(|placement| placement.node == node)
     }
 
-    /// Whether `node` is meant to hold a copy.
+    /// Whether `node` is meant to hold a replica.
     pub fn wants(&self, node: NodeId) -> bool {
         self.placements.iter().any(|placement| placement.node == node)
     }

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{
     FencePolicy, Fences, FencingToken, SessionChange, SessionId, SessionNumber,
 };
 use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
+use crate::types::outcome::Failure;
 use crate::types::scrub::ScrubState;
 
 newtype! {
@@ -33,6 +33,8 @@ impl Index {
 /// Replication. The nonce keeps a disk that was rolled back from giving two views one name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct View {
+    /// How many promotions the group had had, as its timeline counts them.
+    pub promotions: u32,
     pub number: u32,
     pub nonce: u32,
 }
@@ -45,6 +47,7 @@ pub struct Position {
     pub index: Index,
 }
 
+/// One entry of a shard's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
     Write(Write),
@@ -56,7 +59,8 @@ pub enum Entry {
     Delete {
         volume: VolumeId,
     },
-    /// Every member fingerprints the volume from block `from`, as it is at this very entry.
+    /// A step of the scrub: every member computes digests of the volume from block `from`, as the
+    /// volume is at this entry.
     Compare {
         volume: VolumeId,
         from: u64,
@@ -83,14 +87,16 @@ pub enum Quorum {
     AllButOne,
 }
 
+/// One part of a host's write, as the log holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     pub origin: Origin,
     pub volume: VolumeId,
     pub token: FencingToken,
-    #[serde(deserialize_with = "crate::util::slab::piece")]
+    #[serde(deserialize_with = "crate::types::slab::piece")]
     pub piece: Piece,
-    /// Whether it is the first part of what the host sent, so that the host's write counts once.
+    /// Whether this is the first part of the host's request, so that statistics count the request
+    /// once.
     pub first: bool,
 }
 
@@ -114,7 +120,7 @@ pub struct Origin {
 }
 
 impl Entry {
-    /// Whether applying it could change what a read of `extent` returns.
+    /// Whether applying this entry could change what a read of `extent` returns.
     pub fn affects(&self, target: VolumeId, extent: Extent) -> bool {
         match self {
             Entry::Write(write) => write.volume == target && write.piece.extent().overlaps(extent),
@@ -128,7 +134,7 @@ impl Entry {
         }
     }
 
-    /// The bytes of a host's data that it carries.
+    /// The bytes of a host's data that this entry carries.
     pub(crate) fn payload(&self) -> u64 {
         if let Entry::Write(write) = self { write.piece.payload() } else { 0 }
     }
@@ -137,9 +143,11 @@ impl Entry {
 /// The result of applying an entry.
 pub(crate) enum Applied {
     Write(View, Write),
+    /// A write that was sent again, and that changes nothing.
+    Repeat(View, Write),
     Created(VolumeId),
     Deleted(VolumeId),
-    /// The gateway that sent it is to be given this error.
+    /// The entry was refused, and the gateway that sent it gets this error.
     Refused(Failure),
     /// The scrub has been restarted for this member.
     Rescrub(NodeId),
@@ -154,8 +162,8 @@ struct RequestHistory {
 }
 
 impl RequestHistory {
-    /// Notes a write, and says whether it is new.
-    fn admit(&mut self, origin: Origin) -> bool {
+    /// Records a request, and returns whether it is new rather than a repeat.
+    fn insert(&mut self, origin: Origin) -> bool {
         // A gateway waits until its last incarnation's writes have expired, so incarnations never
         // interleave in a log.
         if self.incarnation != origin.incarnation {
@@ -193,9 +201,10 @@ impl Tail {
     }
 }
 
+/// One replica's log. Committed entries are not kept, but only the state that they have built.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Log {
-    /// The last view that this copy entered.
+    /// The last view that this replica entered.
     view: View,
     tail: Tail,
     volumes: BTreeMap<VolumeId, u64>,
@@ -206,10 +215,12 @@ pub struct Log {
     request_histories: BTreeMap<GatewayId, RequestHistory>,
     scrub: Box<ScrubState>,
     fences: BTreeMap<VolumeId, Fences>,
+    /// The quorum that the committed entries have set.
     quorum: Quorum,
 }
 
 impl Log {
+    /// The position by which logs are compared: the last view entered, and the last index.
     pub(crate) fn end(&self) -> Position {
         Position { view: self.view, index: self.tail.last() }
     }
@@ -235,6 +246,8 @@ impl Log {
         self.tail.contains(position)
     }
 
+    /// The last entry's index, with the view that numbered it. That view may be older than the one
+    /// in [`Log::end`].
     pub(crate) fn last_entry(&self) -> Position {
         self.unapplied().next_back().map_or(self.tail.base, |(position, _)| position)
     }
@@ -247,8 +260,9 @@ impl Log {
         Tail { base, entries: self.tail.entries.iter().skip(shared).cloned().collect() }
     }
 
-    /// Undoes [`Log::suffix_after`] with our own entries, for a log that is `committed` so far. It fails
-    /// if this log has changed, so that it lacks the entries that were left out.
+    /// Rebuilds the opener's tail from a `suffix` that [`Log::suffix_after`] made, by adding this
+    /// log's own entries. `committed` is the opener's last committed entry. Returns `None` if this
+    /// log has changed, and now lacks the entries that were left out.
     pub(crate) fn complete_tail(&self, committed: Position, suffix: Tail) -> Option<Tail> {
         if suffix.base == committed {
             return Some(suffix);
@@ -294,8 +308,8 @@ impl Log {
         &self.deleted
     }
 
-    /// Deletes a volume whose deletion the members have committed while this copy was out. If this
-    /// copy is then promoted, it has the deletion logged, so that the other members follow.
+    /// Deletes a volume whose deletion the members have committed while this replica was out. If
+    /// this replica is then promoted, it has the deletion logged, so that the other members follow.
     pub(crate) fn delete_early(&mut self, volume: VolumeId) {
         self.volumes.remove(&volume);
         self.fences.remove(&volume);
@@ -308,6 +322,7 @@ impl Log {
         &self.deleted_early
     }
 
+    /// Whether `volume` exists in the committed state, and `extent` lies within it.
     pub(crate) fn holds(&self, volume: VolumeId, extent: Extent) -> bool {
         self.volumes.get(&volume).is_some_and(|size| extent.fits(*size))
     }
@@ -320,6 +335,7 @@ impl Log {
             })
     }
 
+    /// The entries of the tail, oldest first.
     pub(crate) fn unapplied(&self) -> impl DoubleEndedIterator<Item = (Position, &Entry)> {
         let first = self.tail.base.index.0 + 1;
         self.tail.entries.iter().enumerate().map(move |(n, (view, entry))| {
@@ -365,7 +381,7 @@ impl Log {
                 None
             }
             Entry::Fence { volume, policy } => {
-                self.fences.entry(volume).or_default().follow(view, &policy);
+                self.fences.entry(volume).or_default().follow(&policy);
                 None
             }
             Entry::Resize { volume, size } => {
@@ -404,10 +420,10 @@ impl Log {
         if let Some(Err(fenced)) = fences.as_ref().map(|fences| fences.check(origin, token)) {
             return Some(Applied::Refused(Failure::Fenced(fenced)));
         }
-        let new = self.request_histories.entry(origin.gateway).or_default().admit(origin)
+        let new = self.request_histories.entry(origin.gateway).or_default().insert(origin)
             || mutants::active(Mutant::ApplyRetryTwice);
         if !(new && fits) {
-            return None;
+            return fits.then_some(Applied::Repeat(view, write));
         }
         if let Some(fences) = fences {
             fences.note_write(view, origin, token);
@@ -422,7 +438,7 @@ impl Log {
         }
         let (fences, id) =
             (self.fences.entry(*volume).or_default(), SessionId::of(*origin, *number));
-        if self.request_histories.entry(origin.gateway).or_default().admit(*origin) {
+        if self.request_histories.entry(origin.gateway).or_default().insert(*origin) {
             fences.change_session(id, change);
         }
         fences.outcome_of(id, change)

@@ -1,10 +1,10 @@
 //! How far the scrub of a shard has got, and what it has found.
 //!
-//! A **pass** compares the members' copies of every volume in the shard. A background pass is spread
-//! over the group's scrub period, and one that `group verify` requests runs at full speed. So does
-//! one that a member asks for because its recovery reported damage. The state
-//! is replicated in the shard's log, so it outlives restarts, resyncs and changes of sequencer. The
-//! steps themselves are taken in `node/view/verify.rs`.
+//! A **pass** compares the members' contents of every volume in the shard. A background pass is
+//! spread over the group's scrub period, and one that `group verify` requests runs at full speed.
+//! So does one that a member asks for because its recovery reported damage. The state is replicated
+//! in the shard's log, so it outlives restarts, resyncs and changes of sequencer. The steps
+//! themselves are taken in `node/view/verify.rs`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,14 +33,14 @@ pub struct ScrubState {
     pub(crate) after_damage: bool,
 }
 
-/// Whether a copy is owed a pass. A copy whose recovery reported damage is trusted again once its
-/// log is complete, but that says nothing about the blocks in its store.
+/// Whether a replica needs a new pass of the scrub. A replica whose recovery reported damage is
+/// trusted again once its log is complete, but that says nothing about the blocks in its store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Rescrub {
     #[default]
     NotNeeded,
     Wanted,
-    /// The pass has begun, and the copy has been a member ever since.
+    /// The pass has begun, and the replica has been a member ever since.
     Running,
 }
 

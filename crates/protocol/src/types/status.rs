@@ -30,7 +30,7 @@ impl<Status> Changes<Status> {
     }
 }
 
-/// A node's account of one of its copies.
+/// A node's account of one of its replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub group: GroupId,
@@ -40,27 +40,29 @@ pub struct ReplicaStatus {
     pub layout_revision: u64,
     /// From the layout of that revision.
     pub settings: LayoutSettings,
-    /// The newest configuration that the copy durably knows to be active. A blank copy has none.
+    /// The newest configuration that the replica durably knows to be active. A blank replica has
+    /// none.
     pub config: Option<Config>,
     pub state: ReplicaState,
     /// The committed volume table, with sizes.
     pub volumes: Vec<(VolumeId, u64)>,
     /// The committed fence state, for the volumes that have any.
     pub fences: Vec<(VolumeId, FenceStatus)>,
-    /// The members that this copy has gone on without, while no witness could remove them.
+    /// The members that this replica has gone on without, while no witness could remove them.
     pub omitted: Vec<NodeId>,
     /// This shard's share of the group's writes at risk, while its members lie in one site.
     pub at_risk: Exposure,
-    /// The absent copies for which this one is the source.
+    /// The absent replicas for which this one is the source.
     pub resyncs: Vec<ResyncStatus>,
     /// The shard's latest requested comparison. Only the sequencer reports it.
     pub verify: Option<VerifyStatus>,
     /// The progress of the shard's scrub. Only the sequencer reports it.
     pub scrub: Option<ScrubStatus>,
-    /// Whether the copy went on alone after a restart, with no watermark at the witness to check
+    /// Whether the replica went on alone after a restart, with no watermark at the witness to check
     /// its disk against. If that disk was old, writes have been lost.
-    pub unvouched: bool,
-    /// Bytes that failed their checksum and were fetched from another copy, since the node started.
+    pub self_vouched: bool,
+    /// Bytes that failed their checksum and were fetched from another replica, since the node
+    /// started.
     pub repaired_bytes: u64,
 }
 
@@ -82,13 +84,13 @@ pub enum Wait {
     OtherSite,
     /// For these members to open a view.
     Members(Vec<NodeId>),
-    /// For the operator: the log may lack writes, and no other copy can vouch for it.
+    /// For the operator: the log may lack writes, and no other replica can vouch for it.
     Promotion,
     /// For its own disk.
     Disk,
 }
 
-/// Writes that only one site holds, and that may have been acknowledged; a lower bound.
+/// Writes that only one site is known to hold, and that may have been acknowledged; a lower bound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Exposure {
     pub writes: u64,
@@ -111,7 +113,7 @@ pub enum ResyncState {
     Away,
     /// Other groups go first, or it rests until the group's other shards have caught up.
     Queued,
-    /// The copies have no dirty map in common, so they are compared by checksum.
+    /// The replicas have no dirty map in common, so they are compared by checksum.
     Comparing,
     Copying,
     Paused,
@@ -127,16 +129,17 @@ pub struct VerifyStatus {
     /// The [`crate::types::layout::Layout::verify`] that it answers.
     pub request: u64,
     pub done: bool,
-    /// How many copies took part.
+    /// How many replicas took part.
     pub copies: u32,
     pub blocks_compared: u64,
-    /// Blocks that failed their checksum at some copy, and were good at all when read again.
+    /// Blocks that failed their checksum at some replica, and were good at all when read again.
     pub blocks_repaired: u64,
-    /// Blocks that are good at one copy, and still failed their checksum at another after a repair.
+    /// Blocks that are good at one replica, and still failed their checksum at another after a
+    /// repair.
     pub blocks_unrepaired: u64,
-    /// Blocks that failed their checksum at every copy.
+    /// Blocks that failed their checksum at every replica.
     pub blocks_lost: u64,
-    /// Blocks with good checksums that differ between copies. Only a bug can cause these.
+    /// Blocks with good checksums that differ between replicas. Only a bug can cause these.
     pub blocks_different: u64,
 }
 
@@ -213,19 +216,19 @@ pub struct Arbitration {
 pub enum Rule {
     /// Both sites answered but could not work together, so the preferred one won.
     Preference,
-    /// The copies removed did not answer the witness.
+    /// The replicas removed did not answer the witness.
     Silence,
-    /// The copies removed had an old or empty disk, or nobody could vouch for them.
+    /// The replicas removed had an old or empty disk, or nobody could vouch for them.
     Unfit,
-    /// Two copies in one site could not work together.
+    /// Two replicas in one site could not work together.
     LocalCut,
     /// Each site had lost a different shard, so the group went on with what was left of both.
     Crossed,
-    /// Copies that had caught up were added.
+    /// Replicas that had caught up were added.
     Admission,
-    /// The copies removed were on a node that was shutting down.
+    /// The replicas removed were on a node that was shutting down.
     Handover,
-    /// Copies that had been replaced were retired, or the preferred site was changed.
+    /// Replicas that had been replaced were retired, or the preferred site was changed.
     Rearranged,
     /// An empty shard was added.
     NewShard,

@@ -2,6 +2,4 @@
 
 pub(crate) mod ready_queue;
 pub(crate) mod rng;
-pub(crate) mod slab;
 pub mod tables;
-pub(crate) mod timers;

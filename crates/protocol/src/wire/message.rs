@@ -4,26 +4,25 @@
 //! sent whenever that state changes and on every new connection, so nothing needs a retry timer.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::connections::Heartbeat;
-use crate::gateway::{Failure, Outcome};
 use crate::membership::{Announcement, Report};
-use crate::node::ReplicaSnapshot;
-use crate::types::config::{Config, ConfigId, Seal, Term, Timeline};
+use crate::types::config::{Config, ConfigId, Seal, Term};
+use crate::types::disk_state::DiskState;
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::FencePolicy;
-use crate::types::ids::{GroupId, GroupKey, Incarnation, NodeId, Site, VolumeId, newtype};
+use crate::types::ids::{GroupId, GroupKey, Incarnation, NodeId, Site, VolumeId};
 use crate::types::layout::Placement;
 use crate::types::log::{Entry, Index, Position, RequestId, SessionUpdate, Tail, View, Write};
+use crate::types::outcome::{Failure, Outcome};
+use crate::types::resync::{Attempt, Basis, ChunkId, ReplicaSnapshot, ResumePoint, StagingId};
+use crate::types::stages::ReplicaTimes;
 use crate::types::status::Exposure;
 use crate::types::store::Digests;
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
-
-/// The most data that one request or one resync chunk carries.
-pub const PART_MAX: u64 = 256 << 10;
 
 /// The two ordered streams of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +36,7 @@ pub enum Lane {
 pub enum Message {
     Heartbeat(Heartbeat),
     Group(GroupId, GroupMessage),
-    /// A copy of a heartbeat, for when the heartbeats' own lane may be stuck.
+    /// A duplicate of a heartbeat, for when the heartbeats' own lane may be stuck.
     RedundantHeartbeat(Heartbeat),
 }
 
@@ -51,6 +50,23 @@ impl Message {
             Message::Group(..) | Message::RedundantHeartbeat(_) => Lane::Data,
         }
     }
+}
+
+/// The periodic message that shows a process to be alive and renews its peer's lease.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's clock at the time of sending.
+    pub(crate) clock: Instant,
+    /// The latest reading of the receiver's clock that the sender has received.
+    pub(crate) echo: Option<Instant>,
+    /// How long ago the sender received that reading. It is used only to measure the round trip.
+    pub(crate) echo_held: Duration,
+    /// How many group messages the sender has sent on this connection.
+    pub(crate) sent: u64,
+    /// How many of those messages must have arrived for the echo to count as a lease.
+    pub(crate) last_revocation: u64,
+    /// Whether the receiver should answer at once, instead of in its next round.
+    pub(crate) wants_echo: bool,
 }
 
 /// A message about one group.
@@ -77,7 +93,7 @@ pub enum GroupMessage {
     Progress(Progress),
     Announcement(Box<Announcement>),
 
-    // Between the copies of a shard.
+    // Between the replicas of a shard.
     /// The sender's status. If `asks` is set, the receiver sends its own in return.
     PeerStatus {
         peer_status: Box<PeerStatus>,
@@ -86,7 +102,7 @@ pub enum GroupMessage {
     Open(Box<Opening>),
     InView(View, ViewMessage),
     Resync(Attempt, Box<ResyncMessage>),
-    /// A resync chunk or a probe has arrived, whatever becomes of it.
+    /// Acknowledges the arrival of a resync chunk or a `Probe`, even if the receiver discards it.
     Receipt,
     /// Asks only for a receipt, to time the path.
     Probe,
@@ -104,47 +120,52 @@ impl GroupMessage {
     }
 }
 
-/// Whether a copy takes a gateway's requests.
+/// Whether a replica takes a gateway's requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Route {
     Open(Preference),
-    /// Not now, but it is worth waiting.
+    /// The replica cannot serve now but expects to, so the gateway should wait.
     Soon,
     Closed,
 }
 
-/// Which of a site's open copies a gateway should use, the best first.
+/// Which of a site's open replicas a gateway should use, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Preference {
     Leader,
-    /// Its writes pass through the leader, which costs one more hop within the site.
+    /// The site's other member. Its writes pass through the leader, which costs one more hop within
+    /// the site.
     Sibling,
-    /// Its disk is nearly full, so it takes reads and trims but refuses data.
+    /// The replica's disk is nearly full, so it takes reads and trims but refuses data.
     NearlyFull,
 }
 
+/// What a gateway asks of a replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Read(VolumeId, Extent),
     Map(VolumeId, Extent),
-    /// It must be numbered before `expires` on the receiver's clock, or not at all.
+    /// A write, which must be numbered before `expires` on the receiver's clock, or not at all.
     Write {
         write: Write,
         expires: Instant,
     },
-    /// It expires as a write does.
+    /// The beginning or end of a connection to an exclusive volume. It expires as a write does.
     Session {
         update: Box<SessionUpdate>,
         expires: Instant,
     },
 }
 
+/// A replica's answer to a [`Request`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done(Outcome),
     Failed(Failure),
-    /// Send it again. A write may or may not be in the log.
+    /// The gateway should send the request again. A write may or may not be in the log.
     Retry,
+    /// A write or a session change has committed.
+    Written(ReplicaTimes),
 }
 
 /// How far a shard has got. With it a witness can detect an old disk, and say what was at risk
@@ -157,7 +178,7 @@ pub struct Progress {
     pub at_risk: Exposure,
 }
 
-/// A copy's status, as sent to the other copies of its shard.
+/// A replica's status, as sent to the other replicas of its shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStatus {
     pub placement: Placement,
@@ -187,15 +208,19 @@ impl ViewNonce {
     }
 }
 
+/// Whether a replica counts itself as a member, and if so what its peers need to open a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberState {
-    /// The copy is not current, and knows of no reason why the members should not serve.
+    /// The replica is not current, and knows of no reason why the members should not serve.
     Out,
-    /// The copy's configuration has not been confirmed since it started, or it is being promoted.
+    /// The replica's configuration has not been confirmed since it started, or it is being
+    /// promoted.
     Unconfirmed,
     Member {
         readiness: Readiness,
-        credit: Credit,
+        /// A member that needs a promotion gives `Unverified` or `Damaged`, since its peers must know
+        /// whether its log is whole.
+        disk_state: DiskState,
         log_end: Position,
         /// The last entry of that log, so that the next view's opener need not send what it has.
         last_entry: Position,
@@ -218,20 +243,11 @@ pub enum QuorumState {
     AllButOne,
 }
 
-/// How far a member's log can be believed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Credit {
-    /// It is known to have lost records.
-    Damaged,
-    /// It looks whole, but the node has restarted and its disk may have been rolled back.
-    Unvouched,
-    Trusted,
-}
-
+/// Whether a member is ready to enter a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Readiness {
     Ready,
-    /// It cannot reach some member.
+    /// The replica cannot reach some member.
     Blocked,
     /// A change of configuration is under way.
     Busy,
@@ -250,20 +266,24 @@ pub struct Opening {
     pub suffix: Tail,
 }
 
+/// A message between the members of one view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ViewMessage {
-    /// To the member that the sender gets its entries from, which answers each in turn with one of
-    /// the next two.
+    /// Passes a gateway's entry to the sender's upstream member, which answers each in order with
+    /// `Numbered` or `Expired`.
     Forward {
         entry: Entry,
         expires: Instant,
     },
+    /// The oldest unanswered forwarded entry has been given this index.
     Numbered(Index),
+    /// The oldest unanswered forwarded entry had expired, and is not in the log.
     Expired,
+    /// The next entry of the log, for a member that does not have its payload.
     Append(Index, Entry),
-    /// From each member to all the others.
+    /// How far the sender's log has got. Each member sends this to all the others.
     Reached(Reached),
-    /// Asks for a good copy of what failed its checksum.
+    /// Asks for the sectors that failed their checksum at the sender.
     Fetch {
         volume: VolumeId,
         extents: Vec<Extent>,
@@ -288,40 +308,12 @@ pub struct Reached {
     pub committed: Index,
 }
 
-newtype! {
-    /// One unbroken conversation between a source and a joiner.
-    Attempt(u32)
-}
-newtype! {
-    /// Names a staged layer. It outlives attempts and restarts.
-    StagingId(u64)
-}
-newtype! {
-    /// Counts the chunks of a staged layer.
-    ChunkId(u64)
-}
-
-/// A point in the making of a staged layer. The count alone does not name one: a joiner that has
-/// lost chunks is sent others under the same numbers, and an old disk may bring the first back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ResumePoint {
-    pub attempt: Attempt,
-    pub chunk: ChunkId,
-}
-
-/// What a dirty map is relative to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Basis {
-    /// The image as it was at this committed position.
-    Log(Timeline, Position),
-    /// Whatever the joiner's store holds, which is found out by comparing.
-    Store,
-}
-
+/// A message between a source and its joiner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ResyncMessage {
     // From the source.
-    /// Go on with `staging` if it has passed `staged`; else start it afresh on `basis`, if given.
+    /// Starts an attempt. The joiner resumes the layer `staging` if it holds every chunk up to
+    /// `staged`. Otherwise it starts a new layer on `basis`, if that is given.
     Begin {
         config: ConfigId,
         staging: StagingId,
@@ -330,38 +322,39 @@ pub enum ResyncMessage {
         /// The volumes that the source's log has, or has deleted.
         volumes: BTreeSet<VolumeId>,
     },
-    Survey {
+    AskDigests {
         volume: VolumeId,
         from: u64,
     },
-    /// `needs` is the room that the rest will take.
+    /// `needs` is the space, in bytes, that the rest of the resync will take.
     Chunk {
         id: ChunkId,
         volume: VolumeId,
         pieces: Vec<Piece>,
         needs: u64,
     },
-    AskRoom,
+    AskFreeSpace,
     /// The volumes whose deletion is committed in the source's log.
     Deleted(BTreeSet<VolumeId>),
-    /// The staged layer is complete, and this goes with it.
+    /// The staged layer is complete. The snapshot replaces the joiner's log if it is admitted.
     Seal(Seal, Box<ReplicaSnapshot>),
     /// The joiner is a member that was omitted, and may take this sealed layer as its image at once.
     Readmit(Seal),
 
-    // From the joiner, each once it is durable. `room` is its free space.
+    // From the joiner, each once it is durable. `free_bytes` is its space for staging.
     Begun {
         reached: ChunkId,
-        room: u64,
-        gives_up: bool,
+        free_bytes: u64,
+        exports_diverged: bool,
     },
-    Room(u64),
-    /// The dirty map says nothing about my image.
+    FreeSpace(u64),
+    /// The source's dirty log is not relative to the joiner's image, so the two must compare
+    /// digests.
     Unrelated,
-    Surveyed(Digests),
+    Digests(Digests),
     Staged {
         id: ChunkId,
-        room: u64,
+        free_bytes: u64,
     },
     Sealed(Seal),
 }

@@ -16,21 +16,22 @@ use self::saves::Saves;
 use self::state::GroupState;
 use crate::connections::{Change, Connections, Heard};
 use crate::machine::GROUPS_PER_POLL;
-use crate::membership::{Fitness, Proposer, StepContext, Timeout};
 pub use crate::membership::{Promotion, PromotionRefused};
+use crate::membership::{Proposer, StepContext, Timeout};
 use crate::mutants::{self, Mutant};
+use crate::timers::Timers;
 use crate::types::config::Timeline;
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{GroupId, NodeId, Peer, WitnessId, newtype};
 use crate::types::status::{Arbitration, Changes, GroupStatus, Rule};
 use crate::types::time::{Instant, WallTime};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
-use crate::util::timers::Timers;
 use crate::wire::message::GroupMessage;
 use crate::{Effect, Event, Machine};
 
-/// A save that takes this long marks the disk as slow. No admission then begins, and the copies
+/// A save that takes this long marks the disk as slow. No admission then begins, and the replicas
 /// whose announcements wait for the disk are told that this witness cannot decide.
 const SLOW_SAVE: Duration = Duration::from_secs(1);
 
@@ -161,9 +162,9 @@ impl Witness {
             GroupMessage::Report(_, report) => {
                 let state = self.groups.entry(group).or_default();
                 // Send the announcement again. The node may not have known the group when it was
-                // last sent, or have dropped its copy since. A new copy can take its promise from a
-                // peer before it first reports.
-                if report.promised.is_none() || report.fitness == Fitness::Blank {
+                // last sent, or have dropped its replica since. A new replica can take its promise
+                // from a peer before it first reports.
+                if report.promised.is_none() || report.disk_state == DiskState::Blank {
                     state.told.remove(node);
                 }
                 state.proposer.hear(node, *report);
@@ -300,8 +301,8 @@ impl Witness {
         let state = self.groups.get_mut(&group)?;
         let group_record = GroupRecord::updated(state.group_record.as_ref(), &state.proposer)?;
         let config = group_record.active_config().clone();
-        let news = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
-        state.save = self.disk.save_announcement(now, group, group_record.clone(), news);
+        let arbitration = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
+        state.save = self.disk.save_announcement(now, group, group_record.clone(), arbitration);
         let replaced = state.group_record.replace(group_record);
         state.shown.get_or_insert(replaced);
         Some(())

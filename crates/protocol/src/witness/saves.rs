@@ -11,7 +11,7 @@ use crate::types::time::Instant;
 struct Held {
     save: SaveId,
     group: GroupId,
-    news: Option<Arbitration>,
+    arbitration: Option<Arbitration>,
 }
 
 #[derive(Default)]
@@ -30,16 +30,16 @@ impl Saves {
         self.outputs.push(WitnessOutput::Save(self.last, group, group_record));
     }
 
-    /// Saves a group record, and outputs the `news` only once the record is durable.
+    /// Saves a group record, and outputs the `arbitration` only once the record is durable.
     pub(super) fn save_announcement(
         &mut self,
         now: Instant,
         group: GroupId,
         group_record: GroupRecord,
-        news: Option<Arbitration>,
+        arbitration: Option<Arbitration>,
     ) -> SaveId {
         self.save(now, group, Some(group_record));
-        self.held.push_back(Held { save: self.last, group, news });
+        self.held.push_back(Held { save: self.last, group, arbitration });
         self.last
     }
 
@@ -50,7 +50,7 @@ impl Saves {
         let mut groups = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.save <= saved) {
             groups.push(held.group);
-            self.outputs.extend(held.news.map(WitnessOutput::Arbitration));
+            self.outputs.extend(held.arbitration.map(WitnessOutput::Arbitration));
         }
         groups
     }

@@ -1,5 +1,5 @@
 //! What a witness holds in memory for one group: the proposer, the group record, the timer, and
-//! what each copy was last sent.
+//! what each replica was last sent.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const HEAD_START: Duration = Duration::from_millis(700);
 
 /// How long a health check or a proposal may wait for a member that is connected. A node with a
 /// hung disk falls silent sooner than this, so a disk that is only slow is never taken for hung.
-const PATIENCE: Duration = Duration::from_secs(5);
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct GroupState {
@@ -62,7 +62,7 @@ impl GroupState {
 
     pub(super) fn timeout(&self, now: Instant, awake_since: Instant) -> Timeout {
         match self.waiting_since(awake_since).map(|since| now.since(since)) {
-            Some(waited) if waited >= PATIENCE => Timeout::Expired,
+            Some(waited) if waited >= MEMBER_TIMEOUT => Timeout::Expired,
             Some(waited) if waited >= HEAD_START => Timeout::Grace,
             _ => Timeout::None,
         }
@@ -74,10 +74,10 @@ impl GroupState {
         let since = self.waiting_since(awake_since).unwrap_or(now);
         self.timed = self.proposer.awaited().map(|awaited| (awaited, since));
         self.timed?;
-        [since + HEAD_START, since + PATIENCE].into_iter().find(|timer| *timer > now)
+        [since + HEAD_START, since + MEMBER_TIMEOUT].into_iter().find(|timer| *timer > now)
     }
 
-    /// Tells the copies that this witness cannot decide, so that they try a standby. It is called
+    /// Tells the replicas that this witness cannot decide, so that they try a standby. It is called
     /// when the next announcement waits for a slow disk.
     pub(super) fn step_aside(&mut self, group: GroupId, connections: &mut Connections) {
         for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {

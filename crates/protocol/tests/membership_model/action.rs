@@ -75,7 +75,7 @@ pub(crate) enum Action {
     Shutdown(NodeId),
     BackUp(NodeId),
     /// As if the node had been backed up so many changes ago. Only a random walk does this.
-    Recall(NodeId, u8),
+    BackUpFromPast(NodeId, u8),
     RestartNode(NodeId, NodeDisk),
 }
 

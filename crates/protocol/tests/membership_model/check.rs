@@ -1,7 +1,7 @@
 //! What must hold in every state, and what should happen in some.
 
-use twinsite_protocol::membership::Image;
 use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::disk_state::DiskState;
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::status::Rule;
 
@@ -13,7 +13,7 @@ use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Violation {
-    /// The configurations in force do not form one chain.
+    /// The active configurations do not form one chain.
     Fork,
     /// Two configurations could acknowledge writes at once, or one that has been replaced could.
     TwoWinners,
@@ -23,7 +23,7 @@ pub(crate) enum Violation {
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) struct History {
-    /// Each configuration that a witness has put in force, in order.
+    /// Each configuration that a witness has made active, in order.
     pub(crate) chain: Vec<Config>,
     /// Whether one was built on any but the last.
     pub(crate) forked: bool,
@@ -100,10 +100,10 @@ pub(crate) fn landmarks(
     });
     let admitting = after
         .nodes()
-        .any(|node| node.acceptor().image != Image::Current && node.acceptor().accepted.is_some());
+        .any(|node| !node.acceptor().disk_state.is_member() && node.acceptor().accepted.is_some());
     let stale_member = after
         .members(newest)
-        .any(|node| node.is_out_of(newest) && node.acceptor().image == Image::Stale);
+        .any(|node| node.is_out_of(newest) && node.acceptor().disk_state == DiskState::Stale);
     let wrote = matches!(action, Action::Write { .. });
     let joined = |config: &Config| config.admissions.iter().any(|(node, _)| config.has(*node));
     let was_omitted =

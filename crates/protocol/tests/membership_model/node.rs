@@ -5,10 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::membership::{
-    Acceptor, AcceptorStep, Announcement, Fitness, HealthCheck, Image, Omissions, Report,
+    Acceptor, AcceptorStep, Announcement, HealthCheck, Omissions, Report,
 };
 use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::types::config::{Config, Seal};
+use twinsite_protocol::types::disk_state::DiskState;
 use twinsite_protocol::types::ids::{Incarnation, NodeId};
 use twinsite_protocol::types::layout::Placement;
 
@@ -55,7 +56,7 @@ struct Run {
     /// The peers that it has heard while they had no proposal accepted.
     heard_unbound: BTreeSet<NodeId>,
     /// Whether a witness's watermark has shown that its log is too short.
-    doubtful: bool,
+    fell_short: bool,
     shutting_down: bool,
     answered: HealthCheck,
     met: BTreeMap<NodeId, Incarnation>,
@@ -78,7 +79,7 @@ pub(crate) enum Input {
     Announcement(Shared<Announcement>),
     Accept(Shared<Announcement>),
     PeerStatus(Shared<Node>),
-    Doubt,
+    FallShort,
     Trust,
     /// All its peers have confirmed its configuration.
     Confirm,
@@ -103,7 +104,7 @@ pub(crate) enum Input {
     BackUp,
     KeepPastDisks,
     /// The disk that it had so many changes ago becomes its backup.
-    Recall(u8),
+    BackUpFromPast(u8),
     Restart(NodeDisk),
 }
 
@@ -166,11 +167,11 @@ impl Node {
     }
 
     pub(crate) fn is_trusted(&self) -> bool {
-        self.run.trusted && self.acceptor().image == Image::Current
+        self.run.trusted && self.acceptor().disk_state.is_member()
     }
 
-    pub(crate) fn is_doubtful(&self) -> bool {
-        self.run.doubtful && !self.is_complete()
+    pub(crate) fn needs_promotion(&self) -> bool {
+        self.run.fell_short && !self.is_complete()
     }
 
     pub(crate) fn is_frozen(&self) -> bool {
@@ -201,7 +202,7 @@ impl Node {
 
     pub(crate) fn is_out_of(&self, config: &Config) -> bool {
         let known = self.acceptor().active_config.as_ref().is_some_and(|ours| ours.id == config.id);
-        known && self.acceptor().image != Image::Current
+        known && !self.acceptor().disk_state.is_member()
     }
 
     /// Whether it would take part in a view. This is all that is left of the leases.
@@ -248,7 +249,8 @@ impl Node {
     }
 
     fn testify(&self, suspects: u8) -> Report {
-        let Acceptor { promised, active_config, accepted, image, .. } = self.acceptor().clone();
+        let Acceptor { promised, active_config, accepted, reaccepted, disk_state, .. } =
+            self.acceptor().clone();
         let members = self.acceptor().membership().into_iter().flat_map(|it| &it.members);
         let peers = members.map(|placement| placement.node).filter(|node| *node != self.id());
         Report {
@@ -257,11 +259,11 @@ impl Node {
             promised,
             active_config,
             accepted,
-            fitness: match image {
-                Image::Blank => Fitness::Blank,
-                Image::Stale => Fitness::Stale,
-                Image::Current if self.run.trusted => Fitness::Trusted,
-                Image::Current => Fitness::Unvouched,
+            reaccepted,
+            disk_state: if disk_state.is_member() && self.run.trusted {
+                DiskState::Trusted
+            } else {
+                disk_state
             },
             damaged: false,
             log_point: Default::default(),
@@ -286,7 +288,7 @@ impl Node {
             Input::Announcement(announcement) => self.hear_announcement(announcement),
             Input::Accept(announcement) => self.follow_proposal(announcement),
             Input::PeerStatus(peer) => self.hear_peer_status(peer),
-            Input::Doubt => self.run.doubtful = !self.watermark_lags,
+            Input::FallShort => self.run.fell_short = !self.watermark_lags,
             Input::Trust => self.run.trusted = true,
             Input::Confirm => self.run.confirmed = true,
             Input::Reconnected(peer) => _ = self.run.reconnected.insert(*peer),
@@ -316,7 +318,7 @@ impl Node {
             Input::Shutdown => self.run.shutting_down = true,
             Input::BackUp => self.backup = Some(self.disk.clone()),
             Input::KeepPastDisks => self.past = Some(Vec::new()),
-            Input::Recall(age) => {
+            Input::BackUpFromPast(age) => {
                 self.backup = self.past.iter().flatten().nth(usize::from(*age)).cloned();
             }
             Input::Restart(disk) => self.restart(*disk),
@@ -346,23 +348,24 @@ impl Node {
             }
             _ => self.run.seals.clear(),
         }
+        // The search itself must find the harm that this flaw does.
+        if !self.has(Flaw::FollowOlderTerm) {
+            self.disk.acceptor.assert_allows(&step);
+        }
         self.disk.acceptor.apply(&step);
     }
 
     /// As `ProposerClient::hear`.
     fn hear_announcement(&mut self, announcement: &Announcement) {
         let lapse = self.has(Flaw::FollowOlderTerm) && !self.heeds(announcement);
-        if let Some(promise) = self.acceptor().promise(announcement) {
-            self.persist(promise);
+        if let Some(step) = self.acceptor().answer(announcement) {
+            self.persist(step);
         } else if lapse {
             self.persist(AcceptorStep::Promise(announcement.term));
         }
         if self.heeds(announcement) {
             self.run.confirmed |= announcement.decides;
-            // Only a term that may miss a member asks about this.
-            let has_four =
-                announcement.active_config.as_ref().is_some_and(|it| it.placements().count() == 4);
-            self.run.witness_has_decided |= announcement.decides && has_four;
+            self.run.witness_has_decided |= announcement.decides && self.has_standby;
             if announcement.health_check > self.run.answered {
                 self.run.answered = announcement.health_check;
                 self.run.reconnected.clear();
@@ -371,11 +374,11 @@ impl Node {
         }
     }
 
-    /// As `Replica::learn` and `Copy::come_under`.
+    /// As `Replica::learn` and `Copy::activate`.
     fn learn(&mut self, config: &Config) {
         let Some(step) = self.acceptor().learn(config) else { return };
         let admitted = self.acceptor().is_admitted_by(config);
-        if self.acceptor().image != Image::Current {
+        if !self.acceptor().disk_state.is_member() {
             self.run.trusted = admitted && self.run.sealed;
         }
         if admitted {
@@ -389,7 +392,7 @@ impl Node {
 
     /// As `Replica::follow_proposal`.
     fn follow_proposal(&mut self, announcement: &Announcement) {
-        let proposal = self.acceptor().proposal_to_accept(announcement);
+        let proposal = self.acceptor().proposal_to_accept(announcement, self.run.incarnation);
         let Some((proposal, base)) = proposal.zip(self.acceptor().active_config.as_ref()) else {
             return;
         };
@@ -410,10 +413,10 @@ impl Node {
     /// As `Replica::handle_peer_status`, `forget_omissions`, and `seek_trust` when one peer is enough.
     fn hear_peer_status(&mut self, peer: &Node) {
         peer.acceptor().active_config.iter().for_each(|config| self.learn(config));
-        let unvouched = self.acceptor().membership().is_some() && !self.run.trusted;
+        let is_unverified = self.acceptor().membership().is_some() && !self.run.trusted;
         if let Some(term) = peer.acceptor().promised
             && Some(term) > self.acceptor().promised
-            && unvouched
+            && is_unverified
         {
             self.persist(AcceptorStep::Promise(term));
         }
@@ -443,7 +446,7 @@ impl Node {
 impl Disk {
     fn new(acceptor: Acceptor) -> Disk {
         Disk {
-            complete: acceptor.image == Image::Current,
+            complete: acceptor.disk_state.is_member(),
             acceptor,
             staged_complete: false,
             may_be_omitted: false,

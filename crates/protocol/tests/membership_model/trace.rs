@@ -1,6 +1,5 @@
 //! Shows an action, with the state after it.
 
-use twinsite_protocol::membership::Image;
 use twinsite_protocol::types::config::{Config, Term};
 use twinsite_protocol::types::ids::NodeId;
 
@@ -31,7 +30,7 @@ fn describe(world: &World) -> String {
         let (active_config, accepted) =
             (name(it.active_config.as_ref()), name(it.accepted.as_ref()));
         let flags = [
-            (it.image != Image::Current, " out"),
+            (!it.disk_state.is_member(), " out"),
             (node.is_trusted(), " trusted"),
             (!node.is_complete(), " incomplete"),
             (node.member_state().is_none(), " unconfirmed"),

@@ -201,7 +201,7 @@ impl Walker<'_> {
     fn rollback(&mut self, node: NodeId) -> Vec<Action> {
         let ages = (0..=self.rng.random_range(0..PAST_MAX)).rev();
         let restart = Action::RestartNode(node, NodeDisk::Old);
-        ages.flat_map(|age| [Action::Recall(node, age), restart]).collect()
+        ages.flat_map(|age| [Action::BackUpFromPast(node, age), restart]).collect()
     }
 
     /// The nodes work with one witness and with one another. If the conversation `is_faulty`, some
@@ -325,7 +325,7 @@ fn outline(world: &World) -> (u64, u64) {
     let node = |node: &Shared<Node>| {
         let disk = |it: &Acceptor| {
             let configs = [&it.active_config, &it.accepted].map(|config| config.as_ref().map(size));
-            (it.promised.map(term), configs, it.image)
+            (it.promised.map(term), configs, it.disk_state)
         };
         let run = (node.member_state().is_some(), node.is_trusted(), node.may_be_omitted());
         let has_restarted =

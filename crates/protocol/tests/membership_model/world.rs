@@ -106,7 +106,7 @@ impl World {
             Action::Confirm(node) => self.confirm(node)?,
             Action::Readmit(node) => self.readmit(node)?,
             Action::SetQuorum { may_omit } => self.set_quorum(may_omit)?,
-            Action::Recall(node, age) => self.tell(node, Input::Recall(age)),
+            Action::BackUpFromPast(node, age) => self.tell(node, Input::BackUpFromPast(age)),
             Action::Thaw(node) => self.tell(node, Input::Thaw),
             Action::Write { omits } => _ = self.write(omits)?,
             Action::Shutdown(node) => {
@@ -226,14 +226,15 @@ impl World {
         let informed = known == Some(self.history.newest().id) && node.heeds(announcement);
         if informed && announcement.decides && node.member_state().is_some() && !node.is_complete()
         {
-            self.tell(id, Input::Doubt);
+            self.tell(id, Input::FallShort);
         }
     }
 
     /// As `Replica::seek_trust`, where one peer is not enough.
     fn trust(&mut self, id: NodeId) -> Option<()> {
         let node = self.node(id);
-        let config = node.member_state().filter(|_| !node.is_trusted() && !node.is_doubtful())?;
+        let config =
+            node.member_state().filter(|_| !node.is_trusted() && !node.needs_promotion())?;
         let peers = self.members(config).filter(|peer| peer.id() != id);
         let heard = peers.filter(|peer| peer.acceptor().promised <= node.acceptor().promised);
         let is_behind =
@@ -249,7 +250,7 @@ impl World {
         Some(())
     }
 
-    /// What a standing from one node to another means for omission, which takes four nodes.
+    /// What a `PeerStatus` from one node to another means for omission, which takes four nodes.
     fn connect(&mut self, from: NodeId, to: NodeId) {
         let is_unbound = self.node(from).acceptor().accepted.is_none();
         if self.nodes().count() == NODES_MAX && is_unbound && !self.node(to).has_heard_unbound(from)
@@ -259,7 +260,7 @@ impl World {
         }
     }
 
-    /// As `Replica::seek_confirmation`. The peers need not have heard the node's standing.
+    /// As `Replica::seek_confirmation`. The peers need not have heard the node's status.
     fn confirm(&mut self, id: NodeId) -> Option<()> {
         let node = self.node(id).clone();
         let config = node.acceptor().membership().filter(|_| node.member_state().is_none())?;

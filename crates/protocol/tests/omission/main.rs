@@ -2,15 +2,20 @@
 //! them has forgotten accepting that configuration. These histories need particular messages
 //! to be late, which the simulator's scripts cannot arrange.
 
+#[path = "../cluster/mod.rs"]
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
+mod two_copies;
 
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::mutants::Mutant;
-use twinsite_protocol::types::ids::{Peer, WitnessId};
+use twinsite_protocol::node::{Record, Step};
+use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::log::Entry;
 
-use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
+use crate::cluster::Cluster;
+use crate::two_copies::{A0, A1, B0, B1, NODES, STANDBY, WITNESS};
 
 const SITE_A: &[Peer] = &[A0, A1];
 const SITE_B: &[Peer] = &[B0, B1];
@@ -38,9 +43,9 @@ fn a_replaced_witness_confirms_an_old_disk() -> bool {
     cluster.cut(SITE_A, SITE_B);
     let old = cluster.disk(A0);
     cluster.heal(&NODES, &[STANDBY]);
-    let is_promise = |it: &AcceptorStep| matches!(it, AcceptorStep::Promise(term) if term.witness == WitnessId(1));
-    cluster
-        .run_until("site b promises", |it| SITE_B.iter().all(|b| it.has_pledged(*b, is_promise)));
+    cluster.run_until("the standby has site b's final promises", |it| {
+        SITE_B.iter().all(|b| it.has_answered_a_poll(*b, STANDBY))
+    });
     cluster.hold_notes(STANDBY, B0);
     cluster.hold_notes(STANDBY, B1);
     cluster.run_for(100);
@@ -66,7 +71,7 @@ fn a_proposal_arrives_after_a_peer_has_forgotten_it() -> bool {
     cluster.run_for(2000);
     cluster.cut(SITE_A, SITE_B);
     let old = cluster.disk(A0);
-    cluster.run_until("a1 answers a poll", |it| it.has_answered_a_poll(A1));
+    cluster.run_until("a1 answers a poll", |it| it.has_answered_a_poll(A1, WITNESS));
     cluster.hold_notes(WITNESS, A1);
     cluster.run_until("a0 accepts the proposal", |it| it.has_pledged(A0, is_acceptance));
     cluster.run_for(20);
@@ -129,9 +134,6 @@ fn a_change_keeps_two_members_of_each_shard() {
 /// Whole tails can fill a narrow link faster than it drains, and no view then ever opens.
 #[test]
 fn an_opening_carries_no_entry_that_its_recipient_has() {
-    use twinsite_protocol::node::{Record, Step};
-    use twinsite_protocol::types::log::Entry;
-
     let mut cluster = Cluster::serving(1);
     cluster.run_for(1000);
     // The members log a new quorum when they lose the witnesses, and A0 cannot learn of its commit.
@@ -151,4 +153,59 @@ fn an_opening_carries_no_entry_that_its_recipient_has() {
         assert!(opening.suffix.base.index > opening.committed.index, "{opening:?}");
     }
     cluster.run_until("the group serves", |it| it.serving_nodes() == NODES);
+}
+
+/// The log of a1 is cut back to a time when the members had no witness. Its quorum then differs from
+/// the others', so no view can make the logs equal.
+#[test]
+fn a_damaged_log_does_not_make_a_sound_member_doubt_that_it_is_current() {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[WITNESS, STANDBY]);
+    cluster.run_for(2000);
+    let cut_back = cluster.disk(A1);
+    cluster.heal(&NODES, &[WITNESS]);
+    cluster.run_for(3000);
+
+    let damaged = |disk: Vec<Record>| [disk, vec![Record::Damaged]].concat();
+    cluster.restart(A0, cluster.disk(A0));
+    cluster.restart(A1, damaged(cut_back));
+    cluster.restart(B0, damaged(cluster.disk(B0)));
+    let mut emptied = cluster.disk(B1);
+    emptied.truncate(1);
+    let Record::Layout(_, layout) = &mut emptied[0] else { panic!("a disk starts with a layout") };
+    layout.founded = true;
+    cluster.restart(B1, emptied);
+    cluster.run_until("the sound member serves", |it| it.serving_nodes().contains(&A0));
+}
+
+/// Three members cannot omit one. But a fourth may be admitted before they have logged another quorum,
+/// and three may then omit a member that has entered views which the others never saw.
+#[test]
+fn view_numbers_are_promised_until_the_log_needs_every_member_again() {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[WITNESS, STANDBY]);
+    cluster.run_for(2000);
+    let three = [A0, A1, B0];
+    cluster.cut(&[B1], &three);
+    cluster.run_for(2000);
+    cluster.heal(&three, &[WITNESS]);
+    cluster.run_until("b1 is removed", |it| it.newest_config().members.len() == 3);
+    cluster.run_until("a view is opened", |it| !it.openings().is_empty());
+    // That view commits nothing, so the next opens with the same quorum in the log.
+    cluster.restart(A1, cluster.disk(A1));
+    cluster.run_until("the three serve", |it| it.serving_nodes() == three);
+
+    for node in three {
+        let mut promised = None;
+        for record in cluster.disk(node) {
+            match record {
+                Record::Step(_, Step::PromiseView(number)) => promised = Some(number),
+                Record::Step(_, Step::Enter(view, _)) if promised.is_some() => {
+                    assert_eq!(Some(view.number), promised, "{node:?}");
+                }
+                _ => {}
+            }
+        }
+        assert!(promised.is_some());
+    }
 }

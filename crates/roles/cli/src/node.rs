@@ -89,20 +89,30 @@ pub(crate) fn rebalance(client: &Client, format: Format) -> anyhow::Result<()> {
 }
 
 fn list(nodes: &Nodes) -> String {
-    let header =
-        ["NODE", "SITE", "RACK", "HOST", "STATE", "COPIES", "PROVISIONED", "FREE", "CAPACITY"];
+    let header = [
+        "NODE",
+        "SITE",
+        "RACK",
+        "HOST",
+        "STATE",
+        "COPIES",
+        "PROVISIONED",
+        "FREE",
+        "CAPACITY",
+        "LOAD",
+    ];
     let note = if nodes.rebalancing { "\n\nRebalancing is under way." } else { "" };
     table(header, nodes.nodes.iter().map(row)) + note
 }
 
-fn row(node: &NodeView) -> [String; 9] {
+fn row(node: &NodeView) -> [String; 10] {
     let or_dash = |text: Option<String>| text.unwrap_or_else(|| "-".to_owned());
-    let presence = match node.presence {
+    let liveness = match node.liveness {
         Liveness::Up => "up",
         Liveness::Away => "away",
         Liveness::Lost => "lost",
     };
-    let duty = match node.duty {
+    let admin_state = match node.admin_state {
         AdminState::InService => "",
         AdminState::Draining if node.is_settled() => ", drained",
         AdminState::Draining => ", draining",
@@ -117,10 +127,11 @@ fn row(node: &NodeView) -> [String; 9] {
         node.site.to_string(),
         or_dash(node.rack.clone()),
         or_dash(node.host.clone()),
-        format!("{presence}{duty}"),
+        format!("{liveness}{admin_state}"),
         copies,
         size::show(node.provisioned_bytes),
         or_dash(node.free_bytes.map(size::show)),
         or_dash(node.capacity_bytes.map(size::show)),
+        or_dash(node.load.map(|load| format!("{load}{}", if node.hot { ", hot" } else { "" }))),
     ]
 }

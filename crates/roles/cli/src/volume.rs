@@ -8,10 +8,13 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CreateVolume, Import, Imported, SetVolume, VolumeView};
+use twinsite_api::admin::{
+    Client, CreateVolume, Import, Imported, SetVolume, TopVolumes, VolumeView,
+};
 use twinsite_protocol::types::fence::Access;
 
 use crate::confirm::Confirmation;
+use crate::limit::{self, LimitArgs};
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
 use crate::{group, import, size};
@@ -44,6 +47,12 @@ enum Command {
         #[arg(long)]
         group: Option<Name>,
     },
+    /// List the volumes that are in use, busiest first, with their traffic of the last few seconds.
+    Top {
+        /// List at most this many. The default is 20, or all with --json.
+        #[arg(long, short = 'n')]
+        limit: Option<usize>,
+    },
     /// Make a volume larger. Hosts see the new size when they next connect.
     #[command(alias = "resize")]
     Grow {
@@ -52,11 +61,14 @@ enum Command {
         #[arg(long, value_parser = size::parse)]
         size: u64,
     },
-    /// Make a volume shared or exclusive.
+    /// Make a volume shared or exclusive, or limit its requests.
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
     Set {
         name: Name,
-        #[arg(long, value_enum)]
-        access: AccessArg,
+        #[arg(long, value_enum, group = "change")]
+        access: Option<AccessArg>,
+        #[command(flatten)]
+        limits: LimitArgs,
     },
     /// Let hosts write to an exclusive volume again after they have lost a fenced connection.
     ///
@@ -75,7 +87,8 @@ enum Command {
     },
     /// Stop a host from using a volume, even on connections that it has open.
     ///
-    /// Once it has returned, no write made under that attachment lands, wherever it was held up.
+    /// Once it has returned, no write of that host lands, wherever it was held up. That includes
+    /// its connections through a gateway with `serve_unattached`, until it is attached again.
     Detach {
         name: Name,
         #[arg(long)]
@@ -129,12 +142,26 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let volumes = client.volumes(group.as_ref())?;
             format.print(&json!({"volumes": volumes}), |_| list(&volumes))
         }
+        Command::Top { limit } => {
+            let mut top = client.top_volumes()?;
+            top.volumes.truncate(limit.unwrap_or(if format.is_json() { usize::MAX } else { 20 }));
+            format.print(&top, list_top)
+        }
         Command::Grow { name, size } => format.print(&client.grow_volume(&name, size)?, |volume| {
             format!("Volume {name} now has {}.", size::show(volume.size_bytes))
         }),
-        Command::Set { name, access } => {
-            let volume = client.set_volume(&name, &SetVolume { access: access.into() })?;
-            format.print(&volume, |volume| format!("Volume {name} is now {}.", volume.access))
+        Command::Set { name, access, limits } => {
+            let request = SetVolume {
+                access: access.map(Into::into),
+                max_requests_per_second: limits.max_iops,
+                max_bytes_per_second: limits.max_bandwidth,
+            };
+            format.print(&client.set_volume(&name, &request)?, |volume| {
+                let access = access.map(|_| volume.access.to_string());
+                let limit = limits.is_given().then(|| limit::show(volume.limit));
+                let changes = Vec::from_iter(access.into_iter().chain(limit)).join(", and ");
+                format!("Volume {name} is now {changes}.")
+            })
         }
         Command::Unfence { name, confirmation } => {
             confirmation.ask(&name, || {
@@ -213,8 +240,28 @@ fn list(volumes: &[VolumeView]) -> String {
     table(["VOLUME", "GROUP", "SIZE", "STATE", "HOSTS", "ACCESS"], rows)
 }
 
-fn access(VolumeView { name, access, writer, fenced, .. }: &VolumeView) -> String {
+fn list_top(top: &TopVolumes) -> String {
+    if top.volumes.is_empty() {
+        return "No volume has had a request lately.".into();
+    }
+    let rows = top.volumes.iter().map(|volume| {
+        [
+            volume.name.to_string(),
+            volume.group.to_string(),
+            format!("{:.0}", volume.writes_per_s),
+            format!("{:.0}", volume.reads_per_s),
+            size::show(volume.written_bytes_per_s),
+            size::show(volume.read_bytes_per_s),
+        ]
+    });
+    table(["VOLUME", "GROUP", "WRITES/S", "READS/S", "WRITTEN/S", "READ/S"], rows)
+}
+
+fn access(VolumeView { name, access, writer, fenced, limit, .. }: &VolumeView) -> String {
     let mut words = access.to_string();
+    if !limit.is_unlimited() {
+        words += &format!(", {}", limit::show(*limit));
+    }
     if let Some(writer) = writer {
         words += &format!(", written through {writer}");
     }

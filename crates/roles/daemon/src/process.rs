@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -94,9 +95,14 @@ pub(crate) fn compression(setting: Option<bool>, here: Site, nodes: &[NodeEntry]
     if setting.unwrap_or(true) { Compression::Towards(far.collect()) } else { Compression::Off }
 }
 
-/// Enables busy polling as `setting` says, or by default on machines with at least eight cores.
+/// Busy polling takes whole cores, so it is off unless `setting` asks for it.
 pub(crate) fn busy_poll(setting: Option<bool>) -> BusyPoll {
-    let has_spare_cores =
-        || std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8);
-    BusyPoll::new(setting.unwrap_or_else(has_spare_cores))
+    BusyPoll::new(setting.unwrap_or(false))
+}
+
+/// How many threads each parallel step of the write path gets. By default that is one for every four
+/// cores, up to four, which is enough for a link of 10 Gb/s.
+pub(crate) fn threads(setting: Option<NonZeroUsize>) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    setting.map_or((cores / 4).clamp(1, 4), NonZeroUsize::get)
 }

@@ -12,7 +12,11 @@ use crate::ops::resync::CAP_MIN;
 pub(crate) enum Error {
     #[error("this listener wants the header `Authorization: Bearer TOKEN`, with the right token")]
     NoToken,
-    #[error("volume {volume} is not attached to {host}; `twinsite volume list` shows its hosts")]
+    #[error(
+        "volume {volume} is not attached to {host}, so nothing was fenced; `twinsite volume list` \
+         shows its hosts. To fence a host that uses it through a gateway with `serve_unattached`, \
+         attach that host and then detach it"
+    )]
     NotAttached { volume: Name, host: Name },
     #[error("{caller} may not {act}")]
     Forbidden { caller: twinsite_identity::Identity, act: &'static str },
@@ -117,7 +121,7 @@ pub(crate) enum Error {
     LostVolumesNotGivenUp { group: Name, consequences: String },
     #[error(
         "nothing was changed: site {site} has no image of some shards of group {group}, and cannot \
-         reach the site that has; mend the link, and the group goes on with nothing lost"
+         reach the site that has; repair the link, and the group goes on with nothing lost"
     )]
     PromotionNeedsLink { group: Name, site: Site },
     #[error(
@@ -166,7 +170,7 @@ pub(crate) enum Error {
     )]
     Uncommitted { group: Name, volume: Name, reason: String },
     #[error(
-        "the detachment of volume {volume} from {host} is recorded, but is not yet in force, so \
+        "the detachment of volume {volume} from {host} is recorded, but is not yet in effect, so \
          writes of that host may still land: group {group} has not committed it ({reason}). It \
          takes effect once the group serves; repeat this command to wait for that"
     )]

@@ -1,4 +1,4 @@
-//! The record of a run. Plain data, so that it can be saved and judged elsewhere.
+//! The history of a run. It is plain data, so that it can be saved and checked elsewhere.
 
 use std::fmt;
 use std::fs::File;
@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 /// Time since the run began, on the one monotonic clock that all its clients share.
 pub type Time = Duration;
 
-/// After the zeros that a volume starts with, and before any request.
+/// The time given to writes that are carried over from an earlier round. It is after a volume's
+/// initial zeros, and before any request.
 pub const CARRIED_OVER: Time = Time::from_nanos(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ValueEnum)]
@@ -56,7 +57,7 @@ pub struct GroupId(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VolumeId(pub usize);
 
-/// Unique in a run, and stamped on every sector of the write.
+/// The id of a write. It is unique in a run, and is stored in every sector of the write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriteId(pub u64);
 
@@ -179,7 +180,7 @@ impl fmt::Display for Op {
     }
 }
 
-/// A whole group as one site returned it while nobody wrote.
+/// The contents of a whole group, as read at one site while no client was writing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Image {
     pub group: GroupId,
@@ -215,9 +216,9 @@ pub struct AtRisk {
     pub bytes: u64,
 }
 
-/// What the promises demand of a group for a while, given the faults then in force.
+/// A rule that a group must obey for a period, given the faults then in force.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Duty {
+pub struct Expectation {
     pub group: GroupId,
     pub during: Range<Time>,
     pub rule: Rule,
@@ -250,14 +251,16 @@ pub struct Outage {
     pub during: Range<Time>,
 }
 
-/// The operator gave up what a group acknowledged between a split and a promotion.
+/// A period between a split and a promotion. The operator has accepted the loss of the writes that
+/// the group acknowledged in it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AcceptedLoss {
     pub group: GroupId,
     pub during: Range<Time>,
 }
 
-/// By `since`, `volume detach` had returned or a newer guest's first write had been acknowledged.
+/// The fencing of a guest. By `since`, either `volume detach` had returned or a newer guest's first
+/// write had been acknowledged.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Fence {
     pub guest: GuestId,
@@ -272,7 +275,7 @@ pub struct Run {
     pub began: SystemTime,
 }
 
-/// Every volume starts out as zeros.
+/// Everything that was recorded in a run. Every volume is assumed to start as zeros.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     /// None until something is recorded.
@@ -283,8 +286,8 @@ pub struct History {
     pub ops: Vec<Op>,
     pub images: Vec<Image>,
     pub samples: Vec<Sample>,
-    pub duties: Vec<Duty>,
-    /// When a site's gateway owed no answers.
+    pub expectations: Vec<Expectation>,
+    /// The periods in which a site's gateway was down, and so could not answer.
     pub outages: Vec<Outage>,
     /// When a node of a site could report nothing.
     #[serde(default)]
@@ -305,11 +308,12 @@ impl History {
         group
     }
 
-    /// What a sequel must know of this history, which ends with images and with no fault in force:
-    /// just the writes that each group's last image holds, as if made at [`CARRIED_OVER`].
-    pub fn sequel(&self) -> History {
+    /// Returns the history with which the next round starts. It has only the writes that each
+    /// group's last image holds, as if made at [`CARRIED_OVER`]. This history must end with images,
+    /// and with no fault in force.
+    pub fn carry_over(&self) -> History {
         let (groups, volumes) = (self.groups.clone(), self.volumes.clone());
-        let mut sequel = History { run: self.run, groups, volumes, ..History::default() };
+        let mut carry_over = History { run: self.run, groups, volumes, ..History::default() };
         for (index, group) in self.groups.iter().enumerate() {
             let last = self.images.iter().rfind(|image| image.group == GroupId(index));
             let image = last.expect("the history ends with images");
@@ -317,7 +321,7 @@ impl History {
                 let mut sectors = 0..0;
                 for &(value, count) in runs {
                     sectors = sectors.end..sectors.end + count as u64;
-                    sequel.ops.extend(matches!(value, Value::Data(_)).then(|| Op {
+                    carry_over.ops.extend(matches!(value, Value::Data(_)).then(|| Op {
                         site: image.site,
                         guest: None,
                         volume,
@@ -330,7 +334,7 @@ impl History {
                 }
             }
         }
-        sequel
+        carry_over
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -6,9 +6,9 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
-use twinsite_audit::apart::{Record, notes};
 use twinsite_audit::check::check;
 use twinsite_audit::history::History;
+use twinsite_audit::remote::{Record, notes};
 use twinsite_audit::scenarios::{ALL, Options, Scenario};
 use twinsite_audit::soak::Soak;
 
@@ -17,11 +17,11 @@ use twinsite_audit::soak::Soak;
 enum Command {
     /// List the scenarios.
     List,
-    /// Stage faults in labs on this machine, under load, and check what clients saw.
+    /// Inject faults in labs on this machine, under load, and check what clients saw.
     Run(Run),
     /// Draw faults at random in one lab for a long time, and watch its processes for leaks.
     Soak(Soak),
-    /// Load any deployment while you stage the faults, and check what clients saw.
+    /// Load any deployment while you inject the faults, and check what clients saw.
     /// OVERWRITES the first 2 MiB of each volume, or as much as --scatter says.
     Record {
         #[command(flatten)]
@@ -33,7 +33,7 @@ enum Command {
     /// Check a saved history.
     Check {
         history: PathBuf,
-        /// What the faults that you staged implied.
+        /// What the faults that you injected implied.
         #[arg(long, value_name = "FILE", long_help = notes::FORMAT)]
         notes: Option<PathBuf>,
     },

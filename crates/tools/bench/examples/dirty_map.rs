@@ -16,9 +16,9 @@ use clap::{Parser, ValueEnum, value_parser};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
-use twinsite_protocol::node::DirtyMap;
 use twinsite_protocol::types::extent::{BLOCK, Extent};
 use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::resync::DirtyMap;
 
 const WRITES: f64 = 2.7e9;
 const VOLUMES: u64 = 12_000;
@@ -44,7 +44,7 @@ struct Args {
     /// Fewer volumes, with as many writes to each on average, make a quicker run.
     #[arg(long, default_value_t = VOLUMES, value_parser = value_parser!(u64).range(1..))]
     volumes: u64,
-    /// The surviving site's nodes, to which the volumes are dealt in turn.
+    /// The surviving site's nodes, to which the volumes are assigned in turn.
     #[arg(long, default_value = "50")]
     nodes: NonZero<u64>,
     #[arg(long, default_value = "8")]
@@ -144,7 +144,7 @@ impl Cut<'_> {
     }
 }
 
-/// As a checkpoint does, and a restart.
+/// Saves and loads the maps, as a checkpoint and a restart do.
 fn save_and_load(maps: &[DirtyMap]) -> anyhow::Result<(u64, Duration, Duration)> {
     let began = Instant::now();
     let bytes = postcard::to_stdvec(maps)?;

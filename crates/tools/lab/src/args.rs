@@ -79,7 +79,7 @@ pub(crate) enum Command {
     },
     /// Run one process and note when it ends. The lab does this itself.
     #[command(hide = true)]
-    Keep(Target),
+    Reap(Target),
     /// Be a member of etcd. The lab does this itself.
     #[command(hide = true)]
     Catalog(Target),
@@ -153,7 +153,7 @@ pub(crate) struct Up {
     /// Whether data is compressed on the link when that pays [default: true]
     #[arg(long, value_name = "BOOL")]
     pub(crate) compress: Option<bool>,
-    /// Whether nodes and gateways poll between steady writes [default: true with 8 cores or more]
+    /// Whether nodes and gateways poll between steady writes [default: false]
     #[arg(long, value_name = "BOOL")]
     pub(crate) poll: Option<bool>,
     /// What delays that wander add to the round trip between a and b, on average [default: 0s]

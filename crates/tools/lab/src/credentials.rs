@@ -1,4 +1,4 @@
-//! A lab is a cluster of its own, with its own authority.
+//! Issues a lab's certificates and tokens. Each lab is a separate cluster, with its own authority.
 
 use twinsite_identity::{Authority, Identity, Role, Terms, secret};
 use twinsite_link::Place;

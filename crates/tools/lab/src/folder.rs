@@ -116,7 +116,8 @@ impl std::fmt::Display for Folder {
     }
 }
 
-/// A reader sees the old contents or the new. Writers must hold a lock.
+/// Replaces a file atomically, so that a reader sees the old contents or the new. Writers must hold
+/// a lock.
 pub(crate) fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     if fs::read(path).is_ok_and(|old| old == contents) {
         return Ok(());

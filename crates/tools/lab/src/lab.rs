@@ -1,4 +1,4 @@
-//! A lab's record, held under its lock, and the files that follow from it.
+//! A lab's saved state, which is changed under a lock, and the files that are generated from it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -20,7 +20,7 @@ use crate::process::{Process, Run};
 use crate::{credentials, ports, wait};
 
 const FORMAT: u32 = 1;
-const DYING_PATIENCE: Duration = Duration::from_secs(10);
+const DYING_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
@@ -34,13 +34,13 @@ pub(crate) struct State {
     pub(crate) repair_after: Option<Duration>,
     pub(crate) first_port: u16,
     pub(crate) cuts: CutList,
-    /// Drawn by `up` and cleared by `down`.
+    /// A random id that `up` draws and `down` clears.
     pub(crate) session: Option<u32>,
-    /// By name. Only processes that were alive when last looked at.
+    /// The processes that were alive when last checked, by name.
     pub(crate) runs: BTreeMap<String, Run>,
 }
 
-/// No other command works on the lab while this exists.
+/// An open lab. It holds the lock, so no other command works on the lab while it exists.
 pub(crate) struct Lab {
     pub(crate) folder: Folder,
     pub(crate) state: State,
@@ -193,7 +193,7 @@ impl State {
             (state.session, state.runs) = Default::default();
         }
         // After `kill -9` from outside, a `start` must not take the process for still running.
-        wait::until(DYING_PATIENCE, || !state.runs.values().any(|run| run.process.is_dying()));
+        wait::until(DYING_TIMEOUT, || !state.runs.values().any(|run| run.process.is_dying()));
         state.runs.retain(|_, run| run.process.is_alive());
         Ok(Some(state))
     }

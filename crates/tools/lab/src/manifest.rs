@@ -13,16 +13,17 @@ use crate::plan::Role;
 pub(crate) struct Manifest {
     /// The manager's URL. It does not pass through the link, so no cut affects it.
     pub(crate) api: String,
-    /// Every manager's, `api` first. With etcd there are three, and one at a time is active.
+    /// The URL of every manager, with `api` first. With etcd there are three, and one at a time is
+    /// active.
     pub(crate) apis: Vec<String>,
     /// Holds the bearer token that `api` demands.
     pub(crate) token_file: PathBuf,
     /// The manager's URL as a real deployment has it, for `credential`.
     pub(crate) tls_api: String,
-    /// An admin's.
+    /// The file with an administrator's credential.
     pub(crate) credential: PathBuf,
     pub(crate) processes: Vec<ProcessEntry>,
-    /// By the site of the client.
+    /// The routes for the benchmark's bare server, by the site of the client.
     pub(crate) floor: BTreeMap<Site, Floor>,
 }
 

@@ -47,7 +47,8 @@ pub(crate) fn claim(lab: &Folder, count: u16, former: u16) -> anyhow::Result<u16
     Ok(ports.start)
 }
 
-/// Not under `TMPDIR`, on which two labs may disagree.
+/// Locks the file that lists the labs' ports. It is not under `TMPDIR`, which may differ between
+/// two labs.
 fn lock_register() -> anyhow::Result<(PathBuf, File)> {
     let user = rustix::process::geteuid().as_raw();
     let dir = PathBuf::from(format!("/tmp/twinsite-labs-{user}"));

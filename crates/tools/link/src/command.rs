@@ -1,4 +1,4 @@
-//! `twinsite link --config FILE`.
+//! The command `twinsite link --config FILE`, which runs the link and answers control requests.
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -26,15 +26,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .with_context(|| format!("cannot listen on {}", settings.control))?;
     eprintln!("carrying {} routes, {:?}", settings.routes.len(), settings.shape);
     loop {
-        let (mut asker, _) = control.accept().context("cannot take a control request")?;
+        let (mut client, _) = control.accept().context("cannot take a control request")?;
         open_routes(&mut link, &twinsite_settings::parse(&args.config)?, &mut open)?;
         link.set_cuts(&read_cuts(&settings.cuts_file)?);
-        // An asker that has left wanted no answer.
-        let _ = asker.write_all(&serde_json::to_vec(&link.stats())?);
+        // An error means that the client did not wait for the answer.
+        let _ = client.write_all(&serde_json::to_vec(&link.stats())?);
     }
 }
 
-/// Opens those that are not `open` yet.
+/// Opens the routes that are not in `open` yet.
 fn open_routes(
     link: &mut Link,
     settings: &LinkSettings,

@@ -1,7 +1,7 @@
-//! Talking to a running `twinsite link`.
+//! The client for a running link's control port.
 //!
-//! There is one request, and connecting makes it: the link reads its cuts file again, and answers
-//! with its counters, as JSON, once those cuts are in force.
+//! There is one kind of request, and connecting makes it. The link reads its cuts file again, and
+//! once those cuts are in force it answers with its counters as JSON.
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use crate::Stats;
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Makes the request without waiting for the answer.
 pub fn notify(control: SocketAddr) -> io::Result<()> {
-    TcpStream::connect_timeout(&control, PATIENCE).map(drop)
+    TcpStream::connect_timeout(&control, TIMEOUT).map(drop)
 }
 
 pub fn synchronize(control: SocketAddr) -> io::Result<Stats> {
-    let link = TcpStream::connect_timeout(&control, PATIENCE)?;
-    link.set_read_timeout(Some(PATIENCE))?;
+    let link = TcpStream::connect_timeout(&control, TIMEOUT)?;
+    link.set_read_timeout(Some(TIMEOUT))?;
     Ok(serde_json::from_reader(io::BufReader::new(link))?)
 }

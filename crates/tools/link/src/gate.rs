@@ -1,4 +1,4 @@
-//! Cuts, as one flag for each ordered pair of processes.
+//! The state of the cuts, as one flag for each ordered pair of processes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

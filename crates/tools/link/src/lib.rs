@@ -1,17 +1,18 @@
 //! A TCP relay that behaves like the wide-area links between the sites.
 //!
-//! A [`Route`] is a listening address that leads to one process, for the use of one other. The
-//! `switchboard` answers there and dials the target. From then on each direction of the connection
-//! is a flow in a `lane`: one direction of one link, with its own queue, speed and delay.
-//! A cut closes a `gate`, which holds a flow's bytes and its end until the gate opens again.
+//! A [`Route`] is a listening address through which one process reaches one other. The `acceptor`
+//! accepts connections there and dials the target. Each direction of the connection then becomes a
+//! flow in a `lane`, which is one direction of one link, with its own queue, speed and delay. A cut
+//! closes a `gate`, which holds back a flow's bytes and its end of stream until the gate opens
+//! again.
 
+mod acceptor;
 mod command;
 pub mod control;
 mod gate;
 mod lane;
 mod link;
 mod settings;
-mod switchboard;
 
 pub use command::{Args, run};
 pub use link::{Link, Stats};

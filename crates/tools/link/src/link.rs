@@ -9,15 +9,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::acceptor::{self, Direction, Relay};
 use crate::gate::Gates;
 use crate::lane::Lane;
 use crate::settings::{Cut, End, Place, Route, Shape};
-use crate::switchboard::{self, Line, Way};
 
 /// The links between all three sites. Dropping it closes every route and connection.
 pub struct Link {
     shape: Shape,
-    switchboard: Runtime,
+    acceptor: Runtime,
     lanes: HashMap<(Place, Place), Arc<Lane>>,
     gates: Gates,
 }
@@ -31,24 +31,24 @@ pub struct Stats {
 
 impl Link {
     pub fn start(shape: Shape) -> io::Result<Link> {
-        let switchboard = Builder::new_multi_thread()
+        let acceptor = Builder::new_multi_thread()
             .worker_threads(1)
-            .thread_name("switchboard")
+            .thread_name("acceptor")
             .enable_all()
             .build()?;
-        Ok(Link { shape, switchboard, lanes: HashMap::new(), gates: Gates::default() })
+        Ok(Link { shape, acceptor, lanes: HashMap::new(), gates: Gates::default() })
     }
 
     /// Returns the address to connect to, which matters if `route.listen` has port 0.
     pub fn add_route(&mut self, route: &Route) -> io::Result<SocketAddr> {
-        let line = Line {
+        let relay = Relay {
             target: route.target,
             round_trip: self.shape.round_trip(route.from.place, route.to.place),
-            out: self.way(&route.from, &route.to)?,
-            back: self.way(&route.to, &route.from)?,
+            out: self.direction(&route.from, &route.to)?,
+            back: self.direction(&route.to, &route.from)?,
         };
-        let _context = self.switchboard.enter();
-        switchboard::open(route.listen, line)
+        let _context = self.acceptor.enter();
+        acceptor::open(route.listen, relay)
     }
 
     /// Puts these cuts in force and heals all others.
@@ -65,7 +65,7 @@ impl Link {
         }
     }
 
-    fn way(&mut self, from: &End, to: &End) -> io::Result<Way> {
+    fn direction(&mut self, from: &End, to: &End) -> io::Result<Direction> {
         let lane = match self.lanes.entry((from.place, to.place)) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -75,6 +75,6 @@ impl Link {
                 entry.insert(Arc::new(Lane::start(&name, delay, jitter, self.shape.bandwidth)?))
             }
         };
-        Ok(Way { lane: lane.clone(), gate: self.gates.between(from, to) })
+        Ok(Direction { lane: lane.clone(), gate: self.gates.between(from, to) })
     }
 }

@@ -1,4 +1,4 @@
-//! What the link is told: its shape, its routes and its cuts.
+//! The link's settings: its delays and bandwidth, its routes and its cuts.
 
 use std::net::SocketAddr;
 use std::num::NonZeroU64;

@@ -1,4 +1,4 @@
-//! The link between real sockets. Only lower bounds on time are judged.
+//! Tests of the link between real sockets. They check only lower bounds on time.
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use twinsite_link::{Cut, End, Link, Place, Route, Shape};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Many round trips: what is going to leak has leaked by then.
+/// How long a test waits to see that nothing arrives. It is many round trips.
 const QUIET: Duration = Duration::from_millis(200);
 
 /// A route from a process in site a to a server in site b.
@@ -55,7 +55,7 @@ fn pattern(bytes: usize) -> Vec<u8> {
 fn passes(mut from: &TcpStream, mut to: &TcpStream) {
     from.write_all(b"ping").unwrap();
     let mut heard = [0; 4];
-    to.set_read_timeout(Some(PATIENCE)).unwrap();
+    to.set_read_timeout(Some(TIMEOUT)).unwrap();
     to.read_exact(&mut heard).unwrap();
     assert_eq!(&heard, b"ping");
 }
@@ -67,7 +67,7 @@ fn hears_nothing(mut socket: &TcpStream) {
 
 fn rest_of(mut socket: &TcpStream) -> Vec<u8> {
     let mut bytes = Vec::new();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket.read_to_end(&mut bytes).unwrap();
     bytes
 }
@@ -150,7 +150,7 @@ fn a_one_way_cut_hides_even_the_senders_death() {
     }
     link.set_cuts(&cuts(&[]));
     let mut heard = [0; 10];
-    far.set_read_timeout(Some(PATIENCE)).unwrap();
+    far.set_read_timeout(Some(TIMEOUT)).unwrap();
     far.read_exact(&mut heard).unwrap();
     assert_eq!(&heard, b"last words");
     assert!(far.read(&mut heard).map_or_else(|e| e.kind() != ErrorKind::WouldBlock, |n| n == 0));
@@ -165,7 +165,7 @@ fn callers_hang_during_a_cut_and_those_that_give_up_are_forgotten() {
         let mut quitter = path.dial();
         quitter.write_all(b"stale").unwrap();
         quitter.shutdown(Shutdown::Write).unwrap();
-        quitter.set_read_timeout(Some(PATIENCE)).unwrap();
+        quitter.set_read_timeout(Some(TIMEOUT)).unwrap();
         assert_eq!(quitter.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
     }
     let mut patient = path.dial();

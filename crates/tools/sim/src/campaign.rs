@@ -1,4 +1,4 @@
-//! Running one seed, or many over all cores.
+//! Runs one seed, or many seeds on several threads.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use twinsite_protocol::mutants::Mutant;
 
 use crate::check::Violation;
-use crate::coverage::{Coverage, Reach};
+use crate::coverage::{Coverage, CoverageTotals};
 use crate::scenario::Family;
 use crate::simulation::Simulation;
 use crate::trace::{Trace, trace};
@@ -26,11 +26,11 @@ pub struct Options {
     /// Whether a trace shows heartbeats too.
     pub heartbeats: bool,
     pub family: Family,
-    /// It has an effect only in a build with debug assertions.
+    /// The bug to plant. It has an effect only in a build with debug assertions.
     pub bug: Option<Mutant>,
 }
 
-/// What came of one seed.
+/// The result of one seed.
 pub struct Run {
     pub seed: u64,
     pub violation: Option<Violation>,
@@ -41,15 +41,15 @@ pub struct Run {
     pub coverage: Coverage,
 }
 
-/// What came of many.
+/// The combined results of many seeds.
 #[derive(Default)]
 pub struct Summary {
     pub seeds: u64,
     pub simulated: Duration,
     pub events: u64,
-    /// By kind, and then by seed: when and what.
+    /// The time and the details of each failure, by kind of violation and then by seed.
     pub failures: BTreeMap<String, BTreeMap<u64, (Duration, String)>>,
-    pub reach: Reach,
+    pub reach: CoverageTotals,
 }
 
 thread_local! {
@@ -131,7 +131,8 @@ impl fmt::Display for Summary {
     }
 }
 
-/// Turns a panic inside a run into a violation. Where panics abort, it can only name the seed.
+/// Installs a hook that turns a panic inside a run into a violation. In a build whose panics abort,
+/// the hook can only print the seed.
 fn catch_panics() {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {

@@ -1,7 +1,7 @@
-//! What one seed is about.
+//! The scenario of one seed: its deployment, its load and its faults.
 //!
-//! Each seed leaves most kinds of fault out (swarm testing). With all of them on at once the
-//! system is seldom well enough to reach its deep states.
+//! Each seed leaves most kinds of fault out (swarm testing). With all of them at once, the system
+//! is seldom healthy enough to reach its deep states.
 
 use std::time::Duration;
 
@@ -9,34 +9,37 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
 
 use crate::actors::draw_first_placements;
-use crate::agenda::{Time, ms};
+use crate::event_queue::{Time, ms};
 use crate::evidence::sector::Pattern;
 use crate::rng::Rng;
-use crate::script::{Script, availability, safety};
+use crate::script::{Script, availability, lost_sectors, safety};
 use crate::topology::Topology;
 use crate::world::Medium;
 
 /// A kind of scenario that a campaign can be limited to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Family {
-    /// Any deployment under random faults, with a share of the last five families.
+    /// Any deployment under random faults. Some seeds run one of the last five families instead.
     #[default]
     Mixed,
-    /// Data rots while copies move and resync.
+    /// Data rots while replicas move and resync.
     Decay,
-    /// Two nodes lose touch for up to a second, which must split nothing.
+    /// Two nodes cannot reach each other for up to a second, which must not split any group.
     Blips,
     /// Single files are rolled back, lost or miswritten, among many restarts.
     BadFiles,
+    /// Rot leaves no member able to read some sectors, and a replica that has them may return.
+    LostSectors,
     /// Two or three faults that must cost only a stall, for as long as they last.
     Availability,
-    /// With two copies a site, the witness comes and goes among other long faults.
+    /// With two replicas a site, the witness comes and goes among other long faults.
     WitnessOutages,
-    /// The same with short random faults, while copies move and a standby may be listed.
+    /// The witness comes and goes among short random faults, while replicas move. There may be a
+    /// standby witness.
     WitnessStorms,
     /// The histories in which a weaker quorum would give a wrong answer.
     Counterexamples,
-    /// Each site loses a different shard, and more is lost after that.
+    /// Each site loses a different shard, and further faults follow.
     CrossedShards,
 }
 
@@ -51,6 +54,7 @@ impl Family {
             Decay => Scenario::decay(rng),
             Blips => Scenario::blip(rng),
             BadFiles => Scenario::bad_files(rng),
+            LostSectors => lost_sectors::draw(rng),
             Availability => availability::draw(rng),
             WitnessOutages => safety::witness_outages(rng),
             WitnessStorms => Scenario::witness_storm(rng),
@@ -63,17 +67,17 @@ impl Family {
 #[derive(Clone, Debug)]
 pub(crate) struct Scenario {
     pub(crate) topology: Topology,
-    /// As each group is founded.
+    /// The layout with which each group is created.
     pub(crate) layouts: Vec<Layout>,
     /// For each group, the one placement that each node may have in it.
     pub(crate) placements: Vec<Vec<Placement>>,
-    /// Whether the manager moves copies, adds shards and changes the preferred site.
+    /// Whether the manager moves replicas, adds shards and changes the preferred site.
     pub(crate) moves: bool,
     /// Whether there is one more volume, whose hosts move between gateways and are detached.
     pub(crate) fenced_volume: bool,
-    pub(crate) weather: Weather,
+    pub(crate) profile: FaultProfile,
     /// When faults may begin, and when they all end.
-    pub(crate) storm: std::ops::Range<Time>,
+    pub(crate) fault_window: std::ops::Range<Time>,
     pub(crate) load: Load,
     /// What all the hosts' sectors look like. With `None`, each write draws its own.
     pub(crate) pattern: Option<Pattern>,
@@ -90,19 +94,21 @@ pub(crate) enum Load {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum Weather {
-    /// One fault, which lasts for seconds. The winner must hardly notice.
+pub(crate) enum FaultProfile {
+    /// One fault, which lasts for seconds. The winning site must give no error and stall only
+    /// briefly.
     Clean(Fault),
     /// Faults that must not cause a split.
     Benign(Fault),
     /// Faults at set times, and what the group must do while they last.
     Scripted(Script),
-    Stormy {
+    Random {
         faults: Vec<Fault>,
         /// The mean pause between two faults that come at random times.
         gap: Duration,
-        /// How readily a fault strikes just as a process does something that it seldom does.
-        ambush: f64,
+        /// The probability that a fault is injected just after a process does something for the
+        /// first time. It falls with each repetition.
+        targeting: f64,
     },
 }
 
@@ -124,7 +130,7 @@ pub(crate) enum Fault {
     WallClockJump,
     NodeKill,
     /// A node is shut down cleanly.
-    Departure,
+    Shutdown,
     WitnessKill,
     GatewayKill,
     PowerLoss,
@@ -140,7 +146,8 @@ pub(crate) enum Fault {
     Decay,
     /// One of a node's files is rolled back, lost or truncated, or a write to it goes astray.
     BadFile,
-    /// The same for the marker or one copy of the checkpoint or map, which must lose nothing.
+    /// The same faults as in `BadFile`, but to the marker or to one copy of the checkpoint or map.
+    /// Those files are redundant, so nothing may be lost.
     BadRedundantFile,
     OldNodeDisk,
     EmptyNodeDisk,
@@ -148,13 +155,13 @@ pub(crate) enum Fault {
     EmptyWitnessDisk,
     /// A site goes off until the operator has promoted the other.
     SurvivorLoss,
-    /// Several disks are harmed at once, perhaps all.
-    Calamity,
+    /// Several disks are damaged at once, perhaps all.
+    MultiDiskLoss,
 }
 
 impl Fault {
     const CLEAN: [Fault; 5] =
-        [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill, Fault::Departure];
+        [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill, Fault::Shutdown];
     const BENIGN: [Fault; 3] = [Fault::Lag, Fault::SlowDisk, Fault::WitnessKill];
     const OTHERS: [Fault; 24] = [
         Fault::PairCut,
@@ -180,66 +187,67 @@ impl Fault {
         Fault::OldWitnessDisk,
         Fault::EmptyWitnessDisk,
         Fault::SurvivorLoss,
-        Fault::Calamity,
+        Fault::MultiDiskLoss,
     ];
 }
 
 impl Scenario {
-    /// Whether stalls are timed under bulk on a slow disk, or against a handover's short limit. The
-    /// journal must then be able to take what is offered.
+    /// Whether the run limits stalls under a bulk load while a disk is slow or a node shuts down.
+    /// The simulated journal must then be able to keep up with the load.
     pub(crate) fn times_bulk(&self) -> bool {
         self.load == Load::Bulk
             && matches!(
-                self.weather,
-                Weather::Benign(Fault::SlowDisk) | Weather::Clean(Fault::Departure)
+                self.profile,
+                FaultProfile::Benign(Fault::SlowDisk) | FaultProfile::Clean(Fault::Shutdown)
             )
     }
 
     pub(crate) fn draw(rng: &mut Rng) -> Scenario {
         let mut one_or_two = |chance_of_two| 1 + u32::from(rng.chance(chance_of_two));
-        let (groups, shards, copies) = (one_or_two(0.2), one_or_two(0.2), one_or_two(0.2));
+        let (groups, shards, replicas) = (one_or_two(0.2), one_or_two(0.2), one_or_two(0.2));
         let topology = Topology {
-            nodes: 2 * shards * copies,
+            nodes: 2 * shards * replicas,
             gateways: 2 * one_or_two(0.3),
             witnesses: one_or_two(0.15) as u8,
         };
         let mut layouts: Vec<_> =
             (0..groups).map(|group| draw_layout(rng, group, topology, shards)).collect();
-        let weather = Weather::draw(rng);
-        let stormy = matches!(weather, Weather::Stormy { .. });
-        let start = if stormy && rng.chance(0.1) { ms(0) } else { ms(3000) };
-        let end = if stormy { rng.within(ms(12_000)..=ms(32_000)) } else { ms(14_000) };
+        let profile = FaultProfile::draw(rng);
+        let is_random = matches!(profile, FaultProfile::Random { .. });
+        let start = if is_random && rng.chance(0.1) { ms(0) } else { ms(3000) };
+        let end = if is_random { rng.within(ms(12_000)..=ms(32_000)) } else { ms(14_000) };
         let (load, medium) = match rng.within(0..=999) {
             // Where stalls are timed, the link must be able to carry what the hosts offer.
-            0..8 if !stormy => (Load::Bulk, Medium::Narrow(250 << 20)),
+            0..8 if !is_random => (Load::Bulk, Medium::Narrow(250 << 20)),
             0..8 => (Load::Bulk, Medium::Narrow(rng.one_of(&[4, 12, 40]) << 20)),
             8..130 => (Load::Large, Medium::Values),
             130..230 => (Load::Small, Medium::Bytes),
             _ => (Load::Small, Medium::Values),
         };
         let placements = layouts.iter().map(|layout| layout.placements.clone()).collect();
-        let moves = stormy && rng.chance(if topology.nodes > 2 { 0.35 } else { 0.05 });
+        let moves = is_random && rng.chance(if topology.nodes > 2 { 0.35 } else { 0.05 });
         for layout in layouts.iter_mut().filter(|_| moves) {
             layout.placements = draw_first_placements(rng, &layout.placements);
         }
         let pattern = rng.chance(0.7).then(|| rng.one_of(&Pattern::ALL));
-        let storm = start..end;
-        let fenced_volume = stormy && rng.chance(0.3);
+        let fault_window = start..end;
+        let fenced_volume = is_random && rng.chance(0.3);
         Scenario {
             topology,
             layouts,
             placements,
             moves,
             fenced_volume,
-            weather,
-            storm,
+            profile,
+            fault_window,
             load,
             pattern,
             medium,
         }
     }
 
-    /// Rot is repaired at the first read, so it meets a resync only if there is much of both.
+    /// Draws a scenario with much rot and many moves. The first read repairs rot, so a resync meets
+    /// rot only if there is much of both.
     pub(crate) fn decay(rng: &mut Rng) -> Scenario {
         let topology = Topology { nodes: rng.one_of(&[4, 4, 6]), gateways: 2, witnesses: 1 };
         let mut layout = draw_layout(rng, 0, topology, 1);
@@ -248,22 +256,23 @@ impl Scenario {
         let breaks = [Fault::Reset, Fault::PairCut, Fault::Lag, Fault::SlowDisk, Fault::PowerLoss];
         let all = Fault::CLEAN.into_iter().chain(breaks);
         let faults = all.filter(|_| rng.chance(0.3)).chain([Fault::Decay]).collect();
-        let (gap, ambush) = (rng.spread(ms(600)..=ms(5000)), rng.one_of(&[0.06, 0.15, 0.4]));
+        let (gap, targeting) = (rng.spread(ms(600)..=ms(5000)), rng.one_of(&[0.06, 0.15, 0.4]));
         Scenario {
             topology,
             layouts: vec![layout],
             placements,
             moves: true,
             fenced_volume: false,
-            weather: Weather::Stormy { faults, gap, ambush },
-            storm: ms(3000)..rng.within(ms(8000)..=ms(20_000)),
+            profile: FaultProfile::Random { faults, gap, targeting },
+            fault_window: ms(3000)..rng.within(ms(8000)..=ms(20_000)),
             load: rng.one_of(&[Load::Small, Load::Large]),
             pattern: None,
             medium: Medium::Values,
         }
     }
 
-    /// Files go bad again and again, among many restarts, and mostly under data that has its own CRC.
+    /// Draws a scenario in which files are damaged again and again, among many restarts. Most runs
+    /// write data that contains its own CRC.
     pub(crate) fn bad_files(rng: &mut Rng) -> Scenario {
         let topology = Topology { nodes: rng.one_of(&[2, 2, 4]), gateways: 2, witnesses: 1 };
         let layout = draw_layout(rng, 0, topology, 1);
@@ -272,58 +281,65 @@ impl Scenario {
             Fault::OldNodeDisk,
             Fault::EmptyNodeDisk,
             Fault::Blackout,
-            Fault::Calamity,
+            Fault::MultiDiskLoss,
         ];
         let others = Fault::CLEAN.into_iter().chain(others).filter(|_| rng.chance(0.2));
         let faults = others.chain([Fault::BadFile, Fault::BadFile, Fault::PowerLoss]).collect();
-        let (gap, ambush) = (rng.spread(ms(1500)..=ms(4000)), rng.one_of(&[0.0, 0.02, 0.06]));
+        let (gap, targeting) = (rng.spread(ms(1500)..=ms(4000)), rng.one_of(&[0.0, 0.02, 0.06]));
         Scenario {
             fenced_volume: false,
             topology,
             placements: vec![layout.placements.clone()],
             layouts: vec![layout],
             moves: false,
-            weather: Weather::Stormy { faults, gap, ambush },
-            storm: ms(3000)..rng.within(ms(20_000)..=ms(45_000)),
+            profile: FaultProfile::Random { faults, gap, targeting },
+            fault_window: ms(3000)..rng.within(ms(20_000)..=ms(45_000)),
             load: rng.one_of(&[Load::Small, Load::Large]),
             pattern: rng.chance(0.6).then_some(Pattern::OwnCrc),
             medium: Medium::Values,
         }
     }
 
-    /// With two nodes a site, each can tell that the other site is still there.
+    /// Draws a scenario in which two nodes briefly cannot reach each other. There are two nodes a
+    /// site, so that each can tell that the other site is still there.
     pub(crate) fn blip(rng: &mut Rng) -> Scenario {
         let topology = Topology { nodes: 4, gateways: 2, witnesses: 1 };
         let layout = draw_layout(rng, 0, topology, 1);
-        Scenario::of_one_group(topology, layout, Weather::Benign(Fault::Blip), ms(3000)..ms(7000))
+        Scenario::of_one_group(
+            topology,
+            layout,
+            FaultProfile::Benign(Fault::Blip),
+            ms(3000)..ms(7000),
+        )
     }
 
-    /// The witness is away for much of the time, so that views often omit a member.
+    /// Draws a scenario in which the witness is away for much of the time, so that views often omit
+    /// a member.
     fn witness_storm(rng: &mut Rng) -> Scenario {
         use Fault::*;
         let shards = rng.one_of(&[1, 1, 2]);
         let topology =
             Topology { nodes: 4 * shards, gateways: 2, witnesses: rng.one_of(&[1, 1, 1, 2]) };
         let layout = draw_layout(rng, 0, topology, shards);
-        let outages = [NodeKill, PowerLoss, Departure, Pause, PairCut, LinkCut, SiteLoss, Blackout];
+        let outages = [NodeKill, PowerLoss, Shutdown, Pause, PairCut, LinkCut, SiteLoss, Blackout];
         let disks = [OldNodeDisk, EmptyNodeDisk, OldWitnessDisk, EmptyWitnessDisk, SlowDisk];
         let others = outages.into_iter().chain(disks).filter(|_| rng.chance(0.3));
         let faults = others.chain([WitnessKill, WitnessKill, WitnessCut, NodeKill]).collect();
-        let (gap, ambush) = (rng.spread(ms(600)..=ms(2500)), rng.one_of(&[0.02, 0.15, 0.4]));
-        let storm = ms(3000)..rng.within(ms(12_000)..=ms(25_000));
-        let weather = Weather::Stormy { faults, gap, ambush };
+        let (gap, targeting) = (rng.spread(ms(600)..=ms(2500)), rng.one_of(&[0.02, 0.15, 0.4]));
+        let fault_window = ms(3000)..rng.within(ms(12_000)..=ms(25_000));
+        let profile = FaultProfile::Random { faults, gap, targeting };
         Scenario {
             moves: rng.chance(0.2),
-            ..Scenario::of_one_group(topology, layout, weather, storm)
+            ..Scenario::of_one_group(topology, layout, profile, fault_window)
         }
     }
 
-    /// A small load on one group, whose copies stay where they are.
+    /// Returns a scenario with a small load on one group, whose replicas do not move.
     pub(crate) fn of_one_group(
         topology: Topology,
         layout: Layout,
-        weather: Weather,
-        storm: std::ops::Range<Time>,
+        profile: FaultProfile,
+        fault_window: std::ops::Range<Time>,
     ) -> Scenario {
         Scenario {
             topology,
@@ -331,38 +347,44 @@ impl Scenario {
             layouts: vec![layout],
             moves: false,
             fenced_volume: false,
-            weather,
-            storm,
+            profile,
+            fault_window,
             load: Load::Small,
             pattern: None,
             medium: Medium::Values,
         }
     }
 
-    pub(crate) fn is_stormy(&self) -> bool {
-        matches!(self.weather, Weather::Stormy { .. })
+    pub(crate) fn has_random_faults(&self) -> bool {
+        matches!(self.profile, FaultProfile::Random { .. })
     }
 }
 
-impl Weather {
-    fn draw(rng: &mut Rng) -> Weather {
+impl FaultProfile {
+    fn draw(rng: &mut Rng) -> FaultProfile {
         match rng.within(0..=99) {
-            0..10 => Weather::Clean(rng.one_of(&Fault::CLEAN)),
-            10..14 => Weather::Benign(rng.one_of(&Fault::BENIGN)),
+            0..10 => FaultProfile::Clean(rng.one_of(&Fault::CLEAN)),
+            10..14 => FaultProfile::Benign(rng.one_of(&Fault::BENIGN)),
             _ => {
                 let share = rng.one_of(&[0.08, 0.15, 0.3, 0.6]);
                 let all = Fault::CLEAN.into_iter().chain(Fault::BENIGN).chain(Fault::OTHERS);
                 let mut faults: Vec<Fault> = all.filter(|_| rng.chance(share)).collect();
-                // Most of what is worth testing lies on the far side of a split.
+                // Every profile has a fault that can split a group, since most interesting states
+                // follow a split.
                 faults.push(rng.one_of(&Fault::CLEAN));
                 let gap = rng.spread(ms(600)..=ms(5000));
-                Weather::Stormy { faults, gap, ambush: rng.one_of(&[0.0, 0.02, 0.06, 0.15]) }
+                FaultProfile::Random {
+                    faults,
+                    gap,
+                    targeting: rng.one_of(&[0.0, 0.02, 0.06, 0.15]),
+                }
             }
         }
     }
 }
 
-/// Every node may have a placement in every group, but the groups deal the shards out differently.
+/// Draws a group's layout. Every node may have a placement in every group, but each group assigns
+/// its shards to the nodes differently.
 pub(crate) fn draw_layout(rng: &mut Rng, group: u32, topology: Topology, shards: u32) -> Layout {
     let placement = |node: NodeId| Placement {
         shard: ShardIndex(((node.0 / 2 + group * (node.0 % 2)) % shards) as u16),
@@ -380,7 +402,7 @@ pub(crate) fn draw_layout(rng: &mut Rng, group: u32, topology: Topology, shards:
     }
 }
 
-/// It has no placements yet.
+/// Returns a layout with default settings and no placements.
 pub(crate) fn plain_layout(group: GroupId) -> Layout {
     Layout {
         group,

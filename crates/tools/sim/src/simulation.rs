@@ -1,4 +1,5 @@
-//! One seed, from the first start to the last check.
+//! The main loop of one seed. It runs the fault window, waits for the system to converge, and then
+//! probes, verifies and compares every replica.
 
 use std::time::Duration;
 
@@ -10,35 +11,37 @@ use twinsite_protocol::types::status::{GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::actors::{Clients, Hosts, Manager};
-use crate::agenda::{Time, ms};
 use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
+use crate::checker::Checker;
 use crate::coverage::{self, Mark};
+use crate::event_queue::{Time, ms};
 use crate::evidence::{Evidence, Verb};
 use crate::faults::Nemesis;
-use crate::referee::Referee;
 use crate::rng::Rng;
 use crate::scenario::Family;
 use crate::topology::Name;
 use crate::trace::{Trace, trace};
-use crate::world::{Notice, World};
+use crate::world::{Observation, World};
 
-/// How long after the storm everything must be well again. It may take a promotion and a resync.
+/// The time after the fault window within which the system must converge. That may take a promotion
+/// and a resync.
 const CONVERGENCE_TIME: Duration = ms(30_000);
 
-/// How long it must stay well, since trouble from before the calm may still be on its way.
+/// How long the system must stay converged, since the effects of the last faults may arrive late.
 const SETTLING_TIME: Duration = ms(2000);
 
 /// How often the conditions that a run waits for are looked at.
-const GLANCE: Duration = ms(200);
+const POLL_INTERVAL: Duration = ms(200);
 
-/// A healthy run takes a small fraction of this.
+/// The number of events at which a run counts as a livelock. A healthy run takes a small fraction
+/// of this.
 const EVENTS_MAX: u64 = 3_000_000;
 
 pub(crate) struct Simulation {
     pub(crate) world: World,
     pub(crate) events: u64,
     evidence: Evidence,
-    referee: Referee,
+    checker: Checker,
     clients: Clients,
     hosts: Hosts,
     manager: Manager,
@@ -53,8 +56,8 @@ impl Simulation {
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
-            referee: Referee::default(),
-            clients: Clients::new(scenario.storm.end + ms(1000), scenario.load),
+            checker: Checker::default(),
+            clients: Clients::new(scenario.fault_window.end + ms(1000), scenario.load),
             hosts: Hosts::new(&scenario),
             manager: Manager::new(&scenario),
             nemesis: Nemesis::new(&mut world, &scenario),
@@ -66,14 +69,16 @@ impl Simulation {
 
     pub(crate) fn run(&mut self) -> Verdict {
         self.world.topology.peers().for_each(|peer| self.world.start(peer));
-        self.run_until(self.evidence.scenario.storm.end)?;
-        trace!(self.world, "phase", "the storm is over");
+        self.run_until(self.evidence.scenario.fault_window.end)?;
+        trace!(self.world, "phase", "the faults have ended");
         self.converge()?;
         trace!(self.world, "phase", "converged");
+        p9_recovery::after_convergence(&mut self.world, &self.evidence)?;
         Hosts::probe(&mut self.world, &mut self.evidence);
         self.probe(Verb::Write)?;
         self.verify()?;
-        // Reads and the scrub have repaired most of the storm's rot, and left a comparison little to do.
+        // Reads and the scrub have already repaired most of the rot, so new rot is injected to give
+        // the verification some work.
         if self.nemesis.decay_once_more(&mut self.world, &mut self.evidence) {
             self.verify()?;
         }
@@ -86,14 +91,15 @@ impl Simulation {
         self.lose_data_file()
     }
 
-    /// Nothing reads the node's blocks or asks for a comparison, so it must have them repaired itself.
+    /// Deletes a node's data file, and checks that the node has it repaired although nothing reads
+    /// those blocks or asks for a verification.
     fn lose_data_file(&mut self) -> Verdict {
         let Simulation { world, evidence, nemesis, .. } = self;
         if !world.topology.nodes().all(|node| p9_recovery::is_readable(world, evidence, node)) {
             return Ok(());
         }
         let Some(node) = nemesis.lose_data_file(world, evidence) else { return Ok(()) };
-        self.take_notices()?;
+        self.take_observations()?;
         self.world.start(Peer::Node(node));
         let repaired = self
             .wait_for(CONVERGENCE_TIME, |Simulation { world, evidence, .. }| {
@@ -107,7 +113,8 @@ impl Simulation {
         let mut unwell = self.world.now;
         let converged = self.wait_for(CONVERGENCE_TIME, |simulation| {
             let Simulation { world, evidence, nemesis, .. } = simulation;
-            if !nemesis.is_done() || !p9_recovery::has_converged(evidence) {
+            let faults_have_ended = nemesis.is_done() && !evidence.full.is_any_full();
+            if !faults_have_ended || !p9_recovery::has_converged(evidence) {
                 unwell = world.now;
             }
             world.now > unwell + SETTLING_TIME && evidence.history.open.is_empty()
@@ -132,7 +139,7 @@ impl Simulation {
                     evidence.connections.permitted(volume, verb),
                 );
                 probes.push(Clients::issue(world, evidence, through, volume, verb, extent));
-                self.take_notices()?;
+                self.take_observations()?;
             }
         }
         self.wait_for(CONVERGENCE_TIME, |simulation| simulation.evidence.history.open.is_empty())?;
@@ -152,16 +159,17 @@ impl Simulation {
         p9_recovery::after_verify(&self.evidence)
     }
 
-    /// Says whether the condition came to hold in time.
+    /// Runs the simulation until `holds` is true or the timeout passes. Returns whether it became
+    /// true.
     fn wait_for(
         &mut self,
-        patience: Duration,
+        timeout: Duration,
         mut holds: impl FnMut(&mut Simulation) -> bool,
     ) -> Result<bool, Violation> {
-        let deadline = self.world.now + patience;
+        let deadline = self.world.now + timeout;
         while self.world.now < deadline {
-            self.run_until(self.world.now + GLANCE)?;
-            self.referee.look_around(&self.world, &self.evidence)?;
+            self.run_until(self.world.now + POLL_INTERVAL)?;
+            self.checker.check_unanswered(&self.world, &self.evidence)?;
             if holds(self) {
                 return Ok(true);
             }
@@ -171,7 +179,7 @@ impl Simulation {
 
     fn run_until(&mut self, end: Time) -> Verdict {
         loop {
-            self.take_notices()?;
+            self.take_observations()?;
             let Simulation { world, evidence, clients, hosts, manager, nemesis, .. } = self;
             let next = world.next_at().min(clients.next_at()).min(manager.next_at());
             let next = next.min(hosts.next_at()).min(nemesis.next_at());
@@ -190,107 +198,123 @@ impl Simulation {
                 if nemesis.step(world, evidence) {
                     clients.burst(&mut world.rng, world.now);
                 }
-                self.referee.isolation.survey(world);
-                self.referee.split.survey(world);
+                self.checker.isolation.on_network_change(world);
+                self.checker.split.on_network_change(world);
             }
             self.events += 1;
             require!(self.events < EVENTS_MAX, "P9 a livelock", "{EVENTS_MAX} events");
         }
     }
 
-    fn take_notices(&mut self) -> Verdict {
-        while let Some(notice) = self.world.notices.pop_front() {
-            self.take(notice)?;
+    fn take_observations(&mut self) -> Verdict {
+        while let Some(observation) = self.world.observations.pop_front() {
+            self.take(observation)?;
         }
         Ok(())
     }
 
-    fn take(&mut self, notice: Notice) -> Verdict {
-        let Simulation { world, evidence, referee, .. } = self;
-        match notice {
-            Notice::Started(peer) => {
+    fn take(&mut self, observation: Observation) -> Verdict {
+        let Simulation { world, evidence, checker, .. } = self;
+        match observation {
+            Observation::Started(peer) => {
                 if let Peer::Node(node) = peer {
-                    evidence.departures.on_start(node);
+                    evidence.shutdowns.on_start(node);
                     evidence.full.end(node, world.now);
                 }
                 self.manager.on_start(world, evidence, peer);
             }
-            Notice::Stopped(peer) => {
+            Observation::Stopped(peer) => {
                 if let Peer::Gateway(gateway) = peer {
                     self.hosts.on_stop(world, evidence, gateway);
                 }
-                referee.on_stop(world, evidence, peer)?;
+                checker.on_stop(world, evidence, peer)?;
             }
-            Notice::Paused(peer) => referee.on_pause(peer),
-            Notice::Resumed(peer) => referee.on_resume(world, peer),
-            Notice::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
-            Notice::Recovered { node, before, last, damaged } => {
+            Observation::Paused(peer) => checker.on_pause(peer),
+            Observation::Resumed(peer) => checker.on_resume(world, peer),
+            Observation::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
+            Observation::Recovered { node, before, last, damaged } => {
                 p9_recovery::on_recovery(node, &before, last, damaged)?
             }
-            Notice::Granted(group, grant) => evidence.full.on_grant(group, &grant, world.now),
-            Notice::Did(peer, mark) => self.mark(peer, mark),
-            Notice::Copies(node, copies) => self.take_copies(node, copies)?,
-            Notice::Admitted(node, group) => {
-                referee.admissions.check(world, evidence, group, node)?
+            Observation::Proposed(group, proposal) => {
+                evidence.shutdowns.on_proposal(group, &proposal);
+                evidence.full.on_proposal(group, &proposal, world.now)
             }
-            Notice::Groups(witness, groups) => self.take_groups(witness, groups)?,
-            Notice::Arbitration(witness, arbitration) => {
+            Observation::ProposedCrossed(group, announcement) => {
+                checker.crossings.on_proposal(evidence, group, &announcement)?
+            }
+            Observation::Reported(witness, group, report) => {
+                checker.crossings.on_report(world, witness, group, *report)
+            }
+            Observation::Reconnected(witness, node) => checker.crossings.forget(witness, node),
+            Observation::Acted(peer, mark) => self.mark(peer, mark),
+            Observation::Replicas(node, replicas) => self.take_replicas(node, replicas)?,
+            Observation::Admitted(node, group) => {
+                checker.admissions.check(world, evidence, group, node)?
+            }
+            Observation::Groups(witness, groups) => self.take_groups(witness, groups)?,
+            Observation::Arbitration(witness, arbitration) => {
                 self.mark(Peer::Witness(witness), Mark::of("rule", &arbitration.rule));
                 self.take_config(arbitration.group, &arbitration.config)?;
             }
-            Notice::Promotion(witness, group, result) => {
+            Observation::Promotion(witness, group, result) => {
                 if let Some(refusal) = result.as_ref().err().filter(|_| !evidence.is_deleted(group))
                 {
-                    p2_exposure::on_refusal(world, evidence, group, refusal)?;
+                    p2_exposure::on_refusal(world, evidence, witness, group, refusal)?;
                     if let PromotionRefused::ShardsWithoutImage(shards) = refusal {
                         self.manager.give_up_lost_shards(world, evidence, group, shards);
                     }
-                    self.nemesis.promotions.on_refusal(world, evidence, group, refusal);
+                    self.nemesis.promotions.on_refusal(world, evidence, witness, group, refusal);
                 }
                 self.mark(Peer::Witness(witness), Mark::of("promotion", &result));
             }
-            Notice::Answer { tag, result, .. } if Hosts::owns(tag) => {
+            Observation::Answer { tag, result, .. } if Hosts::owns(tag) => {
                 self.hosts.on_answer(world, evidence, tag, result);
             }
-            Notice::Answer { tag, result, from } => {
-                referee.on_answer(world, evidence, tag, &result, from)?;
+            Observation::Answer { tag, result, from } => {
+                checker.on_answer(world, evidence, tag, &result, from)?;
                 self.clients.react(world, evidence.history.request(tag), result.is_ok());
             }
         }
         Ok(())
     }
 
-    fn take_copies(&mut self, node: NodeId, copies: Vec<ReplicaStatus>) -> Verdict {
-        if self.evidence.copies[node.0 as usize] == copies {
+    fn take_replicas(&mut self, node: NodeId, replicas: Vec<ReplicaStatus>) -> Verdict {
+        if self.evidence.replicas[node.0 as usize] == replicas {
             return Ok(());
         }
-        let before = std::mem::replace(&mut self.evidence.copies[node.0 as usize], copies.clone());
-        for copy in copies.iter().filter(|copy| !before.contains(copy)) {
-            trace!(self.world, "status", "{} {}", Name::from(node), summary(copy));
-            let old = before.iter().find(|old| old.group == copy.group);
-            let is_news = |node: &&NodeId| old.is_some_and(|old| !old.omitted.contains(node));
-            for omitted in copy.omitted.iter().filter(is_news) {
-                self.evidence.omitted.entry((*omitted, copy.group)).or_insert(self.world.now);
+        let before =
+            std::mem::replace(&mut self.evidence.replicas[node.0 as usize], replicas.clone());
+        for replica in replicas.iter().filter(|replica| !before.contains(replica)) {
+            trace!(self.world, "status", "{} {}", Name::from(node), summary(replica));
+            let old = before.iter().find(|old| old.group == replica.group);
+            let is_new = |node: &&NodeId| old.is_some_and(|old| !old.omitted.contains(node));
+            for omitted in replica.omitted.iter().filter(is_new) {
+                self.evidence.omitted.entry((*omitted, replica.group)).or_insert(self.world.now);
             }
-            for mark in coverage::news(old, copy) {
+            for mark in coverage::status_changes(old, replica) {
                 self.mark(Peer::Node(node), mark);
             }
-            if self.evidence.is_deleted(copy.group) {
+            if self.evidence.is_deleted(replica.group) {
                 continue;
             }
-            if let Some(config) = &copy.config {
-                self.take_config(copy.group, config)?;
+            if let Some(config) = &replica.config {
+                self.take_config(replica.group, config)?;
             }
-            self.referee.on_copy(&mut self.world, &mut self.evidence, copy)?;
-            self.manager.on_copy(&mut self.world, &mut self.evidence, copy);
-            Hosts::on_copy(&mut self.world, &mut self.evidence, &mut self.manager, copy);
+            self.checker.on_replica_status(&mut self.world, &mut self.evidence, replica)?;
+            self.manager.on_replica_status(&mut self.world, &mut self.evidence, replica);
+            Hosts::on_replica_status(
+                &mut self.world,
+                &mut self.evidence,
+                &mut self.manager,
+                replica,
+            );
         }
         Ok(())
     }
 
     fn take_groups(&mut self, witness: WitnessId, groups: Vec<GroupStatus>) -> Verdict {
         for status in &groups {
-            if self.evidence.verdict(status.group, witness) != Some(status) {
+            if self.evidence.witness_report(status.group, witness) != Some(status) {
                 let GroupStatus { group, config, waiting_for, heard, at_risk, .. } = status;
                 let what = (config.id, at_risk);
                 trace!(
@@ -300,23 +324,24 @@ impl Simulation {
                 );
             }
             if self.evidence.is_deleted(status.group) {
-                self.manager.on_ghost(&mut self.world, witness, status.group);
+                self.manager.on_deleted_group_report(&mut self.world, witness, status.group);
                 continue;
             }
-            // What it has not saved yet, it may never tell a node.
+            // A configuration that the witness has not saved yet may never be announced, so it does
+            // not count.
             if self.world.has_saved_all(witness) {
                 self.take_config(status.group, &status.config)?;
             }
-            self.referee.on_group(&self.world, &self.evidence, witness, status)?;
+            self.checker.on_group(&self.world, &self.evidence, witness, status)?;
         }
-        self.evidence.verdicts[usize::from(witness.0)] = groups;
+        self.evidence.witness_reports[usize::from(witness.0)] = groups;
         self.nemesis.watch(&self.world, &self.evidence);
         Ok(())
     }
 
     fn take_config(&mut self, group: GroupId, config: &Config) -> Verdict {
         let Simulation { world, evidence, .. } = self;
-        if !evidence.is_deleted(group) && self.referee.on_config(world, evidence, group, config)? {
+        if !evidence.is_deleted(group) && self.checker.on_config(world, evidence, group, config)? {
             self.manager.on_config(world, evidence, group);
             self.clients.burst(&mut world.rng, world.now);
         }
@@ -327,17 +352,40 @@ impl Simulation {
     fn mark(&mut self, peer: Peer, mark: Mark) {
         let world = &mut self.world;
         let rarity = 1.0 / world.coverage.count(mark) as f64;
-        if self.nemesis.ambush(world, peer, mark, rarity) || world.rng.chance(rarity / 20.0) {
+        if self.nemesis.maybe_target(world, peer, mark, rarity) || world.rng.chance(rarity / 20.0) {
             self.clients.burst(&mut world.rng, world.now);
         }
     }
 }
 
-fn summary(copy: &ReplicaStatus) -> String {
-    let ReplicaStatus { group, state, layout_revision, at_risk, resyncs, .. } = copy;
-    let config = copy.config.as_ref().map(|config| config.id);
-    let verify = copy.verify.filter(|verify| verify.done).map(|verify| verify.request);
+fn summary(replica: &ReplicaStatus) -> String {
+    let ReplicaStatus { group, state, layout_revision, at_risk, resyncs, .. } = replica;
+    let config = replica.config.as_ref().map(|config| config.id);
+    let verify = replica.verify.filter(|verify| verify.done).map(|verify| verify.request);
     format!(
         "{group:?} {state:?} {config:?} r{layout_revision} {at_risk:?} verified {verify:?} {resyncs:?}"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::node::NodeInput;
+
+    use super::*;
+
+    /// While every member is full none of them leaves, so the group looks as if it had converged.
+    #[test]
+    fn convergence_waits_for_disks_that_stay_full_after_the_faults_end() {
+        for seed in 0..20 {
+            let mut simulation = Simulation::new(seed, Family::Blips, Trace::new(false));
+            simulation.world.topology.peers().for_each(|peer| simulation.world.start(peer));
+            simulation.run_until(simulation.evidence.scenario.fault_window.end).unwrap();
+            let Simulation { world, evidence, manager, .. } = &mut simulation;
+            for node in world.topology.nodes() {
+                manager.obstruct(world, evidence, node, NodeInput::Full(true));
+            }
+            simulation.converge().unwrap();
+            simulation.probe(Verb::Write).unwrap();
+        }
+    }
 }

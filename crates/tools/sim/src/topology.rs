@@ -1,10 +1,11 @@
-//! Which processes there are, and where.
+//! The processes of a simulated deployment, and their sites.
 
 use std::fmt;
 
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
 
-/// Both sites are alike. Even numbers are in site a and odd ones in site b.
+/// The number of processes in each role. Nodes and gateways with even numbers are in site a, and
+/// those with odd numbers in site b.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Topology {
     pub(crate) nodes: u32,

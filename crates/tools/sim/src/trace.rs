@@ -1,8 +1,8 @@
-//! The story of one run, a line for each event: `SECONDS TOPIC WHAT`.
+//! The trace of one run, with a line for each event: `SECONDS TOPIC WHAT`.
 
 use std::fmt::{Arguments, Write};
 
-use crate::agenda::Time;
+use crate::event_queue::Time;
 
 /// Adds a line to a world's trace. It costs nothing when the trace is off.
 macro_rules! trace {
@@ -38,7 +38,7 @@ impl Trace {
 }
 
 /// Patterns in derived `Debug` output, and what to write instead. Each `#` stands for a word.
-const SHORTHAND: &[(&str, &str)] = &[
+const ABBREVIATIONS: &[(&str, &str)] = &[
     ("Placement { shard: ShardIndex(#), site: A, node: NodeId(#) }", "s#:n#a"),
     ("Placement { shard: ShardIndex(#), site: B, node: NodeId(#) }", "s#:n#b"),
     ("Term { counter: #, witness: WitnessId(#), nonce: # }", "t#w#"),
@@ -58,7 +58,9 @@ const SHORTHAND: &[(&str, &str)] = &[
 ];
 
 pub(crate) fn shorten(line: &str) -> String {
-    SHORTHAND.iter().fold(line.to_owned(), |line, (long, short)| replace_all(&line, long, short))
+    ABBREVIATIONS
+        .iter()
+        .fold(line.to_owned(), |line, (long, short)| replace_all(&line, long, short))
 }
 
 fn replace_all(mut rest: &str, long: &str, short: &str) -> String {

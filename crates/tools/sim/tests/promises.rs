@@ -1,4 +1,5 @@
-//! Every promise holds in thousands of seeds, and the checks that say so can fail.
+//! Tests that every promise holds in thousands of seeds, and that the checks catch each planted
+//! bug.
 
 use std::num::NonZeroUsize;
 
@@ -39,7 +40,8 @@ fn every_promise_holds() {
         "promotion Examined",
         "promotion LeftEarly",
         "fault CandidateRolledBack",
-        "fence Detachment",
+        "fence Detachment.Attached",
+        "fence Detachment.Unattached",
         "fence Takeover",
         "fence Reconnection",
         "fence KeptByLayout",
@@ -66,6 +68,15 @@ fn resync_spreads_no_rot_and_ends_despite_it() {
     let summary = sweep(0..SEEDS / 3, only(Family::Decay), cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["copy Repaired", "admission WithLostSectors"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
+fn lost_sectors_are_repaired_when_a_copy_that_has_them_returns() {
+    let summary = sweep(0..SEEDS / 15, only(Family::LostSectors), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["copy Repaired", "admission WithLostSectors", "record Step.Omit"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
     }
 }
@@ -125,6 +136,7 @@ fn every_deliberate_bug_is_caught() {
     let is_caught = |bug: &Mutant| {
         let sound = only(match bug {
             Mutant::SealInDoubt | Mutant::DropRepairs => Family::Decay,
+            Mutant::ForgetLostSectors => Family::LostSectors,
             Mutant::PredictableSalt | Mutant::LinearChecksum | Mutant::SkipRescrub => {
                 Family::BadFiles
             }
@@ -139,6 +151,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::TrustOmitted => Family::Counterexamples,
             Mutant::ServeCrossedInSplit
             | Mutant::ServeCrossedAfterPromotion
+            | Mutant::WriteCrossedOnLease
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             _ => Family::Mixed,
         });

@@ -1,4 +1,4 @@
-//! A seed is all that it takes to see a run again.
+//! Tests that a seed always gives the same run.
 
 use twinsite_sim::{Options, run};
 

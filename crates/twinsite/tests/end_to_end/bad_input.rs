@@ -6,7 +6,8 @@ use std::io::Write;
 use crate::harness::nbd::{Connection, EINVAL, ENOSPC, Failure, READ, TRIM, WRITE};
 use crate::harness::{Expect, Lab, Load, MIB, SITES, TWINSITE, noise};
 
-/// Does `mischief` while a host at each site works on `v`, which has 64 MiB.
+/// Runs `mischief` while a host at each site uses the 64 MiB volume `v`, and checks that those
+/// hosts are not affected.
 fn beside_bystanders(mischief: impl FnOnce(&Lab)) {
     let lab = Lab::with_volume("64MiB");
     let bystanders = SITES.map(|site| Load::start(&lab, site, "v"));

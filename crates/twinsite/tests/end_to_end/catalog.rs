@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Expect, KIB, Lab, Load, MIB, PATIENCE, SITES, TWINSITE, eventually};
+use crate::harness::{Expect, KIB, Lab, Load, MIB, SITES, TIMEOUT, TWINSITE, eventually};
 
 const ETCD: &str = "--catalog etcd";
 
@@ -13,11 +13,11 @@ const ETCD: &str = "--catalog etcd";
 #[derive(Clone, Copy)]
 struct Kind {
     flag: &'static str,
-    keeper: &'static str,
+    role: &'static str,
 }
 
-const IN_MANAGER: Kind = Kind { flag: "--catalog embedded", keeper: "manager" };
-const IN_ETCD: Kind = Kind { flag: ETCD, keeper: "catalog" };
+const IN_MANAGER: Kind = Kind { flag: "--catalog embedded", role: "manager" };
+const IN_ETCD: Kind = Kind { flag: ETCD, role: "catalog" };
 
 fn processes(lab: &Lab, role: &str) -> Vec<Value> {
     let manifest = lab.manifest();
@@ -35,16 +35,18 @@ fn volumes(lab: &Lab) -> Vec<String> {
     volumes
 }
 
-/// Does something to the folders that hold the catalog, while no manager has it in memory.
+/// Stops the catalog and the managers, calls `tamper` on each folder that holds the catalog, and
+/// starts them again.
 fn while_stopped(lab: &Lab, kind: Kind, tamper: impl Fn(&str)) {
-    let roles = [kind.keeper, "manager"];
+    let roles = [kind.role, "manager"];
     roles.iter().for_each(|role| drop(lab.control(&format!("kill {role}")).succeeds()));
-    processes(lab, kind.keeper).iter().for_each(|it| tamper(it["dir"].as_str().unwrap()));
+    processes(lab, kind.role).iter().for_each(|it| tamper(it["dir"].as_str().unwrap()));
     roles.iter().for_each(|role| drop(lab.control(&format!("start {role}")).succeeds()));
     wait_for_catalog(lab, "up");
 }
 
-/// And for the manager to hear every node that runs.
+/// Waits until the catalog is in `state`, and the manager reaches exactly the nodes that are
+/// running.
 fn wait_for_catalog(lab: &Lab, state: &str) {
     eventually(&format!("the catalog is {state}"), || {
         let answer = lab.admin("status --json").output().unwrap().stdout;
@@ -55,7 +57,8 @@ fn wait_for_catalog(lab: &Lab, state: &str) {
     });
 }
 
-/// Empty unless it is in office.
+/// Runs a command against the preferred manager alone. The output is empty unless that manager is
+/// the leader.
 fn ask_the_preferred_manager(lab: &Lab, command: &str) -> String {
     let manifest = lab.manifest();
     let [api, token] = ["api", "token_file"].map(|key| manifest[key].as_str().unwrap());
@@ -64,10 +67,11 @@ fn ask_the_preferred_manager(lab: &Lab, command: &str) -> String {
 }
 
 fn wait_until_settled(lab: &Lab) {
-    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+    lab.admin(&format!("wait settled --timeout {}s", TIMEOUT.as_secs())).succeeds();
 }
 
-/// What a node is told at its start must do no harm either.
+/// Restarts the whole lab, to check that the orders which a node gets when it starts delete nothing
+/// either.
 fn restart_everything(lab: &Lab) {
     lab.control("down").succeeds();
     lab.control("up --detach").succeeds();
@@ -161,7 +165,8 @@ on_both!(
     an_old_catalog_deletes_nothing_and_moves_nothing_back
 );
 
-/// Leaves the group `g` on `site` alone, with a write at risk. Returns what the other site has.
+/// Splits the group `g` so that only `site` serves it, and puts a write at risk. Returns the data
+/// that the other site has.
 fn expose(lab: &Lab, site: &str) -> Vec<u8> {
     lab.add_volume("v", "g", site, "1MiB");
     let mirrored = lab.fill(site, "v", 0, MIB);
@@ -267,14 +272,14 @@ fn a_wait_outlives_a_manager_that_dies_and_one_that_makes_way() {
     let lab = Lab::up(ETCD);
     lab.add_volume("v", "g", "a", "8MiB");
     lab.control("kill b-node-0").succeeds();
-    let mut wait = lab.admin(&format!("wait in-sync --timeout {}s", 3 * PATIENCE.as_secs()));
+    let mut wait = lab.admin(&format!("wait in-sync --timeout {}s", 3 * TIMEOUT.as_secs()));
     std::thread::scope(|scope| {
         scope.spawn(|| wait.succeeds());
         lab.wait_alone_at("g", "a");
         lab.control("kill manager-0").succeeds();
         wait_for_catalog(&lab, "up");
         lab.control("start manager-0").succeeds();
-        eventually("the preferred manager is back in office", || {
+        eventually("the preferred manager is the leader again", || {
             ask_the_preferred_manager(&lab, "volume list").contains("\"v\"")
         });
         lab.control("start b-node-0").succeeds();
@@ -296,7 +301,7 @@ fn a_manager_that_slept_through_its_succession_undoes_nothing() {
     let repaired = holders();
 
     lab.control("resume manager-0").succeeds();
-    eventually("the preferred manager is back in office, and knows what it missed", || {
+    eventually("the preferred manager is the leader again, and knows what it missed", || {
         ask_the_preferred_manager(&lab, "volume list").contains("\"w\"")
     });
     wait_until_settled(&lab);
@@ -333,7 +338,7 @@ fn etcd_is_two_two_and_one_lets_in_only_managers_and_takes_back_a_wiped_site() {
     lab.expect_mirrored("g", "v", &data);
     let has_joined = |name| lab.path(&format!("lab/{name}/etcd/member/wal")).exists();
     eventually("both have joined", || ["a-catalog-0", "a-catalog-1"].into_iter().all(has_joined));
-    // A majority now takes both of the new members.
+    // With site b down, etcd has a majority only if both of the new members work.
     lab.control("kill b").succeeds();
     lab.wait_alone_at("g", "a");
     wait_for_catalog(&lab, "up");

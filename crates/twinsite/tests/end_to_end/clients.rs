@@ -15,7 +15,7 @@ fn qemu_io(lab: &Lab, site: &str, script: &[&str]) -> Command {
     command
 }
 
-/// Data with a hole in it, of which the edges are not aligned to 4 KiB.
+/// Returns random data with a run of zeros in it, whose edges are not aligned to 4 KiB.
 fn image(seed: u64) -> Vec<u8> {
     let mut image = noise(seed, 24 * MIB);
     image[(3 * MIB + 512) as usize..(17 * MIB - 1024) as usize].fill(0);

@@ -6,12 +6,13 @@ use crate::harness::{Expect, Lab, MIB, noise};
 
 const LEN: u64 = 8 * MIB;
 
-/// Half of each block is noise, and the rest is text.
+/// Returns data in which half of each block is random, and the other half is one repeated byte.
 fn compressible(seed: u64) -> Vec<u8> {
     noise(seed, LEN / 2).chunks(2048).flat_map(|half| [half, &[b'x'; 2048]].concat()).collect()
 }
 
-/// The bytes that cross from a to b meanwhile, in percent of `LEN`.
+/// Runs `act`, and returns the bytes that crossed from site a to site b meanwhile, as a percentage
+/// of `LEN`.
 fn crossing(lab: &Lab, act: impl FnOnce()) -> u64 {
     let count = || {
         let stats: Value =

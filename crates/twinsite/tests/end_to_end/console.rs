@@ -5,7 +5,9 @@ use std::fs;
 use serde_json::Value;
 
 use crate::harness::web::{Server, agent, get};
-use crate::harness::{Browser, CRAWL, Expect, Lab, Load, MIB, SMALL_JOURNAL, TWINSITE, eventually};
+use crate::harness::{
+    Browser, Expect, Lab, Load, MIB, SLOW_RESYNC, SMALL_JOURNAL, TWINSITE, eventually,
+};
 
 const HEADLINE: &str = ".notice:first-child strong";
 
@@ -46,7 +48,7 @@ fn it_follows_a_cut_from_the_split_to_the_end_of_the_resync() {
     page.wait_for("#events", "site b carries on alone");
 
     load.wait_for_writes();
-    lab.admin(CRAWL).succeeds();
+    lab.admin(SLOW_RESYNC).succeeds();
     lab.control("heal").succeeds();
     page.wait_for("#rows", "resyncing");
     page.wait_for("#resync", "to go, about");

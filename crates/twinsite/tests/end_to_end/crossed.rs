@@ -59,7 +59,8 @@ impl Scene {
         });
     }
 
-    /// Volume `v` must be gone, not empty, and its shard must take new volumes.
+    /// Promotes with `--give-up-lost-volumes`. Volume `v` must then be deleted rather than empty,
+    /// and its shard must accept new volumes.
     fn give_up_v(&self) {
         let lab = &self.lab;
         lab.admin(&format!("{PROMOTE} --give-up-lost-volumes")).succeeds();
@@ -113,8 +114,8 @@ fn a_crossed_group_with_the_link_cut_is_promoted_only_where_that_helps() {
     let w = lab.fill("a", "w", 0, MIB);
     assert!(newer != scene.v);
     lab.control("cut a b").succeeds();
-    lab.expect_status_says(&["DOWN", "needs link", "Mend the link, and nothing is lost"]);
-    lab.admin(PROMOTE).fails_saying("mend the link");
+    lab.expect_status_says(&["DOWN", "needs link", "Repair the link, and nothing is lost"]);
+    lab.admin(PROMOTE).fails_saying("repair the link");
 
     scene.control("start", &[("a", 0)]);
     scene.expect_preview(&["volume v goes back", "volume w stays current", "--accept-older-image"]);

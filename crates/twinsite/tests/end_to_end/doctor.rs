@@ -4,10 +4,11 @@ use serde_json::Value;
 
 use crate::harness::{Expect, KIB, Lab, TWINSITE, eventually};
 
-/// These judge speed, which on a busy machine may be anything.
+/// The checks that judge speed. The tests ignore them, because on a busy machine they may give any
+/// result.
 const TIMINGS: [&str; 3] = ["link", "witness-path", "sync-latency"];
 
-/// Waits until just these checks fail, and returns all.
+/// Waits until exactly the `expected` checks fail, and returns the results of all the checks.
 #[track_caller]
 fn expect_failures(lab: &Lab, expected: &[&str]) -> Vec<Value> {
     let mut checks = Vec::new();
@@ -59,7 +60,7 @@ fn it_measures_the_paths_and_finds_bad_disks_and_certificates() {
     expect_failures(&lab, &["reachability", "sync-latency", "losing-a", "losing-witness"]);
 }
 
-/// Nothing else shows this fault: every group is in sync.
+/// Only `doctor` shows this fault, because every group is still in sync.
 #[test]
 fn a_site_that_cannot_reach_the_witness_would_not_survive_the_other() {
     let lab = Lab::with_volume("1MiB");

@@ -12,7 +12,7 @@ use crate::harness::{Expect, Lab, TWINSITE};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
-/// These are what built the binary and started this test.
+/// The commands that are skipped, because they have already built the binary and started this test.
 const ALREADY_DONE: [&str; 2] = ["cargo build --release", "scripts/test"];
 
 fn script(page: &str) -> Vec<String> {

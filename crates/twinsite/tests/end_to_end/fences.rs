@@ -48,8 +48,9 @@ fn restart_gateway(lab: &Lab, site: &str) {
     lab.control(&format!("start {site}-gateway-0")).succeeds();
 }
 
-/// Freezes gateway a with a write of `old` in its socket, and thaws it after `move_on`, which
-/// returns a connection that has written the same block with seed 2.
+/// Pauses site a's gateway with a write of `old` in its socket, calls `move_on`, and resumes the
+/// gateway. The old write must fail. `move_on` returns a connection that has written the same block
+/// with seed 2.
 fn hold_a_write_back(lab: &Lab, mut old: Connection, move_on: impl FnOnce() -> Connection) {
     lab.control("pause a-gateway-0").succeeds();
     old.send(WRITE, 0, BLOCK, &noise(1, BLOCK)).unwrap();
@@ -71,6 +72,26 @@ fn a_write_held_back_in_a_detached_gateway_does_not_land() {
         writer(&lab, "b", 2)
     });
     eventually("a new connection writes", || write(&mut connect(&lab, "a"), 4).is_ok());
+}
+
+/// This test relies on `serve_unattached = true`, which a lab's gateways have.
+#[test]
+fn a_detached_host_cannot_write_without_an_attachment_and_other_hosts_still_can() {
+    let lab = Lab::with_volume("8MiB");
+    let (mut old, mut other) = (writer(&lab, "a", 0), writer(&lab, "b", 0));
+    lab.admin("volume detach v --host a-gateway-0").fails_saying("nothing was fenced");
+    write(&mut old, 0).unwrap();
+
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    hold_a_write_back(&lab, old, || {
+        lab.admin("volume detach v --host a-gateway-0").succeeds();
+        writer(&lab, "b", 2)
+    });
+    assert_eq!(write(&mut connect(&lab, "a"), 4), REFUSED);
+    write(&mut other, 5).unwrap();
+
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    eventually("a new connection writes", || write(&mut connect(&lab, "a"), 6).is_ok());
 }
 
 #[test]

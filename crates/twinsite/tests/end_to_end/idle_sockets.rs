@@ -11,7 +11,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::harness::*;
 
-/// More than a listener keeps of either kind.
+/// More sockets than a listener keeps open, whether they are silent or have stalled in the
+/// handshake.
 const SOCKETS: usize = 2200;
 
 fn is_open(mut socket: &TcpStream) -> bool {
@@ -25,7 +26,7 @@ fn serves_despite_floods(address: &str, first_bytes: &[u8], mut call: impl FnMut
     for bytes in [&[], first_bytes] {
         let open = |_| {
             let mut socket = TcpStream::connect(address).unwrap();
-            // The listener may have evicted it already.
+            // The write may fail, because the listener may have closed this socket already.
             let _ = socket.write_all(bytes);
             socket
         };
@@ -69,7 +70,7 @@ fn every_listener_serves_callers_while_it_is_flooded() {
     serves_despite_floods(&lab.gateway("a"), &1u32.to_be_bytes(), || drop(lab.connect("a", "v")));
     established.read(0, 4 * KIB).unwrap();
 
-    // Nodes accept with the same code as the witness.
+    // Only the witness is tested here, because nodes accept connections with the same code.
     let connections = || {
         let log = std::fs::read_to_string(lab.path("lab/logs/witness-0.log")).unwrap();
         log.matches("connected peer=Node(NodeId(1000))").count()

@@ -30,7 +30,8 @@ fn signal(pid: u64, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
-/// A connection from site a across the link, by the benchmark's spare route.
+/// Returns a connection from site a across the link, and its listener. It uses the route that the
+/// lab keeps for the benchmark's floor.
 fn across_the_link(lab: &Lab) -> (TcpStream, TcpListener) {
     let floor = &lab.manifest()["floor"]["a"];
     let listener = TcpListener::bind(floor["listen"].as_str().unwrap()).unwrap();

@@ -9,7 +9,8 @@ use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
 const PART: u64 = 64 * KIB;
 const SPAN: u64 = 4 * MIB;
 
-/// No host gives up sooner, and no write that was already on its way lives this long.
+/// How long a host takes to move to another gateway. No real host moves sooner, and any write that
+/// the old gateway had already sent has expired by then.
 const MOVING_TIME: Duration = Duration::from_secs(2);
 
 fn after_leaving(leave: impl Fn(&mut Connection)) {
@@ -47,7 +48,7 @@ fn so_are_those_that_fill_the_socket_and_hide_the_close() {
 }
 
 #[test]
-fn so_is_one_before_a_goodbye() {
+fn so_is_one_before_a_disconnect_command() {
     after_leaving(|host| {
         send_write(host, 0).unwrap();
         host.send(DISCONNECT, 0, 0, &[]).unwrap();

@@ -2,15 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
+use crate::harness::nbd::WRITE;
 use crate::harness::web::{Server, agent, get};
 use crate::harness::{Expect, Lab, Load, MIB, SMALL_JOURNAL, command, eventually};
 
 const FILES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
 
-/// As `scripts/test` has unpacked it, or else as it is installed.
+/// Returns the path of a tool that `scripts/test` has unpacked, or else its bare name, to be found
+/// on the `PATH`.
 fn tool(name: &str) -> String {
     let unpacked = format!("{FILES}/../target/tools/usr/bin/{name}");
     if fs::exists(&unpacked).unwrap() { unpacked } else { name.to_owned() }
@@ -60,7 +63,7 @@ impl Prometheus {
         let mut response = request.query("query", expression).call().unwrap();
         let body = response.body_mut().read_to_string().unwrap();
         assert_ne!(response.status(), 400, "{expression}: {body}");
-        // While it starts, it answers in plain text.
+        // While Prometheus starts, it answers in plain text instead of JSON.
         let answer: Value = serde_json::from_str(&body).unwrap_or_default();
         answer["data"]["result"].as_array().cloned().unwrap_or_default()
     }
@@ -172,6 +175,52 @@ fn a_node_whose_disk_has_hung_is_alive_but_not_ready() {
     eventually("the node is ready again", || lab.ask("b-node-0", "/readyz").0 == 200);
 }
 
+/// Site a has the sequencer and site b does not, so both paths of a write are timed.
+#[test]
+fn a_slow_disk_shows_as_journal_at_its_own_site_and_as_peer_at_the_other() {
+    /// The fault's duration, and the part of it that the right stage must show.
+    const HANG: Duration = Duration::from_millis(600);
+    const SHOWN_SECONDS: f64 = 0.25;
+    let lab = Lab::with_volume("8MiB");
+    let mut connections = ["a", "b"].map(|site| lab.connect(site, "v"));
+    connections.iter_mut().for_each(|it| it.write(0, &[1; 512]).unwrap());
+    let metric = |site: &str, suffix: &str, stage: &str| {
+        let series =
+            format!(r#"twinsite_write_stage_seconds_{suffix}{{site="{site}",stage="{stage}"}}"#);
+        lab.metric(&format!("{site}-gateway-0"), &series).unwrap()
+    };
+    let counts = || ["a", "b"].map(|site| metric(site, "count", "total"));
+    for (slow, other) in [("a", "b"), ("b", "a")] {
+        let series = [(slow, "journal"), (other, "peer"), (slow, "peer"), (other, "journal")];
+        let sums = || series.map(|(site, stage)| metric(site, "sum", stage));
+        // A node may notice the fault only after the writes, so it is staged until it shows.
+        eventually(&format!("the slow disk at site {slow} shows in the right stages"), || {
+            let (counted, before) = (counts(), sums());
+            lab.control(&format!("disk-fault {slow}-node-0 hang")).succeeds();
+            std::thread::sleep(HANG / 4);
+            // A gateway times one of any 17 consecutive requests.
+            for connection in &mut connections {
+                (0..17).for_each(|n| connection.send(WRITE, n * 512, 512, &[2; 512]).unwrap());
+            }
+            std::thread::sleep(HANG * 3 / 4);
+            lab.control(&format!("disk-fault {slow}-node-0 none")).succeeds();
+            for connection in &mut connections {
+                (0..17).for_each(|_| assert_eq!(connection.reply().unwrap().1, 0));
+            }
+            eventually("both gateways have timed a write", || counts() == counted.map(|n| n + 1.0));
+            let grew = sums().into_iter().zip(before).map(|(sum, was)| sum - was > SHOWN_SECONDS);
+            grew.eq([true, true, false, false])
+        });
+    }
+
+    let flags = "bench --rate 500 --volumes 2 --warm-up 0s --duration 2s --no-floor --json";
+    let report: Value = serde_json::from_str(&lab.admin(flags).succeeds()).unwrap();
+    let stages = report["write_stages"]["stages"].as_array().unwrap();
+    let means = Vec::from_iter(stages.iter().map(|it| it["mean_us"].as_f64().unwrap()));
+    let (sum, total) = (means[..5].iter().sum::<f64>(), means[5]);
+    assert!(total > 0.0 && (sum / total - 1.0).abs() < 0.05, "{stages:?}");
+}
+
 #[test]
 fn every_role_can_log_in_json() {
     let lab = Lab::unstarted();
@@ -181,7 +230,7 @@ fn every_role_can_log_in_json() {
     for process in lab.watched() {
         let log = fs::read_to_string(lab.path(process["log"].as_str().unwrap())).unwrap();
         let parse = |line| serde_json::from_str::<Value>(line).expect(line);
-        // The lab adds a line of its own at each start and end.
+        // The lab adds a plain line to the log whenever the process starts or ends.
         let own = log.lines().filter(|it| !it.contains("the lab is") && !it.contains("ended with"));
         let lines = Vec::from_iter(own.map(parse));
         let has_fields = |it: &Value| it["level"] == "INFO" && it["address"] == process["metrics"];

@@ -5,9 +5,9 @@ use std::os::unix::fs::FileExt;
 
 use serde_json::json;
 
-use crate::harness::{CRAWL, Expect, Lab, MIB, TWINSITE, eventually, noise};
+use crate::harness::{Expect, Lab, MIB, SLOW_RESYNC, TWINSITE, eventually, noise};
 
-/// Several managers would stand in for each other.
+/// Starts a lab with only one manager, so that no standby takes over when it fails.
 fn lab_with_one_manager() -> Lab {
     let lab = Lab::up("--catalog embedded");
     lab.add_volume("v", "g", "a", "1MiB");
@@ -31,7 +31,8 @@ fn twelve_thousand_volumes_and_a_cut_link_fit_one_screen() {
     let terminal = lab.at_terminal("status");
     let screen = terminal.expect("--state single-site`.\r\n");
     assert!(screen.lines().count() < 24 && screen.lines().all(|it| it.len() <= 80), "{screen}");
-    for words in ["site a alone for 300 groups; site b alone for 300", "1. Mend the link", "\ng1 "]
+    for words in
+        ["site a alone for 300 groups; site b alone for 300", "1. Repair the link", "\ng1 "]
     {
         assert!(screen.contains(words), "no {words:?} in\n{screen}");
     }
@@ -68,7 +69,8 @@ fn the_advice_follows_the_failure() {
         advises(&[]);
     }
 
-    // Hosts notice neither of these.
+    // Neither of these cuts affects the hosts, so the advice must not tell the operator to stop
+    // them.
     lab.control("cut a witness").succeeds();
     advises(&["leave its hosts be"]);
     lab.control("cut b witness").succeeds();
@@ -80,7 +82,7 @@ fn the_advice_follows_the_failure() {
     advises(&[]);
 
     lab.split(&[("g", "a")]);
-    advises(&["Mend the link"]);
+    advises(&["Repair the link"]);
     lab.control("cut a-node-0 manager-0").succeeds();
     advises(&["Do not promote", "Start a-node-0"]);
     lab.control("kill a-node-0").succeeds();
@@ -100,7 +102,8 @@ fn status_warns_of_lost_blocks_as_soon_as_verify_has_found_them() {
         stores.each_ref().map(|store| find(store).unwrap() as u64 * 4096)
     };
     let offsets = offsets_of(&data[..4096]);
-    // A node has a good copy in memory until its checkpoint ends, as it has once the next begins.
+    // A node keeps the block in memory until its checkpoint ends. That has happened once a later
+    // write has reached the store.
     let later = noise(u64::MAX, 4096);
     lab.connect("a", "v").write(MIB, &later).unwrap();
     offsets_of(&later);
@@ -157,7 +160,7 @@ fn a_person_who_waits_sees_a_bar() {
     let lab = Lab::with_volume("16MiB");
     lab.split(&[("g", "a")]);
     lab.fill("a", "v", 0, 16 * MIB);
-    lab.admin(CRAWL).succeeds();
+    lab.admin(SLOW_RESYNC).succeeds();
     lab.control("heal").succeeds();
     let terminal = lab.at_terminal("wait in-sync --timeout 2m");
     assert!(terminal.expect("1 group to site b").contains("% "));

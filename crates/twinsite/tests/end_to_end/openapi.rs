@@ -27,7 +27,8 @@ fn committed() -> Value {
     serde_json::from_str(&fs::read_to_string(FILE).unwrap()).unwrap()
 }
 
-/// Only the embedded catalog has a single manager, which is sure to be the one that answers.
+/// Starts a lab with the embedded catalog. It has a single manager, so no request goes to a
+/// standby.
 fn lab() -> Lab {
     Lab::up("--catalog embedded")
 }
@@ -44,7 +45,8 @@ fn the_committed_document_is_current() {
 #[test]
 fn every_operation_exists_admits_whom_it_says_and_answers_as_it_says() {
     let (lab, document) = (lab(), committed());
-    // Much of a reply is null until something is wrong.
+    // Split a group and pause its resync, because many fields of the replies are null while all is
+    // well.
     lab.add_volume("v", "g", "a", "1MiB");
     lab.split(&[("g", "a")]);
     lab.fill("a", "v", 0, MIB);
@@ -77,7 +79,8 @@ fn every_operation_exists_admits_whom_it_says_and_answers_as_it_says() {
             assert_eq!(reply.0, expected, "{method} {path}: {}", reply.1);
             check(operation, reply);
             if expected == 403 {
-                // With no body and unknown names it is harmless, and only a handler answers in JSON.
+                // Repeat the call as an admin, to check that the route exists: only a handler
+                // answers in JSON. With no body and unknown names, the call changes nothing.
                 check(operation, call(&lab, "token", method, &template.replace(['{', '}'], "")));
             }
             tried += 1;

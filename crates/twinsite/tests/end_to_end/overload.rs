@@ -8,17 +8,18 @@ use std::time::{Duration, Instant};
 use crate::harness::nbd::{Connection, EIO, ENOSPC, Failure, READ, TRIM, WRITE};
 use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
 
-/// `field` is `VmRSS:` for now, or `VmHWM:` for the peak.
+/// Returns a process's resident memory in bytes. `field` is `VmRSS:` for the present value, or
+/// `VmHWM:` for the peak.
 fn memory(pid: u64, field: &str) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let size = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
     size.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
 }
 
-/// The promised ten seconds, and some for a busy machine to run the test's own threads.
-const IN_TIME: Duration = Duration::from_secs(12);
+/// The promised ten seconds.
+const IN_TIME: Duration = Duration::from_secs(10);
 
-/// No write of a single burst may fail sooner, however slow the machine is.
+/// No write of a single burst may fail sooner than this, however slow the machine is.
 const TOO_SOON: Duration = Duration::from_millis(7500);
 
 /// Each host has `depth` writes of `size` outstanding from the start, and makes `count` in all.
@@ -67,7 +68,8 @@ fn expect_little_memory(lab: &Lab) {
     assert!(peak < 256 * MIB, "the gateway grew to {} MiB", peak / MIB);
 }
 
-/// The link is overfull for 13 s and no socket is ever empty, but each write waits under 3 s.
+/// The hosts offer more than the link can carry for 13 s, so their sockets are never empty. Each
+/// write still waits for less than 3 s.
 #[test]
 fn a_long_overload_of_short_waits_gives_no_error() {
     let lab = behind_a_link_of("100Mbit");
@@ -75,7 +77,7 @@ fn a_long_overload_of_short_waits_gives_no_error() {
     expect_little_memory(&lab);
 }
 
-/// These are more than the gateway may hold, and the link needs 6 s for them.
+/// The writes total more than the gateway may buffer, and the link needs 6 s to carry them.
 #[test]
 fn a_burst_of_large_writes_waits_in_the_sockets() {
     let lab = behind_a_link_of("400Mbit");
@@ -91,7 +93,7 @@ fn a_burst_that_cannot_be_served_in_time_is_answered_in_time() {
     expect_little_memory(&lab);
 }
 
-/// Most of these are still in the host's own queue when their time is up.
+/// Most of the writes are still in the host's own queue when their time is up.
 #[test]
 fn so_are_writes_that_the_host_could_not_even_send() {
     let lab = behind_a_link_of("20Mbit");
@@ -99,6 +101,34 @@ fn so_are_writes_that_the_host_could_not_even_send() {
     expect_little_memory(&lab);
     let newer = lab.fill("a", "v", 0, MIB);
     lab.expect_mirrored("g", "v", &newer);
+}
+
+/// A limit is a ceiling, so only the least time is checked: a busy machine may take longer.
+#[test]
+fn limits_slow_a_volume_and_a_group_until_they_are_removed() {
+    let lab = Lab::with_volume("32MiB");
+    let says = |command, words| {
+        let output = lab.admin(command).succeeds();
+        assert!(output.contains(words), "{output}");
+    };
+    let time_of = |size, count| {
+        let began = Instant::now();
+        assert_eq!(flood(&lab, 1, size, 4, count), 0);
+        began.elapsed()
+    };
+    lab.admin("volume set v --max-iops 0").fails_saying("write `none`");
+    says("volume set v --max-iops 20", "limited to 20 IOPS at each gateway");
+    says("volume list", "limited to 20 IOPS");
+    assert!(time_of(4 * KIB, 50) > Duration::from_secs(2));
+
+    says("volume set v --max-iops none", "not limited");
+    says("group set g --max-bandwidth 1MiB/s", "is limited to 1");
+    says("group show g", "limited to 1");
+    assert!(time_of(64 * KIB, 40) > Duration::from_secs(2));
+
+    // Under either limit these would need 100 s, and so would get errors.
+    says("group set g --max-bandwidth none", "not limited");
+    assert_eq!(flood(&lab, 1, 48 * KIB, 2048, 2048), 0);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use serde_json::Value;
 
-use crate::harness::{Expect, Lab, Load, PATIENCE, SITES, eventually};
+use crate::harness::{Expect, Lab, Load, SITES, TIMEOUT, eventually};
 
 /// Groups `g0`, `g1` and so on, which prefer site a. Each has a volume with a host at each site.
 struct Scene {
@@ -36,7 +36,7 @@ impl Scene {
     }
 
     fn wait_until_settled(&self) {
-        self.lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+        self.lab.admin(&format!("wait settled --timeout {}s", TIMEOUT.as_secs())).succeeds();
         self.wait_for_writes();
     }
 
@@ -49,20 +49,20 @@ impl Scene {
         nodes["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).cloned()
     }
 
-    /// With those that it has yet to drop.
+    /// How many copies a node has, including those that it has yet to drop.
     fn copies_on(&self, name: &str) -> u64 {
         let node = self.node(name).unwrap();
         node["copies"].as_u64().unwrap() + node["leaving_copies"].as_u64().unwrap()
     }
 
-    /// The nodes of `g0`.
+    /// The nodes that hold a copy of `g0`.
     fn holders(&self) -> Vec<String> {
         let group = self.lab.group("g0");
         let copies = group["copies"].as_array().unwrap();
         copies.iter().map(|copy| copy["node"].as_str().unwrap().to_owned()).collect()
     }
 
-    /// One of those in site a.
+    /// A node in site a that holds a copy of `g0`.
     fn holder(&self) -> String {
         self.holders().remove(0)
     }
@@ -96,13 +96,13 @@ fn a_node_that_stays_away_is_rebuilt_unaided_and_drops_its_copies_if_it_returns(
     scene.lab.control(&format!("kill {victim}")).succeeds();
     eventually("its copies are elsewhere", || scene.copies_on(&victim) == 0);
     scene.wait_until_settled();
-    assert_eq!(scene.node(&victim).unwrap()["presence"], "lost");
+    assert_eq!(scene.node(&victim).unwrap()["liveness"], "lost");
 
-    // This manager has never told it anything.
+    // Restart the manager, so that the node returns to one that has never sent it any orders.
     scene.lab.control("kill manager").succeeds();
     scene.lab.control("start manager").succeeds();
     scene.lab.control(&format!("start {victim}")).succeeds();
-    eventually("it is back", || scene.node(&victim).unwrap()["presence"] == "up");
+    eventually("it is back", || scene.node(&victim).unwrap()["liveness"] == "up");
     scene.wait_until_settled();
     assert_eq!(scene.copies_on(&victim), 0);
     scene.expect_no_errors();
@@ -129,16 +129,17 @@ fn nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses(
     let (before, unheard) = (scene.holders(), scene.holder());
     scene.lab.control("kill b").succeeds();
     scene.lab.wait_alone_at("g0", "a");
-    // Once a node that fell silent later counts as lost, those of site b have had their time.
+    // Site b's nodes must not count as lost. This node falls silent after them, so once it counts
+    // as lost their timeout has passed too.
     let idle = ["a-node-0", "a-node-1"].into_iter().find(|node| *node != unheard).unwrap();
     scene.lab.control(&format!("kill {idle}")).succeeds();
-    eventually("it counts as lost", || scene.node(idle).unwrap()["presence"] == "lost");
-    assert_eq!(scene.node("b-node-0").unwrap()["presence"], "away");
+    eventually("it counts as lost", || scene.node(idle).unwrap()["liveness"] == "lost");
+    assert_eq!(scene.node("b-node-0").unwrap()["liveness"], "away");
     scene.lab.control("start b").succeeds();
     scene.lab.wait_in_sync();
 
     scene.lab.control(&format!("cut {unheard} manager")).succeeds();
-    eventually("it counts as lost", || scene.node(&unheard).unwrap()["presence"] == "lost");
+    eventually("it counts as lost", || scene.node(&unheard).unwrap()["liveness"] == "lost");
     scene.wait_for_writes();
     scene.lab.control("heal").succeeds();
     scene.wait_until_settled();
@@ -170,7 +171,8 @@ fn a_node_is_drained_and_removed_with_no_copy_ever_missing() {
     scene.expect_identical_copies();
 }
 
-/// One group whose copy at site a is on the first node returned. The second node has no room.
+/// Starts a lab with one group. Returns it, the node that holds the group's copy at site a, and
+/// that site's other node, whose disk has no room.
 fn scene_with_a_full_spare() -> (Scene, String, &'static str) {
     let scene = Scene::start("--nodes-per-site 2 --repair-after 2s", 1, 1);
     let old = scene.holder();
@@ -238,7 +240,7 @@ fn nobody_stays_connected_to_a_node_that_its_copies_have_left() {
     // The gateways have used this group, but no host has it open.
     lab.add_volume("idle", "idle", "a", "1MiB");
     SITES.iter().for_each(|site| drop(lab.fill(site, "idle", 0, 4096)));
-    // Those that the node has now, as its log tells.
+    // Counts a node's open connections to nodes and gateways, from its log.
     let partners = |node: &str| {
         let log = std::fs::read_to_string(lab.path(&format!("lab/logs/{node}.log"))).unwrap();
         let mut open = BTreeSet::new();
@@ -251,7 +253,7 @@ fn nobody_stays_connected_to_a_node_that_its_copies_have_left() {
         }
         open.iter().filter(|peer| !peer.starts_with("Witness")).count()
     };
-    // One dials its partners, and the other is dialled.
+    // The node with the lower id dials, so these two cover both ends of a connection.
     let leaving = ["a-node-0", "b-node-1"];
     for node in leaving {
         eventually("a node and both gateways are connected", || partners(node) >= 3);
@@ -356,4 +358,48 @@ fn an_ex_survivor_that_has_been_replaced_keeps_its_whole_image_for_export() {
     let mut kept = vec![0; diverged.len()];
     std::fs::File::open(list.with_extension("raw")).unwrap().read_exact(&mut kept).unwrap();
     assert!(kept == diverged);
+}
+
+#[test]
+fn a_hot_node_is_relieved_under_load_unless_the_operator_has_turned_that_off() {
+    // All the groups are created on one node of site a, and a fourth volume stays idle.
+    let mut scene = Scene::start("--nodes-per-site 3", 0, 1);
+    let spare = ["a-node-1", "a-node-2"];
+    spare.iter().for_each(|node| drop(scene.lab.admin(&format!("node drain {node}")).succeeds()));
+    for index in 0..3 {
+        scene.lab.admin(&format!("group create g{index} --prefer a")).succeeds();
+        scene.add_volume(&format!("v{index}"), &format!("g{index}"), "64MiB");
+    }
+    scene.lab.admin("volume create idle --group g0 --size 64MiB").succeeds();
+    scene.wait_for_writes();
+    eventually("the three volumes in use are listed", || {
+        let top = scene.lab.report("volume top");
+        let volumes = top["volumes"].as_array().unwrap();
+        let rate = |volume: &Value, key: &str| volume[key].as_f64().unwrap();
+        let requests = |volume: &Value| rate(volume, "writes_per_s") + rate(volume, "reads_per_s");
+        assert!(volumes.is_sorted_by(|one, next| requests(one) >= requests(next) - 1e-6), "{top}");
+        assert!(volumes.iter().all(|volume| volume["name"] != "idle"), "{top}");
+        // Each host reads once for each write.
+        let is_even =
+            |it| (0.8..1.25).contains(&(rate(it, "writes_per_s") / rate(it, "reads_per_s")));
+        volumes.len() == 3 && volumes.iter().all(is_even)
+    });
+
+    scene.lab.admin("load-balancing on --threshold 1").succeeds();
+    scene.lab.admin("load-balancing off").succeeds();
+    scene.lab.control("kill manager").succeeds();
+    scene.lab.control("start manager").succeeds();
+    scene.wait_until_settled();
+    assert_eq!(scene.lab.report("load-balancing show")["enabled"], false);
+    spare.iter().for_each(|node| drop(scene.lab.admin(&format!("node undrain {node}")).succeeds()));
+    eventually("the node is hot", || scene.node("a-node-0").unwrap()["hot"] == true);
+    assert_eq!(scene.copies_on("a-node-0"), 3);
+
+    scene.lab.admin("load-balancing on").succeeds();
+    eventually("each node has one group", || spare.iter().all(|node| scene.copies_on(node) == 1));
+    scene.wait_until_settled();
+    assert_eq!(scene.copies_on("a-node-0"), 1);
+    assert!(scene.lab.admin("events --all").succeeds().contains("because a-node-0 is hot"));
+    scene.expect_no_errors();
+    scene.expect_identical_copies();
 }

@@ -6,11 +6,11 @@ use std::path::Path;
 use serde_json::Value;
 
 use crate::harness::nbd::TRIM;
-use crate::harness::{CRAWL, Expect, KIB, Lab, MIB, PATIENCE, copied, eventually};
+use crate::harness::{Expect, KIB, Lab, MIB, SLOW_RESYNC, TIMEOUT, copied, eventually};
 
 const SIZE: usize = 48 << 20;
 
-/// Site b has been promoted and written to, and site a's node is still off.
+/// A lab in which site b has been promoted and written to, and site a's node is still off.
 struct Scene {
     lab: Lab,
     /// The volume as site a last served it.
@@ -32,7 +32,7 @@ impl Scene {
             lab.group("g")["at_risk"]["writes"].as_u64() > Some(32)
         });
 
-        lab.admin(CRAWL).succeeds();
+        lab.admin(SLOW_RESYNC).succeeds();
         lab.control("heal").succeeds();
         lab.wait_for_resync("g", |resync| copied(resync) >= 256 * KIB);
         lab.control("kill a-node-0").succeeds();
@@ -52,7 +52,8 @@ impl Scene {
         Scene { lab, diverged, promoted }
     }
 
-    /// The files must hold exactly the blocks in which the two images differ, as `node` had them.
+    /// Checks that the exported files hold exactly the blocks in which the two images differ, as
+    /// `node` had them.
     fn expect_diverged(&self, volume: &Value, node: &str) {
         let list = Path::new(volume["path"].as_str().unwrap());
         let (raw, list) = (fs::read(list.with_extension("raw")), fs::read_to_string(list));
@@ -140,10 +141,11 @@ fn what_is_diverged_stays_listed_after_the_copy_has_moved() {
     lab.control("add-node --site a").succeeds();
     lab.admin("node drain a-node-0").succeeds();
     lab.admin("resync cap none").succeeds();
-    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+    lab.admin(&format!("wait settled --timeout {}s", TIMEOUT.as_secs())).succeeds();
     assert_eq!(lab.group("g")["copies"][0]["node"], "a-node-1");
 
-    // Neither then remembers that the node ever had a copy.
+    // After these restarts, neither the manager nor the node remembers that the node ever had a
+    // copy.
     for step in ["kill manager", "kill a-node-0", "start a-node-0", "start manager"] {
         lab.control(step).succeeds();
     }
@@ -155,7 +157,8 @@ fn what_is_diverged_stays_listed_after_the_copy_has_moved() {
     lab.expect_mirrored("g", "v", &scene.promoted);
 }
 
-/// Also returns what volume `v` has been filled with.
+/// Starts a lab whose group has two copies a site. Returns it, and the data that volume `v` was
+/// filled with.
 fn two_copies_a_site() -> (Lab, Vec<u8>) {
     let lab = Lab::up("--nodes-per-site 2");
     lab.admin("group create g --prefer a --copies-per-site 2").succeeds();
@@ -183,7 +186,8 @@ fn an_ex_survivor_keeps_its_writes_though_its_sibling_was_admitted_first() {
     Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "a-node-0");
 }
 
-/// Status and the preview both have the `complaint`, and promotion waits for a further flag.
+/// Promotes site b. It first checks that `status` and the promotion's preview both contain
+/// `complaint`, and that the promotion is refused without `--accept-older-image`.
 fn promote_older_image(lab: &Lab, complaint: &str) {
     eventually("status tells of the image", || {
         lab.group("g")["reason"].as_str().is_some_and(|reason| reason.contains(complaint))

@@ -8,11 +8,12 @@ use std::time::Instant;
 use serde_json::Value;
 
 use crate::harness::nbd::TRIM;
-use crate::harness::{CRAWL, Expect, KIB, Lab, MIB, TWINSITE, copied, eventually};
+use crate::harness::{Expect, KIB, Lab, MIB, SLOW_RESYNC, TWINSITE, copied, eventually};
 
 const MISSED: u64 = 32 * MIB;
 
-/// The link is cut, and site b has missed the data returned, which is the start of volume `v`.
+/// Cuts the link and writes the start of volume `v` at site a. Returns the lab, and the data that
+/// site b has missed.
 fn b_behind() -> (Lab, Vec<u8>) {
     let lab = Lab::with_volume("1GiB");
     lab.split(&[("g", "a")]);
@@ -35,12 +36,13 @@ fn resync_can_be_paused_resumed_and_capped() {
     assert_eq!(copied(&lab.wait_for_resync_state("g", "paused")), 0);
 
     lab.admin("resync cap 2Gb").fails_saying("such as 2Gbit");
-    lab.admin(CRAWL).succeeds();
+    lab.admin(SLOW_RESYNC).succeeds();
     let began = Instant::now();
     lab.admin("resync resume --group g").succeeds();
     let moving =
         lab.wait_for_resync("g", |it| copied(it) > 512 * KIB && it["seconds_left"].is_u64());
-    // A slow machine can only make this easier. The margin is a chunk that is begun on credit.
+    // A slow machine only raises the allowance. The margin is for one chunk, which may start before
+    // the cap has room for all of it.
     let allowed = began.elapsed().as_secs_f64() * (128 * KIB) as f64 + (128 * KIB) as f64;
     assert!(copied(&moving) as f64 <= allowed, "{moving} is more than {allowed}");
     lab.expect_status_says(&["copying to site b", "KiB/s, about", "capped at 128.0 KiB/s"]);
@@ -68,7 +70,8 @@ fn a_pause_holds_across_a_restart_without_the_manager() {
 #[test]
 fn groups_finish_one_after_another_by_priority_and_then_by_gain() {
     let lab = Lab::up("");
-    // In the order expected. Without its priority the first would be last.
+    // The groups are listed in the order in which they should finish. Without its priority the
+    // first would be last.
     let groups = [("urgent", "16MiB"), ("large", "1GiB"), ("small", "64MiB")];
     groups.iter().rev().for_each(|(name, size)| lab.add_volume(name, name, "a", size));
     lab.admin("group set urgent --priority 5").succeeds();
@@ -78,7 +81,7 @@ fn groups_finish_one_after_another_by_priority_and_then_by_gain() {
     lab.control("heal").succeeds();
     groups.iter().for_each(|(name, _)| drop(lab.wait_for_resync_state(name, "paused")));
 
-    lab.admin(CRAWL).succeeds();
+    lab.admin(SLOW_RESYNC).succeeds();
     lab.admin("resync resume").succeeds();
     lab.wait_for_resync("urgent", |resync| copied(resync) >= 256 * KIB);
     for waiting in ["large", "small"] {
@@ -93,7 +96,7 @@ fn groups_finish_one_after_another_by_priority_and_then_by_gain() {
             events["events"].as_array().unwrap().iter().filter(|it| it["rule"] == "admission");
         admissions.map(|event| event["group"].clone()).collect()
     };
-    // The nodes may have told the manager before the witness has.
+    // The nodes may report that they are in sync before the witness has reported its events.
     eventually("every admission is an event", || admitted().len() >= groups.len());
     let order = admitted();
     assert!(order.ends_with(&groups.map(|(name, _)| name.into())), "{order:?}");
@@ -107,7 +110,7 @@ fn groups_that_went_to_different_sites_resync_in_both_directions_at_once() {
     groups.iter().for_each(|(name, site)| lab.add_volume(name, name, site, "1GiB"));
     lab.split(&groups);
     let data = groups.map(|(name, site)| lab.fill(site, name, 0, MISSED));
-    lab.admin(CRAWL).succeeds();
+    lab.admin(SLOW_RESYNC).succeeds();
     lab.control("heal").succeeds();
     for least in [128 * KIB, 512 * KIB] {
         for (name, to) in [("ga", "b"), ("gb", "a")] {
@@ -125,7 +128,7 @@ fn a_survivor_that_dies_midway_goes_on_where_it_was() {
     lab.admin("resync cap 1MiB/s").succeeds();
     lab.control("heal").succeeds();
     lab.wait_for_resync("g", |resync| copied(resync) >= 8 * MIB);
-    lab.admin(CRAWL).succeeds();
+    lab.admin(SLOW_RESYNC).succeeds();
     let before = copied(&lab.wait_for_resync_state("g", "copying"));
     lab.control("power-loss a-node-0").succeeds();
     eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
@@ -179,8 +182,8 @@ fn trimmed_ranges_cross_as_addresses() {
     lab.connect("a", "v").call(TRIM, MIB, 1023 * MIB, &[]).unwrap();
     data[MIB as usize..].fill(0);
 
-    // Were the zeros copied or even counted against the cap, this would take two hours.
-    lab.admin(CRAWL).succeeds();
+    // If the zeros were copied, or even counted against the cap, the resync would take two hours.
+    lab.admin(SLOW_RESYNC).succeeds();
     let carried = lab.bytes_from_a_to_b();
     lab.control("heal").succeeds();
     lab.wait_in_sync();
@@ -192,7 +195,7 @@ fn trimmed_ranges_cross_as_addresses() {
 #[test]
 fn progress_is_a_bar_on_a_terminal_and_lines_elsewhere() {
     let (lab, _) = b_behind();
-    lab.admin(CRAWL).succeeds();
+    lab.admin(SLOW_RESYNC).succeeds();
     lab.control("heal").succeeds();
     lab.wait_for_resync_state("g", "copying");
 
@@ -211,7 +214,7 @@ fn progress_is_a_bar_on_a_terminal_and_lines_elsewhere() {
     let watchers = watchers.map(|(mut command, meanwhile, finally)| {
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let (mut output, mut said) = (BufReader::new(child.stdout.take().unwrap()), Vec::new());
-        // A bar never ends its line.
+        // A progress bar prints no newline, so the output is read byte by byte.
         while !said.ends_with(meanwhile.as_bytes()) {
             let byte = output.by_ref().bytes().next();
             said.push(

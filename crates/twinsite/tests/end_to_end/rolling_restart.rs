@@ -25,7 +25,8 @@ fn a_node_that_is_told_to_stop_hands_over_and_no_host_gets_an_error() {
     }
     lab.wait_in_sync();
 
-    // On a busy machine a node may run out of time and be missed instead, but hardly all four.
+    // On a busy machine a node's handover may time out, so that it is removed as silent instead.
+    // That is unlikely to happen to all four.
     assert!(lab.report("events").to_string().contains("handover"));
     for host in hosts {
         assert_eq!(host.errors(), 0);
@@ -53,7 +54,8 @@ fn a_rolling_restart_holds_only_hosts_whose_caches_may_be_stale() {
     assert_eq!(lab.group("refuse")["held_sites"], json!(["b"]));
     lab.fill("a", "refuse", 0, 4 * KIB);
 
-    // The hosts at b have seen writes that its image lacks.
+    // Site b's hosts write through site a while their own node is down. After a promotion of site b
+    // they have therefore seen writes that its image lacks.
     stop_cleanly(&lab, "b-node-0");
     lab.fill("b", "forward", 0, 4 * KIB);
     for step in ["kill a-node-0", "start b-node-0"] {

@@ -16,7 +16,8 @@ fn times_logged(lab: &Lab, process: &str, words: &str) -> usize {
     fs::read_to_string(lab.path(&format!("lab/logs/{process}.log"))).unwrap().matches(words).count()
 }
 
-/// Waits until each of these processes has taken up what the command issues.
+/// Issues certificates with `args`, and waits until each of the `processes` has loaded its new
+/// credential.
 fn hand_out(lab: &Lab, args: &str, processes: &[&str]) {
     let taken = |process: &&str| times_logged(lab, process, "using the new credential");
     let before: Vec<_> = processes.iter().map(taken).collect();
@@ -26,7 +27,8 @@ fn hand_out(lab: &Lab, args: &str, processes: &[&str]) {
     });
 }
 
-/// A new connection to the manager and one to a gateway, with the credentials in a folder.
+/// Returns two commands that use the credentials in `folder`. One connects to the manager, and the
+/// other to a gateway.
 fn newcomers(lab: &Lab, folder: &str) -> [Command; 2] {
     let (api, gateway) = (lab.manifest()["tls_api"].take(), lab.gateway("a"));
     let (api, (host, port)) = (api.as_str().unwrap(), gateway.split_once(':').unwrap());
@@ -45,14 +47,16 @@ fn credentials_and_the_authority_are_replaced_without_a_failed_request() {
     let hosts = SITES.map(|site| Load::start(&lab, site, "v"));
     let pids = PROCESSES.map(|name| lab.pid(name));
 
-    // A mistake is reported, and the process carries on as it was.
+    // A process that is given the wrong credential logs that, and keeps using its old one.
     let managers = lab.path("lab/credentials/manager-0.pem");
     let right = fs::read(&managers).unwrap();
     fs::copy(lab.path("lab/credentials/witness-0.pem"), &managers).unwrap();
     eventually("the mistake is named", || times_logged(&lab, "manager-0", "belongs to wit") > 0);
     newcomers(&lab, "lab/credentials").iter_mut().for_each(|it| drop(it.succeeds()));
     fs::write(&managers, right).unwrap();
-    eventually("it is mended", || times_logged(&lab, "manager-0", "using the new credential") > 0);
+    eventually("the right credential is in use", || {
+        times_logged(&lab, "manager-0", "using the new credential") > 0
+    });
 
     hand_out(&lab, "--renew manager-0=manager witness-0=witness/0", &PROCESSES[4..]);
     for step in ["begin", "switch", "finish"] {
@@ -63,13 +67,15 @@ fn credentials_and_the_authority_are_replaced_without_a_failed_request() {
         }
         hosts.iter().for_each(Load::wait_for_writes);
     }
-    // These still trust the new authority, so it is they who are refused.
+    // These clients trust the new authority, so they fail only because the servers refuse their old
+    // certificates.
     for mut stale in newcomers(&lab, "before-switch") {
         assert!(!stale.output().unwrap().status.success(), "{stale:?} got in");
     }
     assert_eq!(PROCESSES.map(|name| lab.pid(name)), pids);
 
-    // Whoever starts now knows only the new authority, and meets those who began with the old.
+    // A process that starts now knows only the new authority, and must connect to those that
+    // started with the old one.
     for name in ["b-node-0", "witness-0", "manager-0"] {
         lab.control(&format!("kill {name}")).succeeds();
         hosts.iter().for_each(Load::wait_for_writes);

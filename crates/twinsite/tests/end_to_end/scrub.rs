@@ -6,14 +6,14 @@ use std::path::Path;
 
 use crate::harness::{Expect, Lab, MIB, eventually, noise};
 
-/// Stops b-node-0 with all its data in its store, lets `harm` change its files, and starts it again.
-fn harm_site_b(lab: &Lab, harm: impl FnOnce(&Path)) {
+/// Stops b-node-0 with all its data in its store, lets `damage` change its files, and starts it again.
+fn damage_site_b(lab: &Lab, damage: impl FnOnce(&Path)) {
     // Recovery ends with a checkpoint, after which the journal can restore nothing.
     lab.control("kill b-node-0").succeeds();
     lab.control("start b-node-0").succeeds();
     lab.wait_in_sync();
     lab.control("kill b-node-0").succeeds();
-    harm(&lab.path("lab/b-node-0"));
+    damage(&lab.path("lab/b-node-0"));
     lab.control("start b-node-0").succeeds();
     lab.wait_in_sync();
 }
@@ -23,14 +23,14 @@ fn overwrite(path: &Path) {
     file.write_all_at(&vec![1; file.metadata().unwrap().len() as usize], 0).unwrap();
 }
 
-/// A page of the index takes the holes between its blocks with it, so this is a repair of 1 GiB.
+/// Losing a page of the index also loses the holes between its blocks, so this test repairs 1 GiB.
 #[test]
 fn verify_repairs_all_that_a_rotten_index_has_lost() {
     let lab = Lab::with_volume("1GiB");
     let offsets = || (0..250).map(|block| block * 1021 * 4096);
     let mut host = lab.connect("a", "v");
     offsets().for_each(|offset| host.write(offset, &noise(offset, 4096)).unwrap());
-    harm_site_b(&lab, |folder| overwrite(&folder.join("index.0")));
+    damage_site_b(&lab, |folder| overwrite(&folder.join("index.0")));
 
     let found = lab.report("group verify g");
     assert!(found["blocks_repaired"].as_u64().unwrap() > 1 << 17, "{found}");
@@ -68,7 +68,7 @@ fn the_scrub_follows_its_period_and_keeps_its_place_when_its_node_is_lost() {
     lab.admin("group set g --scrub-period 5years").succeeds();
 
     // Recovery does not notice this rot, so only a background pass can repair it.
-    harm_site_b(&lab, |folder| overwrite(&folder.join("data.0")));
+    damage_site_b(&lab, |folder| overwrite(&folder.join("data.0")));
     lab.admin("group set g --scrub-period 2s").succeeds();
     eventually("a whole pass has ended", || scrub("passes") > passes + 1);
     assert!(lab.admin("group show g").succeeds().contains("every 2s"));
@@ -83,7 +83,7 @@ fn a_node_that_has_lost_its_data_file_is_repaired_without_being_asked() {
     let data = lab.fill("a", "v", 0, 8 * MIB);
     let passes = || lab.group("g")["scrub"]["passes"].as_u64().unwrap();
     let before = passes();
-    harm_site_b(&lab, |folder| fs::remove_file(folder.join("data.0")).unwrap());
+    damage_site_b(&lab, |folder| fs::remove_file(folder.join("data.0")).unwrap());
     eventually("a pass has ended", || passes() > before);
     lab.control("kill a-node-0").succeeds();
     lab.wait_alone_at("g", "b");

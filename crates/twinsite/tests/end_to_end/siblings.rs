@@ -2,7 +2,9 @@
 
 use crate::harness::{Expect, Lab, Load, eventually};
 
-/// Either node may be the lead, so each has the fault in turn. Site a's hosts are not forwarded.
+/// Checks that a host at site a keeps working through a fault of its site's leader. Either node may
+/// be the leader, so each has the fault in turn. The group does not forward, so the host cannot use
+/// site b instead.
 fn rides_out(begin: fn(&str) -> String, end: fn(&str) -> String, has_begun: fn(&Lab, &str)) {
     let lab = Lab::up("--nodes-per-site 2");
     lab.admin("group create g --prefer b --copies-per-site 2 --when-stale refuse").succeeds();
@@ -31,12 +33,12 @@ fn is_well(lab: &Lab, node: &str) {
 }
 
 #[test]
-fn a_lead_that_one_gateway_cannot_reach_is_passed_over() {
+fn a_leader_that_one_gateway_cannot_reach_is_passed_over() {
     rides_out(|node| format!("cut a-gateway-0 {node}"), |_| "heal".to_owned(), |_, _| {});
 }
 
 #[test]
-fn a_lead_whose_disk_is_nearly_full_is_passed_over() {
+fn a_leader_whose_disk_is_nearly_full_is_passed_over() {
     rides_out(
         |node| format!("disk-fault {node} nearly-full"),
         |node| format!("disk-fault {node} none"),

@@ -10,7 +10,8 @@ use serde_json::json;
 use crate::harness::nbd::{ENOSPC, Failure};
 use crate::harness::{Expect, Lab, MIB, eventually, noise};
 
-/// The group `g` has the empty volume `v`, and 80 MiB in the volume `junk`.
+/// Starts a lab in which site b's disk is small. The group `g` has the empty volume `v`, and 80 MiB
+/// in the volume `junk`.
 fn lab_with_junk() -> Lab {
     let lab = Lab::with_volume("1GiB");
     lab.admin("volume create junk --group g --size 1GiB").succeeds();

@@ -2,7 +2,7 @@
 
 use crate::harness::{Expect, Lab, Load, SITES, eventually};
 
-/// For each site a group that prefers it, with a host at each site.
+/// A lab with two groups, one preferring each site. Each group has a host at each site.
 struct Scene {
     groups: [Group; 2],
     lab: Lab,

@@ -55,7 +55,7 @@ impl Thief {
         let connection = ConnectionId(rand::random());
         let open = |lane| {
             let socket = TcpStream::connect(lab.setting(target, "listen"))?;
-            socket.set_read_timeout(Some(PATIENCE))?;
+            socket.set_read_timeout(Some(TIMEOUT))?;
             let tls = ClientConnection::new(credential(lab, stolen_from).client(), server_name());
             let mut stream = StreamOwned::new(tls.unwrap(), socket);
             stream.write_all(&Hello { from, to, lane, connection, compress: false }.encode())?;
@@ -79,8 +79,9 @@ impl Thief {
     }
 }
 
-/// Says that a far later configuration is active, in which the real members are out.
-fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
+/// Forges a message which says that a much later configuration is active, in which the real members
+/// are out.
+fn forged_message(record: &Value, thief: NodeId, key: GroupKey) -> Message {
     let mut layout =
         serde_json::from_value::<Vec<Placement>>(record["placements"].clone()).unwrap();
     layout.sort();
@@ -98,6 +99,7 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         last_unclean_exit: [0; 2],
         exposed: Default::default(),
         started_empty: Default::default(),
+        proposed_to: Default::default(),
         restarts: Default::default(),
     });
     config.id.timeline.promotions = 9;
@@ -121,7 +123,7 @@ fn the_witness_believes_only_nodes_that_have_been_given_a_placement() {
             thief.is_some()
         });
         let mut thief = thief.unwrap();
-        thief.send(&forged_note(&record, id, key)).unwrap();
+        thief.send(&forged_message(&record, id, key)).unwrap();
         thief.wait_until_closed();
     };
 
@@ -149,7 +151,8 @@ fn the_witness_believes_only_nodes_that_have_been_given_a_placement() {
     lab.control("start manager").succeeds();
     lab.wait_in_sync();
 
-    // The same note does stop the group if it bears the key, so only the key was in its way.
+    // The same message does stop the group if it has the right key, which shows that only the key
+    // check refused it before.
     attack(serde_json::from_value(record["key"].clone()).unwrap());
     eventually("the forged configuration is believed", || lab.group("g")["state"] != "in-sync");
 }
@@ -185,7 +188,8 @@ fn manager_accepts(lab: &Lab, node: &str) -> bool {
     write!(stream, "POST {path} HTTP/1.1\r\nconnection: close\r\ncontent-length: {len}\r\n\r\n")
         .and_then(|()| stream.write_all(&call))
         .unwrap();
-    // The answer is whole even if TLS is not closed in good order.
+    // The manager may close TLS without a `close_notify`, which is an error here, but the answer is
+    // complete.
     let _ = stream.read_to_end(&mut answer);
     let answer = String::from_utf8_lossy(&answer);
     let accepted = answer.starts_with("HTTP/1.1 200");
@@ -210,7 +214,7 @@ fn a_removed_node_is_refused_everywhere_until_it_is_added_again() {
     assert!(!manager_accepts(&lab, spare));
     eventually("all refuse it", || verdicts() == [false; 3]);
 
-    // With the manager down, processes that restart go by their own disks.
+    // With the manager down, processes that restart must remember the removal from their own disks.
     control(&["kill manager-0", "kill a", "kill witness-0", "start a", "start witness-0"]);
     assert_eq!(verdicts(), [false; 3]);
 
@@ -229,12 +233,13 @@ fn a_removed_node_is_refused_everywhere_until_it_is_added_again() {
     control(&[&format!("start {spare}")]);
     let other = if spare == "b-node-0" { "b-node-1" } else { "b-node-0" };
     lab.admin(&format!("node drain {other}")).succeeds();
-    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+    lab.admin(&format!("wait settled --timeout {}s", TIMEOUT.as_secs())).succeeds();
     assert_eq!(spare_node(&lab), other);
     lab.connect("b", "v").write(0, &noise(1, 4 * KIB)).unwrap();
 }
 
-/// The node runs, leads its site and has every connection open. Only the manager cannot hear it.
+/// The node that is removed is running, is its site's leader, and has every connection open. Only
+/// the manager cannot reach it.
 #[test]
 fn removing_a_node_closes_its_connections_to_nodes_witnesses_and_gateways() {
     let lab = Lab::up("--nodes-per-site 2 --repair-after 1s");
@@ -247,15 +252,15 @@ fn removing_a_node_closes_its_connections_to_nodes_witnesses_and_gateways() {
     lab.admin(&format!("node remove {victim}")).succeeds();
 
     let copies = lab.group("g")["copies"].take();
-    let mate = copies.as_array().unwrap().iter().find(|copy| copy["site"] == "a").unwrap();
+    let other_copy = copies.as_array().unwrap().iter().find(|copy| copy["site"] == "a").unwrap();
     let closed = format!("dropped the connection peer={:?}", peer(&lab, victim));
-    for process in [WITNESS, "b-gateway-0", mate["node"].as_str().unwrap()] {
+    for process in [WITNESS, "b-gateway-0", other_copy["node"].as_str().unwrap()] {
         eventually(&format!("{process} closes its connection"), || {
             let log = std::fs::read_to_string(lab.path(&format!("lab/logs/{process}.log")));
             log.unwrap().lines().any(|it| it.contains(&closed) && it.contains("has been removed"))
         });
     }
-    lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
+    lab.admin(&format!("wait settled --timeout {}s", TIMEOUT.as_secs())).succeeds();
     assert_eq!(spare_node(&lab), victim);
     assert_eq!(host.read(0, 4 * KIB).unwrap(), data);
 }

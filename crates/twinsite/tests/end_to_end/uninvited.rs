@@ -94,7 +94,7 @@ fn a_gateway_serves_only_what_is_attached() {
     lab.admin("volume attach v --host a-gateway-0").succeeds();
     assert_eq!(host.read(0, 4 * KIB).unwrap(), data);
 
-    // With no manager, a gateway that starts goes by what it last heard.
+    // With no manager, a gateway that starts uses the attachments that it last saved.
     lab.admin("volume create w --group g --size 1MiB").succeeds();
     lab.control("kill manager").succeeds();
     let sockets = tempfile::tempdir().unwrap();
@@ -109,6 +109,22 @@ fn a_gateway_serves_only_what_is_attached() {
     assert!(fs::read(lab.path("image")).unwrap().starts_with(&data));
     lab.run("qemu-img", &format!("info nbd+unix:///w?socket={socket}"))
         .fails_saying("not attached");
+}
+
+#[test]
+fn a_gateway_that_serves_unattached_hosts_refuses_the_writes_of_detached_ones() {
+    let lab = Lab::with_volume("1MiB");
+    lab.run(TWINSITE, "certificates --dir lab/credentials vm=host neighbour=host").succeeds();
+    let write = |host: &str| qemu_io(&lab, &format!("lab/credentials/{host}"), "write 0 4k");
+    let attach_and_detach = |host: &str| {
+        lab.admin(&format!("volume attach v --host {host}")).succeeds();
+        lab.admin(&format!("volume detach v --host {host}")).succeeds();
+    };
+    attach_and_detach("vm");
+    assert!(!write("vm").output().unwrap().status.success());
+    write("neighbour").succeeds();
+    attach_and_detach("a-gateway-0");
+    assert!(!write("neighbour").output().unwrap().status.success());
 }
 
 #[test]

@@ -4,7 +4,8 @@
 
 use crate::harness::{Expect, Lab, MIB};
 
-/// Also returns what volume `v` has been filled with.
+/// Starts a lab with one group that is in sync. Returns it, and the data that volume `v` was filled
+/// with.
 fn lab_with(copies_per_site: u8) -> (Lab, Vec<u8>) {
     let lab = Lab::up(&format!("--nodes-per-site {copies_per_site}"));
     lab.admin(&format!("group create g --prefer a --copies-per-site {copies_per_site}")).succeeds();
@@ -29,7 +30,8 @@ fn follow_the_advice_to_promote_b(lab: &Lab, data: &[u8]) {
 #[test]
 fn the_last_of_four_members_is_promoted_with_nothing_lost() {
     let (lab, data) = lab_with(2);
-    // The last is held still, so that the others fail at once for it however slow this machine is.
+    // The last member is paused meanwhile, so that it sees the other three fail at once however
+    // slow this machine is.
     run_steps(&lab, &["pause b-node-1", "kill a", "kill b-node-0", "resume b-node-1"]);
     lab.expect_status_says(&["Bring back a-node-0, a-node-1, b-node-0 for group g"]);
     follow_the_advice_to_promote_b(&lab, &data);

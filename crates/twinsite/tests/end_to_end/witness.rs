@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use crate::harness::{Expect, Lab, Load, SITES};
 
-/// Changes the first line of a process's settings that follows `after` and sets `key`.
+/// Sets `key` in a process's settings file, at its first occurrence after the text `after`.
 fn set(lab: &Lab, process: &str, after: &str, key: &str, value: &str) {
     let path = lab.path(&format!("lab/config/{process}.toml"));
     let text = fs::read_to_string(&path).unwrap();

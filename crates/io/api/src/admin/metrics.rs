@@ -22,6 +22,18 @@ pub struct MetricsView {
     pub sync_p50_seconds: Option<f64>,
     pub sync_p99_seconds: Option<f64>,
     pub disk_stalled: bool,
+    /// Where the time of a gateway's writes went in the last minute or two. It is empty if no write
+    /// was sampled then.
+    pub write_stages: Vec<StageView>,
+}
+
+/// The time that a sample of writes spent in one stage.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct StageView {
+    /// One of `gateway_queue`, `network`, `node_queue`, `journal` and `peer`, or `total` for all.
+    pub stage: String,
+    pub p50_seconds: f64,
+    pub p99_seconds: f64,
 }
 
 /// The role of a process.

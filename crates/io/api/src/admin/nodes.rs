@@ -24,8 +24,9 @@ pub struct NodeView {
     pub site: Site,
     pub rack: Option<String>,
     pub host: Option<String>,
-    pub duty: AdminState,
-    pub presence: Liveness,
+    #[serde(rename = "duty")]
+    pub admin_state: AdminState,
+    pub liveness: Liveness,
     /// The number of copies that the node is meant to hold.
     pub copies: usize,
     /// The number of copies that have been assigned to another node, and that this one has yet to
@@ -36,6 +37,11 @@ pub struct NodeView {
     /// The size of the node's file system, as last reported.
     pub capacity_bytes: Option<u64>,
     pub free_bytes: Option<u64>,
+    /// The traffic of the copies that the node is meant to hold, where 1 is the work of one write of
+    /// 4 KiB a second. It is null for a node that is not in service, or does not report.
+    pub load: Option<u64>,
+    /// Whether the load is above the threshold of load balancing, and well above the site's mean.
+    pub hot: bool,
 }
 
 /// The state that the operator has set for a node.
@@ -84,7 +90,7 @@ impl NodeView {
     }
 
     pub fn copies_to_move(&self) -> usize {
-        let stays = self.duty == AdminState::InService && self.presence != Liveness::Lost;
+        let stays = self.admin_state == AdminState::InService && self.liveness != Liveness::Lost;
         self.leaving_copies + if stays { 0 } else { self.copies }
     }
 }

@@ -58,10 +58,15 @@ pub struct CreateVolume {
     pub access: Access,
 }
 
-/// A request to make a volume shared or exclusive.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+/// A request to change a volume's settings. Those that are omitted stay as they are.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
 pub struct SetVolume {
-    pub access: Access,
+    pub access: Option<Access>,
+    /// The most requests a second through each gateway. Zero removes the limit.
+    pub max_requests_per_second: Option<u64>,
+    /// The most bytes a second, read or written, through each gateway. Zero removes the limit.
+    pub max_bytes_per_second: Option<u64>,
 }
 
 /// A request to enlarge a volume to `size_bytes`.

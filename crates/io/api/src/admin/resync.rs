@@ -80,6 +80,10 @@ pub struct SetGroup {
     pub resync_paused: Option<bool>,
     /// How long one pass of the background scrub is to take, from a second to ten years.
     pub scrub_period_seconds: Option<u64>,
+    /// The most requests a second through each gateway. Zero removes the limit.
+    pub max_requests_per_second: Option<u64>,
+    /// The most bytes a second, read or written, through each gateway. Zero removes the limit.
+    pub max_bytes_per_second: Option<u64>,
 }
 
 /// The reply to a change of settings. The change is recorded, and every reachable node has applied
@@ -144,7 +148,6 @@ pub struct DivergedSetHandle {
     #[schemars(with = "u32")]
     pub node: NodeId,
     #[schemars(with = "serde_json::Value")]
-    #[serde(rename = "parcel")]
     pub set: DivergedSetId,
 }
 

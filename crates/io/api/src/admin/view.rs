@@ -2,6 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::flow::IoLimit;
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
@@ -106,6 +107,8 @@ pub struct GroupView {
     pub diverged_bytes: u64,
     /// Groups with a higher priority resync first.
     pub priority: i32,
+    /// The limit on all the group's volumes together, at each gateway.
+    pub limit: IoLimit,
     /// Whether this group's resync is paused individually, regardless of the setting for all
     /// resyncs.
     pub resync_paused: bool,
@@ -266,6 +269,8 @@ pub struct VolumeView {
     /// The hosts to which the volume is attached.
     pub hosts: Vec<Name>,
     pub access: Access,
+    /// The volume's own limit, at each gateway.
+    pub limit: IoLimit,
     /// The gateway through which an exclusive volume was last written.
     pub writer: Option<String>,
     /// The clients that have a fenced connection, each as `GATEWAY` or `HOST at GATEWAY`. One that

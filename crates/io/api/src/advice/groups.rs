@@ -205,7 +205,7 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
             awaited()
         ),
         Problem::NeedsLink => format!(
-            "Mend the link, and nothing is lost: each site has only some shards of {them}, so \
+            "Repair the link, and nothing is lost: each site has only some shards of {them}, so \
              neither serves alone. A promotion helps only a site that has an old image of the \
              shards that it lacks; `twinsite group promote {name} --site {}` shows if it has.",
             first.promotions.iter().find(|it| !it.needs_link()).map_or(first.prefer, |it| it.site)
@@ -235,7 +235,7 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
              `twinsite group show {name}`."
         ),
         Problem::CutLink => format!(
-            "Mend the link: both sites are up, but cut apart, and hosts at the losing site of \
+            "Repair the link: both sites are up, but cut apart, and hosts at the losing site of \
              {them} get errors. Resync then starts by itself. Until then restart nothing at a \
              serving site, nor the witness."
         ),

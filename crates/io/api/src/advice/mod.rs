@@ -12,7 +12,7 @@ use self::processes::{full_nodes, silent_processes};
 use crate::admin::{CatalogState, Status};
 
 const NO_NODE_HEARD: &str = "No node reports to this manager. If hosts still have I/O, it is the \
-    manager's site that is cut off: mend the network to it, and restart nothing meanwhile. If not, \
+    manager's site that is cut off: repair the network to it, and restart nothing meanwhile. If not, \
     start the nodes of both sites.";
 
 const CATALOG_DOWN: &str = "The catalog is down: bring a majority of etcd's members within reach. \

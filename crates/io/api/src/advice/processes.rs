@@ -6,10 +6,10 @@ use super::Advice;
 use crate::admin::{Condition, CopyView, GroupState, GroupView, RoleView, Status};
 use crate::words::some_of;
 
-const NO_WITNESS: &str = "Start the witness, or mend the network to it, and restart nothing else: \
+const NO_WITNESS: &str = "Start the witness, or repair the network to it, and restart nothing else: \
     without it some groups survive no other failure.";
 
-const NO_WITNESS_WITH_SPARE_COPIES: &str = "Start the witness, or mend the network to it: without \
+const NO_WITNESS_WITH_SPARE_COPIES: &str = "Start the witness, or repair the network to it: without \
     it no group survives a cut link or a lost site. One node at a time may fail or be restarted.";
 
 /// A trim reaches only the copies that are members, so it is no remedy for a node that has none.
@@ -63,7 +63,7 @@ pub(super) fn silent_processes(status: &Status) -> Vec<Advice> {
     }
     if !silent.is_empty() {
         let names = some_of(silent.iter().map(|role| &*role.name));
-        let text = format!("Start {names}, or mend the network: not reporting.");
+        let text = format!("Start {names}, or repair the network: not reporting.");
         advice.push(Advice::non_urgent(format!("Silent: {names}"), text));
     }
     advice
@@ -76,7 +76,7 @@ fn silent_site(site: Site, groups: &[GroupView]) -> Advice {
     let still_counts_on_it = |group: &GroupView| group.state == GroupState::Degraded;
     if groups.iter().any(still_counts_on_it) {
         let text = format!(
-            "Mend the manager's path to site {site}. Nothing there reports, but its copies have not \
+            "Repair the manager's path to site {site}. Nothing there reports, but its copies have not \
              been voted out. Unless that changes in seconds it is serving, so leave its hosts be."
         );
         Advice::non_urgent(format!("The manager does not hear from site {site}"), text)

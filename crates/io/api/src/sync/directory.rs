@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::flow::IoLimit;
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch};
 use twinsite_protocol::types::ids::VolumeId;
@@ -36,6 +37,10 @@ pub struct Listing {
     /// attachment.
     pub hosts: BTreeMap<Name, AttachmentEpoch>,
     pub access: AccessEpoch,
+    #[serde(default)]
+    pub limit: IoLimit,
+    #[serde(default)]
+    pub group_limit: IoLimit,
 }
 
 impl Directory {

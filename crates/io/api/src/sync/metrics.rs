@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_metrics::Histogram;
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::stages::{Stage, WriteTimes};
 use twinsite_protocol::types::time::Instant;
 
 /// One sample of a process's metrics. Counts start when the process does, and those that do not
@@ -24,6 +25,7 @@ pub struct ProcessMetrics {
     /// `writes`.
     pub reads: Requests,
     pub writes: Requests,
+    pub write_stages: WriteStages,
     /// A node's journal syncs, each timed from handing a batch of records to the journal until it
     /// is durable.
     pub syncs: Histogram,
@@ -52,6 +54,28 @@ pub struct Requests {
     pub errors: u64,
     /// The bytes that the successful requests transferred.
     pub bytes: u64,
+}
+
+/// Where the time of a sample of a gateway's successful writes went.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteStages {
+    /// In the order of [`Stage::ALL`].
+    stages: [Histogram; Stage::ALL.len()],
+    total: Histogram,
+}
+
+impl WriteStages {
+    pub fn record(&mut self, times: &WriteTimes) {
+        for (stage, histogram) in Stage::ALL.into_iter().zip(&mut self.stages) {
+            histogram.record(times.of(stage));
+        }
+        self.total.record(times.total());
+    }
+
+    /// The name and histogram of each stage, and last those of the total.
+    pub fn named(&self) -> impl Iterator<Item = (&'static str, &Histogram)> {
+        Stage::ALL.map(Stage::name).into_iter().zip(&self.stages).chain([("total", &self.total)])
+    }
 }
 
 /// The shared cell in which a process's main thread publishes its latest [`ProcessMetrics`].

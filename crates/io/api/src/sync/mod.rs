@@ -27,11 +27,11 @@ pub use diverged::{
     DivergedSetId, DivergedSetStatus, DivergedStatus, ExportChunk, OrderId, Upload, Uploader,
 };
 pub use exchange::SyncThread;
-pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
+pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests, WriteStages};
 pub use removals::{KnownRemovals, Removal, Removals};
 pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
-pub use wire::{DiskUse, NodeOrder, WitnessOrder};
+pub use wire::{DiskUse, NodeOrder, NodeTraffic, WitnessOrder};
 
 /// A cut link drops packets silently, so this timeout also bounds how soon a process reconnects
 /// after a heal.

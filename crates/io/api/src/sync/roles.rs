@@ -11,7 +11,7 @@ use super::Contact;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
 use super::wire::{self, GatewayOrder, NodeOrder, NodeReport, Notice, WitnessOrder, WitnessReport};
-use super::{Directory, DiskUse, DivergedStatus};
+use super::{Directory, DiskUse, DivergedStatus, NodeTraffic};
 
 /// The most notices that a witness queues while the manager is unreachable. It is enough for a few
 /// stampedes.
@@ -23,6 +23,7 @@ pub struct NodeStatus {
     pub copies: Update<ReplicaStatus>,
     pub diverged: Vec<DivergedStatus>,
     pub disk: Option<DiskUse>,
+    pub traffic: NodeTraffic,
 }
 
 /// Starts a node's sync thread.
@@ -135,11 +136,12 @@ impl Role for Node {
     type Order = NodeOrder;
 
     fn collect(&mut self, full: bool) -> Option<Self::Body> {
-        let NodeStatus { copies, diverged, disk } = (self.status)()?;
+        let NodeStatus { copies, diverged, disk, traffic } = (self.status)()?;
         Some(NodeReport {
             copies: self.copies.changes(copies, full),
             diverged: self.diverged.changes(diverged, full),
             disk,
+            traffic,
         })
     }
 

@@ -13,6 +13,7 @@ use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::traffic::TrafficSample;
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::{DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals};
@@ -20,7 +21,7 @@ use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/8/node";
-pub const EXPORT_CHUNK_PATH: &str = "/sync/2/excerpt";
+pub const EXPORT_CHUNK_PATH: &str = "/sync/2/export-chunk";
 pub const GATEWAY_PATH: &str = "/sync/7/gateway";
 pub const WITNESS_PATH: &str = "/sync/5/witness";
 
@@ -91,6 +92,15 @@ pub struct NodeReport {
     pub copies: Changes<ReplicaStatus>,
     pub diverged: Changes<DivergedStatus>,
     pub disk: Option<DiskUse>,
+    pub traffic: NodeTraffic,
+}
+
+/// A node's traffic since its last report. If a report is lost, its traffic is not sent again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeTraffic {
+    pub sample: TrafficSample,
+    /// For each group in the sample, an estimate of the bytes of data in the node's copy.
+    pub used_bytes: Vec<(GroupId, u64)>,
 }
 
 /// The space in the file system that holds a node's folder.

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::BufMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use self::negotiation::Negotiation;
+use self::negotiation::{Agreed, Negotiation};
+use self::options::ClientOption;
 use crate::wire::{handshake_flag, magic};
 use crate::{Backend, ConnectionError};
 
@@ -52,6 +53,8 @@ pub(crate) enum Ending<V> {
     Leave,
     /// Negotiation begins afresh inside TLS, and nothing agreed so far counts.
     StartTls,
+    /// The client has chosen this export, which another thread serves. Negotiation goes on there.
+    Elsewhere(String),
     Transmit(Session<V>),
 }
 
@@ -59,6 +62,9 @@ pub(crate) enum Ending<V> {
 pub(crate) struct Handshake {
     padded: bool,
     timeout: Duration,
+    agreed: Agreed,
+    /// The code and the data of an option that has been read, and is to be answered by another thread.
+    unanswered: Option<(u32, Vec<u8>)>,
 }
 
 impl Handshake {
@@ -68,22 +74,36 @@ impl Handshake {
         timeout: Duration,
     ) -> Result<Handshake, ConnectionError> {
         let flags = within(timeout, greet(reader, writer)).await?;
-        Ok(Handshake { padded: flags & handshake_flag::NO_ZEROES == 0, timeout })
+        Ok(Handshake {
+            padded: flags & handshake_flag::NO_ZEROES == 0,
+            timeout,
+            agreed: Agreed::default(),
+            unanswered: None,
+        })
     }
 
     /// Handles options until one ends the negotiation. It reads no byte beyond that option, so that
     /// plaintext cannot be injected into the TLS stream that may follow.
     pub(crate) async fn negotiate<B: Backend>(
-        &self,
+        &mut self,
         reader: &mut (impl AsyncRead + Unpin),
         writer: &mut (impl AsyncWrite + Unpin),
         backend: &B,
         security: Security<'_>,
+        is_served_here: impl Fn(&str) -> bool,
     ) -> Result<Ending<B::Volume>, ConnectionError> {
-        let mut negotiation = Negotiation::new(backend, self.padded, security);
+        let mut negotiation = Negotiation::new(backend, self.padded, security, &mut self.agreed);
         loop {
             let exchange = async {
-                let (code, data) = read_option(reader).await?;
+                let (code, data) = match self.unanswered.take() {
+                    Some(option) => option,
+                    None => read_option(reader).await?,
+                };
+                if let Some(export) = chosen_export(code, &data).filter(|it| !is_served_here(it)) {
+                    let ending = Ending::Elsewhere(export.to_owned());
+                    self.unanswered = Some((code, data));
+                    return Ok(Some(ending));
+                }
                 let (replies, ending) = negotiation.handle(code, &data).await?;
                 send(writer, &replies).await?;
                 Ok(ending)
@@ -92,6 +112,14 @@ impl Handshake {
                 return Ok(ending);
             }
         }
+    }
+}
+
+fn chosen_export(code: u32, data: &[u8]) -> Option<&str> {
+    match ClientOption::decode(code, data)? {
+        ClientOption::ExportName(name) => Some(name),
+        ClientOption::Go(request) => Some(request.export),
+        _ => None,
     }
 }
 

@@ -14,14 +14,25 @@ pub(super) struct Negotiation<'a, B> {
     backend: &'a B,
     padded: bool,
     security: Security<'a>,
+    agreed: &'a mut Agreed,
+}
+
+/// The features that earlier options have selected.
+#[derive(Default)]
+pub(super) struct Agreed {
     structured: bool,
     /// The export for which the client selected block status.
     block_status_of: Option<String>,
 }
 
 impl<'a, B: Backend> Negotiation<'a, B> {
-    pub(super) fn new(backend: &'a B, padded: bool, security: Security<'a>) -> Self {
-        Negotiation { backend, padded, security, structured: false, block_status_of: None }
+    pub(super) fn new(
+        backend: &'a B,
+        padded: bool,
+        security: Security<'a>,
+        agreed: &'a mut Agreed,
+    ) -> Self {
+        Negotiation { backend, padded, security, agreed }
     }
 
     /// Handles one option. Returns the bytes to send and, if the option ends the negotiation, how.
@@ -34,7 +45,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         let mut ending = None;
         if code == option::SET_META_CONTEXT {
             // Even a selection that fails replaces the last one.
-            self.block_status_of = None;
+            self.agreed.block_status_of = None;
         }
         match ClientOption::decode(code, data) {
             _ if self.security == Security::Required
@@ -66,7 +77,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
                 }
             }
             Some(ClientOption::StructuredReply) => {
-                self.structured = true;
+                self.agreed.structured = true;
                 out.ack();
             }
             Some(ClientOption::ListContexts(asked)) => self.list_contexts(&asked, &mut out).await,
@@ -80,11 +91,12 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         Ok((out.bytes, ending))
     }
 
-    fn start_tls(&self, out: &mut Replies) -> Option<Ending<B::Volume>> {
+    fn start_tls(&mut self, out: &mut Replies) -> Option<Ending<B::Volume>> {
         match self.security {
             Security::Unavailable => out.error(option_reply::UNSUPPORTED, "TLS is not offered"),
             Security::Started { .. } => out.error(option_reply::INVALID, "TLS has been started"),
             Security::Offered | Security::Required => {
+                *self.agreed = Agreed::default();
                 out.ack();
                 return Some(Ending::StartTls);
             }
@@ -147,14 +159,14 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     }
 
     async fn set_contexts(&mut self, asked: &Contexts<'_>, out: &mut Replies) {
-        if !self.structured {
+        if !self.agreed.structured {
             return out.error(option_reply::INVALID, "block status needs structured replies");
         }
         if self.find(asked.export, out).await.is_none() {
             return;
         }
         if asked.queries.contains(&allocation::NAME) {
-            self.block_status_of = Some(asked.export.to_owned());
+            self.agreed.block_status_of = Some(asked.export.to_owned());
             out.allocation_context(allocation::ID);
         }
         out.ack();
@@ -176,13 +188,13 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     fn export_flags(&self) -> u16 {
         use export_flag::*;
         let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | FAST_ZERO | MULTI_CONN;
-        if self.structured { always | DONT_FRAGMENT } else { always }
+        if self.agreed.structured { always | DONT_FRAGMENT } else { always }
     }
 
     fn session(&self, name: &str, export: Export<B::Volume>) -> Session<B::Volume> {
-        let block_status = self.block_status_of.as_deref() == Some(name);
+        let block_status = self.agreed.block_status_of.as_deref() == Some(name);
         let negotiated =
-            Negotiated { size: export.size, structured: self.structured, block_status };
+            Negotiated { size: export.size, structured: self.agreed.structured, block_status };
         Session { name: name.into(), volume: export.volume, negotiated }
     }
 }

@@ -2,7 +2,9 @@
 //! reference.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io::IoSlice;
+use std::pin::Pin;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -47,12 +49,17 @@ impl Frames {
     ) -> Result<(), ConnectionError> {
         self.freeze_tail();
         while !self.pieces.is_empty() {
-            let mut slices = [IoSlice::new(&[]); SLICES];
-            for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
-                *slice = IoSlice::new(piece);
-            }
-            let slices = &slices[..self.pieces.len().min(SLICES)];
-            match share.wait_for_client(out.write_vectored(slices)).await?? {
+            // The array is built in each poll, so that it is on the stack. In the future it would
+            // be 2 KiB of each connection's memory, which is seldom in the processor's cache.
+            let write = poll_fn(|cx| {
+                let mut slices = [IoSlice::new(&[]); SLICES];
+                for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
+                    *slice = IoSlice::new(piece);
+                }
+                let slices = &slices[..self.pieces.len().min(SLICES)];
+                Pin::new(&mut *out).poll_write_vectored(cx, slices)
+            });
+            match share.wait_for_client(write).await?? {
                 0 => return Err(ConnectionError::Gone),
                 written => self.advance(written),
             }

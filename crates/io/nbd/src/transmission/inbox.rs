@@ -1,23 +1,21 @@
 //! Reads many requests with one system call, and hands out large payloads without copying them.
 
-use std::future::{pending, poll_fn};
 use std::io;
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
-use super::read_ahead::{ReadAhead, ReadAheadEnd};
 use crate::ConnectionError;
+use crate::client_socket::ClientSocket;
 use crate::wire::{RequestHeader, command};
 
 /// Payloads share an allocation of this many bytes, which lives as long as any of them.
 const SLAB: usize = 128 << 10;
 
-/// The size of a connection's first allocation. Later ones double up to [`SLAB`], so idle
-/// connections use little memory.
+/// The size of a connection's first allocation. Later ones double up to [`SLAB`], so connections
+/// that send one small request at a time use little memory.
 const FIRST_SLAB: usize = 8 << 10;
 
 /// Shorter payloads are copied out, so that none keeps more than four times its size alive.
@@ -31,86 +29,39 @@ const YIELD_AFTER_BYTES: usize = 256 << 10;
 
 /// The most bytes read from a closed socket in search of `NBD_CMD_DISC`. This is more than the
 /// kernel buffers for a socket.
-const UNREAD_BYTES_MAX: u64 = 64 << 20;
-
-/// Read-ahead starts only once a backlog has lasted this long, because it costs a copy.
-const READ_AHEAD_DELAY: Duration = Duration::from_millis(100);
+const UNREAD_BYTES_MAX: usize = 64 << 20;
 
 /// A connection's receive buffer.
 pub(super) struct Inbox<'a, R> {
-    reader: ReadAhead<'a, R>,
-    /// When a header last arrived while the server was waiting for one, so that there was no
-    /// backlog.
-    caught_up: Instant,
-    /// Whether the read-ahead budget has run out since `caught_up`.
-    exhausted: bool,
+    reader: R,
+    socket: Option<&'a ClientSocket>,
+    /// When bytes were last read from the socket.
+    last_read: Instant,
     buffer: BytesMut,
-    next_slab: usize,
+    /// The size of the allocation that `buffer` is part of.
+    allocated: usize,
     read_since_yield: usize,
 }
 
 impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
-    pub(super) fn new(reader: ReadAhead<'a, R>) -> Self {
-        let (caught_up, buffer) = (reader.arrived(), BytesMut::new());
-        Inbox {
-            reader,
-            caught_up,
-            exhausted: false,
-            buffer,
-            next_slab: FIRST_SLAB,
-            read_since_yield: 0,
-        }
+    pub(super) fn new(reader: R, socket: Option<&'a ClientSocket>) -> Self {
+        let (last_read, buffer) = (Instant::now(), BytesMut::new());
+        Inbox { reader, socket, last_read, buffer, allocated: 0, read_since_yield: 0 }
     }
 
-    /// Returns the next header and the time at which it was first read from the socket. The buffer
-    /// is refilled only when needed, so a header in it came with the latest read.
+    /// Returns the next header and the time at which it was read from the socket. The buffer is
+    /// refilled only when needed, so a header in it came with the latest read.
     pub(super) async fn header(&mut self) -> Result<(RequestHeader, Instant), ConnectionError> {
         let header = self.peek_header().await?;
         self.buffer.advance(RequestHeader::SIZE);
-        Ok((header, self.reader.arrived()))
+        Ok((header, self.last_read))
     }
 
     pub(super) async fn peek_header(&mut self) -> Result<RequestHeader, ConnectionError> {
         if self.buffer.len() < RequestHeader::SIZE {
-            self.yield_if_due().await;
-            let mut waits = 0;
-            {
-                let mut filled = pin!(self.fill(RequestHeader::SIZE));
-                poll_fn(|cx| {
-                    let poll = filled.as_mut().poll(cx);
-                    waits += usize::from(poll.is_pending());
-                    poll
-                })
-                .await?;
-            }
-            if waits > 0 {
-                (self.caught_up, self.exhausted) = (self.reader.arrived(), false);
-            }
+            self.fill(RequestHeader::SIZE).await?;
         }
         RequestHeader::decode(self.buffer.first_chunk().expect("it has been filled"))
-    }
-
-    /// Reads ahead whenever `wanted` returns true. The caller runs this while a request waits, and
-    /// drops it afterwards.
-    pub(super) async fn read_ahead_while(&mut self, wanted: impl Fn() -> bool) -> ! {
-        if self.caught_up.elapsed() < READ_AHEAD_DELAY {
-            sleep_until(self.caught_up + READ_AHEAD_DELAY).await;
-        }
-        loop {
-            if wanted() {
-                match self.reader.read_ahead().await {
-                    ReadAheadEnd::Exhausted => self.exhausted = true,
-                    ReadAheadEnd::Ended => pending().await,
-                }
-            }
-            sleep(READ_AHEAD_DELAY).await;
-        }
-    }
-
-    /// Whether the read-ahead budget ran out during this backlog, in which case later requests may
-    /// be older than their timestamps say.
-    pub(super) fn read_ahead_ran_out(&self) -> bool {
-        self.exhausted
     }
 
     /// Waits for the next `len` bytes. Returns false if the client stalls before they are all here.
@@ -136,8 +87,12 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
 
     pub(super) async fn payload(&mut self, len: usize) -> io::Result<Bytes> {
         self.fill(len).await?;
-        let payload = self.buffer.split_to(len);
-        Ok(if len < SHARED_MIN { Bytes::copy_from_slice(&payload) } else { payload.freeze() })
+        if len >= SHARED_MIN {
+            return Ok(self.buffer.split_to(len).freeze());
+        }
+        let payload = Bytes::copy_from_slice(&self.buffer[..len]);
+        self.buffer.advance(len);
+        Ok(payload)
     }
 
     /// Skips the payload of a refused write, however long it is.
@@ -154,9 +109,8 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
     /// Reads everything that a closed client left in its socket, and succeeds if that includes
     /// `NBD_CMD_DISC`. No request is consumed. The first header starts `at` bytes into the buffer.
     pub(super) async fn find_disconnect(&mut self, mut at: usize) -> Result<(), ConnectionError> {
-        let most = UNREAD_BYTES_MAX + self.reader.borrowed() as u64;
-        let mut unread = (&mut self.reader).take(most);
-        while let Ok(1..) = unread.read_buf(&mut self.buffer).await {}
+        let end = self.buffer.len() + UNREAD_BYTES_MAX;
+        while self.buffer.len() < end && self.read().await.is_ok() {}
         while let Some(bytes) = self.buffer.get(at..).and_then(<[u8]>::first_chunk) {
             let header = RequestHeader::decode(bytes)?;
             if header.command == command::DISCONNECT {
@@ -168,20 +122,39 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
     }
 
     async fn fill(&mut self, len: usize) -> io::Result<()> {
+        if self.buffer.is_empty() && self.allocated <= SLAB {
+            // Starting again at the front keeps to memory that is mapped and may still be cached.
+            // This does nothing while a payload shares the allocation.
+            let _ = self.buffer.try_reclaim(self.allocated);
+        }
         if self.buffer.capacity() < len {
             // `reserve` is avoided because it would keep a large payload's allocation for ever.
-            let mut fresh = BytesMut::with_capacity(len.max(self.next_slab));
-            self.next_slab = (2 * self.next_slab).min(SLAB);
+            self.allocated = (2 * self.allocated).clamp(FIRST_SLAB, SLAB).max(len);
+            let mut fresh = BytesMut::with_capacity(self.allocated);
             fresh.extend_from_slice(&self.buffer);
             self.buffer = fresh;
         }
         while self.buffer.len() < len {
             self.yield_if_due().await;
-            match self.reader.read_buf(&mut (&mut self.buffer).limit(YIELD_AFTER_BYTES)).await? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read => self.read_since_yield += read,
+            self.socket.inspect(|socket| socket.note_all_taken());
+            self.read().await?;
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self) -> io::Result<()> {
+        match self.reader.read_buf(&mut (&mut self.buffer).limit(YIELD_AFTER_BYTES)).await {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(read) => {
+                self.read_since_yield += read;
+                self.socket.inspect(|socket| socket.note_received(read));
+            }
+            Err(error) => {
+                self.socket.inspect(|socket| socket.note_error(&error));
+                return Err(error);
             }
         }
+        self.last_read = Instant::now();
         Ok(())
     }
 
@@ -190,5 +163,40 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
             self.read_since_yield = 0;
             tokio::task::yield_now().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn small_payloads_that_come_one_at_a_time_reuse_the_first_allocation() {
+        let (mut client, server) = tokio::io::duplex(SLAB);
+        let mut inbox = Inbox::new(server, None);
+        for byte in 0..100 {
+            client.write_all(&[byte; 4096]).await.unwrap();
+            assert_eq!(inbox.payload(4096).await.unwrap(), [byte; 4096][..]);
+        }
+        assert_eq!(inbox.allocated, FIRST_SLAB);
+    }
+
+    #[tokio::test]
+    async fn a_shared_payload_is_not_overwritten() {
+        let bytes = [[1; SLAB], [2; SLAB]].concat();
+        let mut inbox = Inbox::new(&bytes[..], None);
+        let first = inbox.payload(SLAB).await.unwrap();
+        assert_eq!(inbox.payload(SLAB).await.unwrap(), bytes[SLAB..]);
+        assert_eq!(first, bytes[..SLAB]);
+    }
+
+    #[tokio::test]
+    async fn the_allocation_of_a_large_payload_is_not_kept() {
+        let mut inbox = Inbox::new(tokio::io::repeat(1), None);
+        drop(inbox.payload(8 * SLAB).await.unwrap());
+        inbox.payload(4096).await.unwrap();
+        assert!(inbox.buffer.capacity() <= SLAB);
     }
 }

@@ -8,15 +8,14 @@
 //! 3. `request_reader` waits for the backend's permit, reads the payload and submits the command.
 //! 4. The backend answers through a [`Reply`], and `outbox` encodes and writes the answer.
 //!
-//! The remaining modules handle overload. `read_ahead` timestamps the requests that queue behind a
-//! waiting one, `shed` fails those that are overdue, and `slow_buffer` bounds the memory that slow
-//! clients hold.
+//! Requests are read as soon as they arrive, for as long as the backend gives permits. If a
+//! connection is held back for too long, `shed` fails what waits in its socket. `slow_buffer`
+//! bounds the memory that slow clients hold.
 
 mod encode;
 mod frames;
 mod inbox;
 mod outbox;
-mod read_ahead;
 mod receiver;
 mod request;
 mod request_reader;
@@ -27,7 +26,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::outbox::Outbox;
 pub use self::outbox::Reply;
-pub(crate) use self::read_ahead::ReadAheadBudget;
 pub(crate) use self::receiver::Client;
 use self::receiver::Receiver;
 pub(crate) use self::slow_buffer::SlowClientBuffer;

@@ -1,7 +1,9 @@
 //! Queues and writes a connection's replies, and counts its requests in flight.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, mem};
 
@@ -29,6 +31,8 @@ pub struct Reply {
     outbox: Rc<Outbox>,
     /// `None` once the reply has been sent.
     context: Option<ReplyContext>,
+    /// How many requests the connection admitted before this one.
+    serial: u64,
 }
 
 impl Reply {
@@ -53,7 +57,7 @@ impl Reply {
 
     fn finish(&mut self, result: Result<Answer, Failure>) {
         if let Some(context) = self.context.take() {
-            self.outbox.post(&context, result);
+            self.outbox.post(self.serial, &context, result);
         }
     }
 }
@@ -89,10 +93,14 @@ struct State {
     buffered: u64,
     /// Every request whose reply has not been written to the socket. Counting these applies
     /// backpressure to a client that does not read its replies.
-    in_flight: Load,
+    in_flight: usize,
     /// The data bytes of the requests in `in_flight` that have been answered.
     unsent_bytes: u64,
-    unanswered: usize,
+    /// When each request began to wait, from the oldest that is unanswered on. The entries of those
+    /// that have been answered are `None`.
+    unanswered: VecDeque<Option<Instant>>,
+    /// The serial number of the first of those.
+    oldest_serial: u64,
     /// Whether a batch of replies is being written, and so may be waiting for room in the socket.
     send_blocked: bool,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
@@ -108,40 +116,21 @@ struct Load {
     bytes: u64,
 }
 
-impl Load {
-    fn add(&mut self, context: &ReplyContext) {
-        self.requests += 1;
-        self.bytes += context.data_bytes;
-    }
-
-    fn remove(&mut self, part: Load) {
-        self.requests -= part.requests;
-        self.bytes -= part.bytes;
-    }
-}
-
 impl Outbox {
     pub(super) fn new(
         connection: ConnectionId,
         limits: Limits,
-        slow_buffer: Rc<SlowClientBuffer>,
+        slow_buffer: Arc<SlowClientBuffer>,
     ) -> Rc<Outbox> {
         let (posted, delivered) = (Notify::new(), Notify::new());
-        let (share, state) = (BufferShare::new(slow_buffer), RefCell::default());
+        let (share, state) =
+            (BufferShare::new(slow_buffer, limits.slow_client_bytes), RefCell::default());
         Rc::new(Outbox { connection, share, limits, state, posted, delivered })
     }
 
-    pub(super) async fn room_for(&self, data_bytes: u64) {
-        let Limits { requests, bytes, .. } = self.limits;
-        self.until(|State { in_flight, unsent_bytes, .. }| {
-            let fits = in_flight.requests < requests && in_flight.bytes + data_bytes <= bytes;
-            in_flight.requests == 0 || fits && *unsent_bytes <= UNSENT_BYTES_MAX
-        })
-        .await;
-    }
-
-    pub(super) fn is_send_blocked(&self) -> bool {
-        self.state.borrow().send_blocked
+    pub(super) async fn room(&self) {
+        self.until(|it| it.in_flight < self.limits.requests && it.unsent_bytes <= UNSENT_BYTES_MAX)
+            .await;
     }
 
     /// Waits until an error reply can be queued. The limits on requests in flight do not apply.
@@ -155,8 +144,15 @@ impl Outbox {
         self.state.borrow().slow_until.map_or(arrived, |slow_until| slow_until.max(arrived))
     }
 
+    /// When the connection becomes overdue, if a request that began to wait at `since` is held
+    /// back.
+    pub(super) fn deadline(&self, since: Instant) -> Instant {
+        let oldest = self.state.borrow().unanswered.front().copied().flatten();
+        self.waiting_since(oldest.map_or(since, |oldest| oldest.min(since))) + self.limits.wait_max
+    }
+
     pub(super) async fn drained(&self) {
-        self.until(|state| state.in_flight.requests == 0).await;
+        self.until(|state| state.in_flight == 0).await;
     }
 
     async fn until(&self, holds: impl Fn(&State) -> bool) {
@@ -167,12 +163,13 @@ impl Outbox {
 
     pub(super) fn admit(self: &Rc<Self>, context: ReplyContext) -> Reply {
         let mut state = self.state.borrow_mut();
-        state.in_flight.add(&context);
-        state.unanswered += 1;
-        Reply { outbox: self.clone(), context: Some(context) }
+        let serial = state.oldest_serial + state.unanswered.len() as u64;
+        state.in_flight += 1;
+        state.unanswered.push_back(Some(context.since));
+        Reply { outbox: self.clone(), context: Some(context), serial }
     }
 
-    fn post(&self, context: &ReplyContext, result: Result<Answer, Failure>) {
+    fn post(&self, serial: u64, context: &ReplyContext, result: Result<Answer, Failure>) {
         let mut state = self.state.borrow_mut();
         if state.closed {
             return;
@@ -181,9 +178,14 @@ impl Outbox {
         state.buffered += data;
         self.share.add(data);
         encode::reply(&mut state.frames, context, result);
-        state.unanswered -= 1;
+        let index = (serial - state.oldest_serial) as usize;
+        state.unanswered[index] = None;
+        while state.unanswered.pop_front_if(|since| since.is_none()).is_some() {
+            state.oldest_serial += 1;
+        }
         state.unsent_bytes += context.data_bytes;
-        state.posted.add(context);
+        state.posted.requests += 1;
+        state.posted.bytes += context.data_bytes;
         if state.posted.requests == 1 {
             self.posted.notify_one();
         }
@@ -215,7 +217,7 @@ impl Outbox {
             if began.elapsed() > SLOW_CLIENT_AFTER {
                 state.slow_until = Some(Instant::now());
             }
-            state.in_flight.remove(batch);
+            state.in_flight -= batch.requests;
             state.unsent_bytes -= batch.bytes;
             self.delivered.notify_waiters();
         }
@@ -225,9 +227,9 @@ impl Outbox {
         self.state.borrow().broken
     }
 
-    /// Discards the queued replies, and returns how many requests the backend has not answered.
-    pub(super) fn close(&self) -> usize {
+    /// Discards the queued replies, and returns whether the backend has any left to answer.
+    pub(super) fn close(&self) -> bool {
         self.share.clear();
-        self.state.replace(State { closed: true, ..State::default() }).unanswered
+        !self.state.replace(State { closed: true, ..State::default() }).unanswered.is_empty()
     }
 }

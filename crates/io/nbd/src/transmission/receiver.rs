@@ -1,12 +1,12 @@
 //! The loop that reads a connection's requests and passes them to the backend, one at a time.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tokio::io::AsyncRead;
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
-use super::read_ahead::{ReadAhead, ReadAheadBudget};
 use super::request::{Action, Request};
 use super::request_reader::{PendingRequest, RequestReader, Stop};
 use super::shed::{fail, shed_backlog};
@@ -16,15 +16,14 @@ use crate::handshake::Session;
 use crate::wire::command;
 use crate::{Answer, Backend, ConnectionError, ConnectionId};
 
-/// A connection's identity and socket, and the budgets that it shares with other connections.
+/// A connection's identity and socket, and the buffer that it shares with other connections.
 pub(crate) struct Client<'a> {
     pub(crate) id: ConnectionId,
     /// None if the stream is not a socket.
     pub(crate) socket: Option<&'a ClientSocket>,
     /// The earlier connections to the export, which the first write must wait for.
     pub(crate) prior_connections: Vec<PriorConnection>,
-    pub(crate) slow_buffer: Rc<SlowClientBuffer>,
-    pub(crate) read_ahead_budget: ReadAheadBudget,
+    pub(crate) slow_buffer: Arc<SlowClientBuffer>,
 }
 
 pub(super) struct Receiver<'a, R, B: Backend> {
@@ -40,10 +39,10 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         reader: R,
         backend: &'a B,
         session: Session<B::Volume>,
-        Client { socket, prior_connections, read_ahead_budget, .. }: Client<'a>,
+        Client { socket, prior_connections, .. }: Client<'a>,
         outbox: &'a Rc<Outbox>,
     ) -> Self {
-        let inbox = Inbox::new(ReadAhead::new(reader, socket, read_ahead_budget));
+        let inbox = Inbox::new(reader, socket);
         let requests = RequestReader::new(inbox, outbox, socket, backend.resuming());
         Receiver { requests, backend, session, prior_connections, has_received: false }
     }
@@ -73,6 +72,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
                     let answer = |request| fail(self.backend, outbox, request);
                     shed_backlog(&mut self.requests.inbox, negotiated, request, unread, answer)
                         .await?;
+                    self.backend.shed(outbox.connection);
                 }
                 Err(Stop::Closed(error)) => return Err(error),
             }
@@ -84,7 +84,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         let (outbox, unread) = (self.requests.outbox, context.header.payload());
         let pending =
             PendingRequest { backend: self.backend, volume: &self.session.volume, info, unread };
-        self.requests.wait_for(pending, outbox.room_for(context.data_bytes)).await?;
+        self.requests.wait_for(pending, outbox.room()).await?;
         let answer = match action {
             // A flush covers only acknowledged writes, and those are durable already.
             Ok(Action::Flush) => Ok(Answer::Written),
@@ -109,7 +109,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
 
 impl<R, B: Backend> Drop for Receiver<'_, R, B> {
     fn drop(&mut self) {
-        if self.requests.outbox.close() > 0 {
+        if self.requests.outbox.close() {
             self.backend.abandon(self.requests.outbox.connection);
         }
     }

@@ -3,7 +3,7 @@
 //! Every wait also watches for a hang-up. A client that closed its socket without `NBD_CMD_DISC`
 //! may already have reconnected and rewritten the same blocks, so its remaining requests are
 //! dropped. A client that did send `NBD_CMD_DISC` expects its earlier requests to be carried out.
-//! The waits for capacity also end when the backend says that the request is overdue.
+//! The waits for capacity also end when the connection is overdue.
 
 use std::future::{pending, ready};
 use std::io;
@@ -14,16 +14,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::io::AsyncRead;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::request::{Action, ReplyContext};
 use crate::client_socket::ClientSocket;
 use crate::{Backend, Command, ConnectionError, RequestInfo};
-
-/// How often the backend is asked whether a waiting request is overdue.
-const DEADLINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Time spent receiving a payload beyond this is the client's delay, and does not count towards the
 /// request's deadline.
@@ -171,14 +168,15 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
             return self.after_disconnect(event).await;
         }
         let (mut held, outbox) = (false, self.outbox);
-        // A client that does not read its replies causes its own delay, so its requests need no
-        // timestamps.
-        let read_ahead_while = self.inbox.read_ahead_while(|| !outbox.is_send_blocked());
+        let note_held = async {
+            held = true;
+            pending().await
+        };
         let happened = tokio::select! {
             biased;
             () = hang_up(self.socket, outbox) => None,
             value = &mut event => Some(value),
-            () = async { held = true; read_ahead_while.await } => None,
+            () = note_held => None,
         };
         // Sending replies is what ends a wait, and it may also have caused an RST that the runtime
         // has not reported yet. So after a wait, ask the kernel directly.
@@ -224,16 +222,15 @@ impl<B: Backend> PendingRequest<'_, B> {
         RequestInfo { since: outbox.waiting_since(self.info.since), ..self.info }
     }
 
+    /// Waits until the connection's oldest unanswered request, which may be this one, is overdue.
     async fn overdue(&self, outbox: &Outbox) {
-        let is_overdue = || self.backend.is_overdue(self.volume, self.info(outbox));
         loop {
-            if is_overdue() {
-                outbox.room_for_error_reply().await;
-                if is_overdue() {
-                    return;
-                }
+            outbox.room_for_error_reply().await;
+            let deadline = outbox.deadline(self.info.since);
+            if Instant::now() >= deadline {
+                return;
             }
-            sleep(DEADLINE_POLL_INTERVAL).await;
+            sleep_until(deadline).await;
         }
     }
 }

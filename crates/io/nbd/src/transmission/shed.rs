@@ -1,9 +1,9 @@
 //! Load shedding: fails overdue requests without submitting them to the backend.
 //!
-//! If the read-ahead budget ran out, the requests behind an overdue one have no reliable timestamps
-//! and may be just as old, so the whole backlog is failed with it. The errors are held back until
-//! the backlog has been read. Otherwise a client that sends a new request for each reply would keep
-//! the backlog from ever ending.
+//! A socket does not say how long its bytes have waited. The requests behind an overdue one may be
+//! just as old, so the whole backlog is failed with it. The errors are held back until the backlog
+//! has been read. Otherwise a client that sends a new request for each reply would keep the backlog
+//! from ever ending.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -27,8 +27,7 @@ const QUIET: Duration = Duration::from_millis(500);
 const HOLD: Duration = Duration::from_secs(1);
 const SHED_MAX: usize = 32_768;
 
-/// Fails `first` and, if the read-ahead budget ran out, the backlog behind it. `unread` bytes of
-/// the payload of `first` are still in the stream.
+/// Fails `first` and the backlog behind it. `unread` bytes of its payload are still in the stream.
 pub(super) async fn shed_backlog(
     inbox: &mut Inbox<'_, impl AsyncRead + Unpin>,
     negotiated: Negotiated,
@@ -36,11 +35,6 @@ pub(super) async fn shed_backlog(
     unread: usize,
     answer: impl Fn(Request),
 ) -> Result<(), ConnectionError> {
-    if !inbox.read_ahead_ran_out() {
-        inbox.discard(unread).await?;
-        answer(first);
-        return Ok(());
-    }
     let end = Instant::now() + HOLD;
     let (mut to_fail, mut next) = (Vec::new(), Some((first, unread)));
     while let Some((request, unread)) = next.take() {

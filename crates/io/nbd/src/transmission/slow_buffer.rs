@@ -1,12 +1,14 @@
 //! Bounds the memory that slow clients hold: replies that they have not read, and payloads that
 //! they have stopped sending. The backend does not count this memory, so it is limited here, over
-//! all connections.
+//! all the connections of all the server's threads.
 //!
 //! While the buffer is full, large requests wait and a client that stalls is disconnected.
 //! Otherwise a client may stall indefinitely. See `journal/gateway-budget.md`.
 
 use std::cell::Cell;
-use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -23,43 +25,36 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const OWN_SHARE: u64 = 256 << 10;
 
 /// The count of bytes held for all clients. The bytes themselves stay with their connections.
+#[derive(Default)]
 pub(crate) struct SlowClientBuffer {
-    limit: u64,
-    bytes: Cell<u64>,
+    bytes: AtomicU64,
     room_freed: Notify,
-}
-
-impl SlowClientBuffer {
-    pub(crate) fn new(limit: u64) -> Rc<SlowClientBuffer> {
-        Rc::new(SlowClientBuffer { limit, bytes: Cell::new(0), room_freed: Notify::new() })
-    }
-
-    fn is_full(&self) -> bool {
-        self.bytes.get() >= self.limit
-    }
 }
 
 /// One connection's part of the [`SlowClientBuffer`].
 pub(super) struct BufferShare {
-    slow_buffer: Rc<SlowClientBuffer>,
+    slow_buffer: Arc<SlowClientBuffer>,
+    /// The buffer is full when all the connections together hold this many bytes.
+    limit: u64,
     bytes: Cell<u64>,
 }
 
 impl BufferShare {
-    pub(super) fn new(slow_buffer: Rc<SlowClientBuffer>) -> BufferShare {
-        BufferShare { slow_buffer, bytes: Cell::new(0) }
+    pub(super) fn new(slow_buffer: Arc<SlowClientBuffer>, limit: u64) -> BufferShare {
+        BufferShare { slow_buffer, limit, bytes: Cell::new(0) }
     }
 
     pub(super) fn add(&self, bytes: u64) {
-        self.bytes.update(|own| own + bytes);
-        self.slow_buffer.bytes.update(|all| all + bytes);
+        // The replies to writes hold no data, and so never touch the count that threads share.
+        if bytes > 0 {
+            self.bytes.update(|own| own + bytes);
+            self.slow_buffer.bytes.fetch_add(bytes, SeqCst);
+        }
     }
 
     pub(super) fn remove(&self, bytes: u64) {
-        let was_full = self.slow_buffer.is_full();
         self.bytes.update(|own| own - bytes);
-        self.slow_buffer.bytes.update(|all| all - bytes);
-        if was_full {
+        if bytes > 0 && self.slow_buffer.bytes.fetch_sub(bytes, SeqCst) >= self.limit {
             self.slow_buffer.room_freed.notify_waiters();
         }
     }
@@ -69,12 +64,17 @@ impl BufferShare {
     }
 
     pub(super) fn has_room(&self, bytes: u64) -> bool {
-        !self.slow_buffer.is_full() || self.bytes.get() + bytes <= OWN_SHARE
+        self.bytes.get() + bytes <= OWN_SHARE || self.slow_buffer.bytes.load(SeqCst) < self.limit
     }
 
     pub(super) async fn room_for(&self, bytes: u64) {
-        while !self.has_room(bytes) {
-            self.slow_buffer.room_freed.notified().await;
+        loop {
+            // Another thread may free room just after the check, so the wait begins before it.
+            let room_freed = self.slow_buffer.room_freed.notified();
+            if self.has_room(bytes) {
+                return;
+            }
+            room_freed.await;
         }
     }
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::task::{JoinHandle, LocalSet};
 use twinsite_nbd::memory::Memory;
 use twinsite_nbd::wire::{RequestHeader, allocation, chunk, command, magic, option, option_reply};
@@ -66,9 +66,9 @@ pub(crate) struct Response {
     pub(crate) chunks: Vec<u16>,
 }
 
-pub(crate) struct Client {
-    pub(crate) stream: DuplexStream,
-    pub(crate) server: JoinHandle<Result<(), ConnectionError>>,
+pub(crate) struct Client<Stream = DuplexStream, Server = JoinHandle<Result<(), ConnectionError>>> {
+    pub(crate) stream: Stream,
+    pub(crate) server: Server,
 }
 
 impl Client {
@@ -90,13 +90,20 @@ impl Client {
         Client::raw(backend, Limits::default(), 64 << 10)
     }
 
-    pub(crate) async fn greet(mut self, flags: u32) -> Client {
+    /// Waits for the server to hang up.
+    pub(crate) async fn ending(self) -> Result<(), ConnectionError> {
+        self.server.await.unwrap()
+    }
+}
+
+impl<Stream: AsyncRead + AsyncWrite + Unpin, Server> Client<Stream, Server> {
+    pub(crate) async fn greet(mut self, flags: u32) -> Self {
         assert_eq!(self.take(18).await, b"NBDMAGICIHAVEOPT\0\x03");
         self.put(&flags.to_be_bytes()).await;
         self
     }
 
-    pub(crate) async fn open(self, structured: bool) -> Client {
+    pub(crate) async fn open(self, structured: bool) -> Self {
         let mut client = self.greet(3).await;
         if structured {
             client.option(option::STRUCTURED_REPLY, &[]).await;
@@ -166,17 +173,13 @@ impl Client {
 
     pub(crate) async fn put(&mut self, bytes: &[u8]) {
         self.stream.write_all(bytes).await.unwrap();
+        self.stream.flush().await.unwrap();
     }
 
     pub(crate) async fn take(&mut self, len: u32) -> Vec<u8> {
         let mut bytes = vec![0; len as usize];
         self.stream.read_exact(&mut bytes).await.unwrap();
         bytes
-    }
-
-    /// Waits for the server to hang up.
-    pub(crate) async fn ending(self) -> Result<(), ConnectionError> {
-        self.server.await.unwrap()
     }
 }
 

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{JoinSet, LocalSet, spawn_local};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno;
 use twinsite_nbd::{
-    Answer, Backend, Chunk, Command, ConnectionError, ConnectionId, Export, Failure, Limits, Reply,
-    RequestInfo,
+    Answer, Backend, Chunk, Command, ConnectionError, ConnectionId, Export, Failure, Limits,
+    Listener, Reply, RequestInfo, ServerPart, serve,
 };
 
 use crate::client::*;
@@ -94,18 +96,13 @@ fn replies_come_in_the_order_they_are_given() {
 }
 
 #[test]
-fn each_limit_holds_requests_back_until_there_is_room() {
-    let few = Limits { requests: 3, ..Limits::default() };
-    let small = Limits { bytes: 8192, ..Limits::default() };
-    let tiny = Limits { bytes: 512, ..Limits::default() };
-    for (limits, admitted) in [(few, 3), (small, 2), (tiny, 1)] {
-        run(async {
-            let (holder, _client) = busy(limits, WRITE, 10).await;
-            assert_eq!(holder.count().await, admitted);
-            holder.latest().send(Ok(Answer::Written));
-            assert_eq!(holder.count().await, admitted);
-        });
-    }
+fn the_limit_on_requests_holds_them_back_until_there_is_room() {
+    run(async {
+        let (holder, _client) = busy(Limits { requests: 3, ..Limits::default() }, WRITE, 10).await;
+        assert_eq!(holder.count().await, 3);
+        holder.latest().send(Ok(Answer::Written));
+        assert_eq!(holder.count().await, 3);
+    });
 }
 
 #[test]
@@ -228,6 +225,32 @@ fn a_slow_client_that_fills_the_slow_client_buffer_waits_but_is_not_cut_off() {
         }
         assert_eq!(holder.count().await, 1);
     });
+}
+
+/// Each client stalls with 1 MiB of a payload, which fills the buffer only if they count together.
+#[tokio::test]
+async fn a_server_s_threads_share_one_slow_client_buffer() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let (accepting, serving) = ServerPart::divide(Listener::Tcp(listener), 64);
+    let limits = Limits { slow_client_bytes: 8 << 20, ..Limits::default() };
+    let test = async {
+        for part in serving.into_iter().chain([accepting]) {
+            spawn_local(serve(part, None, Rc::new(Holder::default()), limits));
+        }
+        let mut clients = JoinSet::new();
+        for export in b'a'..b'i' {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            let mut bytes = [&b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01"[..], &[export]].concat();
+            header(WRITE, 0, 1 << 20).encode(&mut bytes);
+            stream.write_all(&bytes).await.unwrap();
+            clients
+                .spawn(async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await });
+        }
+        let closed = tokio::time::timeout(Duration::from_secs(30), clients.join_next()).await;
+        assert!(closed.expect("no client was cut off").unwrap().unwrap().unwrap() > 18);
+    };
+    LocalSet::new().run_until(test).await;
 }
 
 #[test]

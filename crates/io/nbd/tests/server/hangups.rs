@@ -41,6 +41,13 @@ impl Backend for Recorder {
     async fn permit(&self, _: &(), _: RequestInfo) {}
 
     fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
+        if let Command::Read { len, .. } = command {
+            spawn_local(async move {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+                reply.send(Ok(Answer::Read(vec![twinsite_nbd::Chunk::Zero(len)])));
+            });
+            return;
+        }
         let Command::Write { data, .. } = command else { panic!("{command:?}") };
         self.writes.borrow_mut().push(data[0]);
         self.held.borrow_mut().push(reply);
@@ -141,16 +148,52 @@ fn writes_left_in_a_dead_socket_never_follow_those_of_the_next_connection() {
 
 /// Its socket is empty, as if it were idle, but it may be dead with its close lost.
 #[test]
-fn writes_that_were_read_ahead_hold_the_next_connection_up_too() {
+fn writes_that_were_read_but_held_back_hold_the_next_connection_up_too() {
     with_server(async |recorder, address| {
         let mut old = connect(address).await;
-        old.write_all(&request(WRITE, OLD).repeat(4096)).await.unwrap();
+        // The server's first read takes the first write, and all that has been sent of the second.
+        old.write_all(&request(WRITE, OLD).repeat(2)[..6000]).await.unwrap();
         tokio::time::sleep(Duration::from_millis(300)).await;
         let mut new = connect(address).await;
         new.write_all(&request(WRITE, NEW)).await.unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
         assert_eq!(*recorder.writes.borrow(), [OLD]);
         recorder.answer_until(|writes| writes.contains(&NEW)).await;
+    });
+}
+
+/// The close is lost in a cut, so replies cause no RST and the old connection seems to be alive.
+#[test]
+fn nor_do_those_left_in_a_socket_whose_close_never_arrives() {
+    with_server(async |recorder, address| {
+        let mut old = connect(address).await;
+        old.write_all(&request(WRITE, OLD).repeat(12)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+
+        let mut new = connect(address).await;
+        new.write_all(&request(WRITE, NEW)).await.unwrap();
+        for submitted in 2..=13 {
+            // This is long enough for the server to stop expecting an RST.
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            recorder.answer_until(|writes| writes.len() >= submitted).await;
+        }
+        assert!(recorder.writes.borrow().is_sorted(), "{:?}", recorder.writes);
+    });
+}
+
+/// The host has vanished in the middle of a write, so its connection will never send or close.
+#[test]
+fn half_a_write_that_is_no_longer_held_back_does_not_hold_the_next_connection_up() {
+    with_server(async |recorder, address| {
+        let mut old = connect(address).await;
+        old.write_all(&request(WRITE, OLD).repeat(2)[..6000]).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        recorder.answer_until(|_| true).await;
+        old.read_exact(&mut [0; 16]).await.unwrap();
+
+        let mut new = connect(address).await;
+        new.write_all(&request(WRITE, NEW)).await.unwrap();
+        recorder.answer_until(|writes| writes == [OLD, NEW]).await;
     });
 }
 
@@ -182,5 +225,30 @@ fn a_disconnect_and_a_close_finish_the_requests_before_them() {
             .unwrap();
         recorder.answer_until(|writes| writes.len() == 9).await;
         assert!(recorder.writes.borrow().is_sorted() && !recorder.abandoned.get());
+    });
+}
+
+#[test]
+fn a_connection_that_keeps_reading_does_not_hold_a_new_ones_write_back() {
+    with_server(async |recorder, address| {
+        let mut busy = connect(address).await;
+        let mut read = Vec::new();
+        header(READ, 0, 512).encode(&mut read);
+        busy.write_all(&read.repeat(8)).await.unwrap();
+        spawn_local(async move {
+            loop {
+                busy.read_exact(&mut [0; 16 + 512]).await.unwrap();
+                busy.write_all(&read).await.unwrap();
+            }
+        });
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let mut second = connect(address).await;
+        second.write_all(&request(WRITE, NEW)).await.unwrap();
+        let mut reply = [0; 16];
+        tokio::select! {
+            _ = second.read_exact(&mut reply) => {}
+            _ = recorder.answer_until(|_| false) => {}
+        }
+        assert_eq!(reply[4..8], [0; 4]);
     });
 }

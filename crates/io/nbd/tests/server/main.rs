@@ -7,3 +7,4 @@ mod hangups;
 mod overdue;
 mod requests;
 mod streams;
+mod threads;

@@ -2,16 +2,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno;
 use twinsite_nbd::{
-    Answer, Backend, Chunk, Command, ConnectionId, Export, Limits, Reply, RequestInfo,
+    Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, Limits, Reply, RequestInfo,
 };
 
 use crate::client::*;
@@ -19,20 +20,23 @@ use crate::client::*;
 const SECOND: Duration = Duration::from_secs(1);
 const LEN: u32 = 64 << 10;
 
-const SIGHTED: usize = 64 << 20;
-const EXHAUSTED: usize = 0;
+/// How many requests the backend has permits for.
+const PLENTY: usize = 1000;
+const ONE: usize = 1;
 
-/// Lets a request in every `gap`, and gives up on one after eight seconds.
+/// Serves a request every `gap`, in order, and fails those that have waited for 8.7 s.
 struct Slow {
     gap: Duration,
     next: Cell<Instant>,
+    permits: Arc<Semaphore>,
+    shed: Rc<Notify>,
     /// How long each had waited.
     served: RefCell<Vec<Duration>>,
 }
 
 impl Backend for Slow {
     type Volume = ();
-    type Permit = ();
+    type Permit = OwnedSemaphorePermit;
 
     fn list(&self, _: Option<&str>) -> Vec<String> {
         Vec::new()
@@ -42,25 +46,38 @@ impl Backend for Slow {
         Some(Export { size: SIZE, volume: () })
     }
 
-    async fn permit(&self, (): &(), _: RequestInfo) {
-        sleep_until(self.next.get()).await;
-        self.next.set(Instant::now() + self.gap);
+    async fn permit(&self, (): &(), _: RequestInfo) -> OwnedSemaphorePermit {
+        self.permits.clone().acquire_owned().await.unwrap()
     }
 
-    fn is_overdue(&self, (): &(), info: RequestInfo) -> bool {
-        info.since.elapsed() > 8 * SECOND
-    }
-
-    fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
-        self.served.borrow_mut().push(reply.waited());
-        reply.send(Ok(match command {
+    fn submit(&self, (): &(), command: Command, reply: Reply, permit: OwnedSemaphorePermit) {
+        let (turn, waited) = (self.next.get().max(Instant::now()), reply.waited());
+        let deadline = Instant::now() + Duration::from_millis(8700).saturating_sub(waited);
+        if turn < deadline {
+            self.next.set(turn + self.gap);
+            self.served.borrow_mut().push(waited + (turn - Instant::now()));
+        }
+        let answer = match command {
             Command::Read { len, .. } => Answer::Read(vec![Chunk::Zero(len)]),
             Command::Write { offset, data } => {
                 assert!(data.iter().all(|byte| *byte == fill(offset)));
                 Answer::Written
             }
             other => panic!("{other:?}"),
-        }));
+        };
+        let shed = self.shed.clone();
+        spawn_local(async move {
+            let is_served = tokio::select! {
+                () = sleep_until(turn.min(deadline)) => turn < deadline,
+                () = shed.notified() => false,
+            };
+            reply.send(if is_served { Ok(answer) } else { Err(Failure::Io("too late")) });
+            drop(permit);
+        });
+    }
+
+    fn shed(&self, _: ConnectionId) {
+        self.shed.notify_waiters();
     }
 
     fn abandon(&self, _: ConnectionId) {}
@@ -70,9 +87,19 @@ fn fill(offset: u64) -> u8 {
     (offset / 512) as u8
 }
 
-async fn connect(gap: Duration, read_ahead_bytes: usize) -> (Rc<Slow>, Client) {
-    let slow = Rc::new(Slow { gap, next: Cell::new(Instant::now()), served: RefCell::default() });
-    let limits = Limits { read_ahead_bytes, requests: 4, ..Limits::default() };
+async fn connect(gap: Duration, permits: usize) -> (Rc<Slow>, Client) {
+    connect_with(gap, permits, Limits::default()).await
+}
+
+/// A connection that is held back by its own limit on requests, and never by the backend.
+async fn connect_with_few_requests(gap: Duration) -> (Rc<Slow>, Client) {
+    connect_with(gap, PLENTY, Limits { requests: 4, ..Limits::default() }).await
+}
+
+async fn connect_with(gap: Duration, permits: usize, limits: Limits) -> (Rc<Slow>, Client) {
+    let (next, permits) = (Cell::new(Instant::now()), Arc::new(Semaphore::new(permits)));
+    let slow =
+        Rc::new(Slow { gap, next, permits, shed: Rc::default(), served: RefCell::default() });
     (slow.clone(), Client::raw(slow, limits, 4096).open(false).await)
 }
 
@@ -104,7 +131,7 @@ async fn flood(client: Client, depth: usize, count: usize) -> (usize, Duration) 
 #[test]
 fn a_request_is_as_old_as_its_wait_in_the_client_s_queue() {
     run(async {
-        let (slow, client) = connect(SECOND / 4, SIGHTED).await;
+        let (slow, client) = connect(SECOND / 4, PLENTY).await;
         let (failed, longest) = flood(client, 100, 100).await;
         let served = slow.served.take();
         assert!(longest < 9 * SECOND && served.len() + failed == 100, "{longest:?}");
@@ -114,9 +141,9 @@ fn a_request_is_as_old_as_its_wait_in_the_client_s_queue() {
 
 #[test]
 fn a_queue_that_never_empties_is_no_reason_for_an_error() {
-    for read_ahead_bytes in [SIGHTED, 1 << 20, EXHAUSTED] {
+    for permits in [PLENTY, 16, ONE] {
         run(async {
-            let (_, client) = connect(SECOND / 4, read_ahead_bytes).await;
+            let (_, client) = connect(SECOND / 4, permits).await;
             let (failed, longest) = flood(client, 28, 600).await;
             assert!(failed == 0 && longest > 6 * SECOND, "{failed}, {longest:?}");
         });
@@ -124,12 +151,31 @@ fn a_queue_that_never_empties_is_no_reason_for_an_error() {
 }
 
 #[test]
-fn requests_beyond_the_read_ahead_budget_are_shed_with_an_overdue_one() {
+fn nor_is_one_that_waits_for_the_connection_s_limit_on_requests() {
     run(async {
-        let (slow, client) = connect(3600 * SECOND, EXHAUSTED).await;
+        let (_, client) = connect_with_few_requests(SECOND / 4).await;
+        let (failed, longest) = flood(client, 28, 600).await;
+        assert!(failed == 0 && longest > 6 * SECOND, "{failed}, {longest:?}");
+    });
+}
+
+#[test]
+fn requests_that_wait_in_the_socket_are_shed_with_an_overdue_one() {
+    run(async {
+        let (slow, client) = connect(3600 * SECOND, ONE).await;
         let (failed, longest) = flood(client, 100, 100).await;
         assert!(failed == 99 && longest < 9 * SECOND, "{failed}, {longest:?}");
         assert_eq!(slow.served.take().len(), 1);
+    });
+}
+
+/// Each request gets its permit soon after it is read, so none that is held back seems old itself.
+#[test]
+fn a_backlog_that_moves_is_shed_once_the_backend_has_an_overdue_request() {
+    run(async {
+        let (_, client) = connect(SECOND / 4, 40).await;
+        let (failed, longest) = flood(client, 200, 200).await;
+        assert!(failed > 160 && longest < 10 * SECOND, "{failed}, {longest:?}");
     });
 }
 
@@ -137,7 +183,7 @@ fn requests_beyond_the_read_ahead_budget_are_shed_with_an_overdue_one() {
 #[test]
 fn a_client_that_pauses_between_queued_requests_has_them_all_answered_in_time() {
     run(async {
-        let (_, mut client) = connect(3600 * SECOND, EXHAUSTED).await;
+        let (_, mut client) = connect(3600 * SECOND, ONE).await;
         let (write, start) = (header(WRITE, 0, LEN), Instant::now());
         for _ in 0..5 {
             client.send(write, 0).await;
@@ -152,9 +198,9 @@ fn a_client_that_pauses_between_queued_requests_has_them_all_answered_in_time() 
 
 #[test]
 fn a_request_that_follows_an_error_has_its_own_time() {
-    for read_ahead_bytes in [SIGHTED, EXHAUSTED] {
+    for permits in [PLENTY, ONE] {
         run(async {
-            let (_, client) = connect(12 * SECOND, read_ahead_bytes).await;
+            let (_, client) = connect(12 * SECOND, permits).await;
             assert_eq!(flood(client, 1, 3).await.0, 1);
         });
     }
@@ -163,11 +209,13 @@ fn a_request_that_follows_an_error_has_its_own_time() {
 #[test]
 fn a_flush_and_a_disconnect_are_not_shed() {
     run(async {
-        let (_, mut client) = connect(3600 * SECOND, EXHAUSTED).await;
-        for (command, len) in [(WRITE, 512), (WRITE, 512), (FLUSH, 0), (DISCONNECT, 0)] {
+        let (_, mut client) = connect(3600 * SECOND, ONE).await;
+        for (command, len) in
+            [(WRITE, 512), (WRITE, 512), (WRITE, 512), (FLUSH, 0), (DISCONNECT, 0)]
+        {
             client.send(header(command, 0, len), 0).await;
         }
-        for error in [0, errno::EIO, 0] {
+        for error in [0, errno::EIO, 0, errno::EIO] {
             assert_eq!(client.receive(header(WRITE, 0, 0)).await.error, error);
         }
         client.ending().await.unwrap();
@@ -177,7 +225,7 @@ fn a_flush_and_a_disconnect_are_not_shed() {
 #[test]
 fn the_time_in_which_a_client_takes_no_replies_does_not_count() {
     run(async {
-        let (_, mut client) = connect(SECOND / 4, SIGHTED).await;
+        let (_, mut client) = connect_with_few_requests(SECOND / 4).await;
         let read = header(READ, 0, LEN);
         for _ in 0..20 {
             client.send(read, 0).await;
@@ -193,7 +241,7 @@ fn the_time_in_which_a_client_takes_no_replies_does_not_count() {
 fn the_time_that_a_client_takes_to_send_a_payload_does_not_count() {
     for pause in [SECOND / 2, 3 * SECOND] {
         run(async {
-            let (slow, mut client) = connect(SECOND, SIGHTED).await;
+            let (slow, mut client) = connect(SECOND, PLENTY).await;
             let (write, mut bytes) = (header(WRITE, 0, LEN), Vec::new());
             write.encode(&mut bytes);
             bytes.resize(bytes.len() + write.payload(), 0);

@@ -3,27 +3,17 @@
 use std::io;
 use std::sync::LazyLock;
 
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-use twinsite_identity::{Anonymous, Credential, Identity, Role, server_name};
+use twinsite_identity::{Anonymous, Credential, Identity, server_name};
 use twinsite_protocol::types::ids::{Peer, Site};
 
 use crate::Error;
 
-/// A lane's TLS stream. Encryption and decryption run on the thread that polls it.
-pub(crate) type Socket = TlsStream<BufReader<TcpStream>>;
-
-/// The size of the read buffer in bytes. Without it, rustls reads only 4 KiB per system call.
-const READ_AHEAD: usize = 64 << 10;
-
-/// A witness uses a smaller buffer, because it receives no data and has two sockets for every node.
-const WITNESS_READ_AHEAD: usize = 8 << 10;
-
-/// The most encrypted bytes that wait for the socket, and so the most that one system call writes.
-const WRITE_BATCH: usize = 256 << 10;
+/// A lane's TLS stream, until its handshake is complete.
+pub(crate) type Socket = TlsStream<TcpStream>;
 
 /// The runtime for TLS handshakes. Signatures are slow and unauthenticated clients can trigger
 /// them, so they are kept off the thread that carries writes and heartbeats. The sockets stay
@@ -44,36 +34,28 @@ pub(crate) struct AuthenticatedPeer {
 pub(crate) struct Tls {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
-    read_ahead: usize,
 }
 
 impl Tls {
     pub(crate) fn new(credential: &Credential) -> Tls {
         let acceptor = credential.server(Anonymous::Refused).into();
-        let read_ahead = match credential.identity().role() {
-            Role::Witness(_) => WITNESS_READ_AHEAD,
-            _ => READ_AHEAD,
-        };
-        Tls { connector: credential.client().into(), acceptor, read_ahead }
+        Tls { connector: credential.client().into(), acceptor }
     }
 
     pub(super) async fn connect(
         &self,
         stream: TcpStream,
     ) -> Result<(Socket, AuthenticatedPeer), Error> {
-        shake_hands(self.connector.connect(server_name(), self.prepare(stream)?)).await
+        stream.set_nodelay(true)?;
+        shake_hands(self.connector.connect(server_name(), stream)).await
     }
 
     pub(super) async fn accept(
         &self,
         stream: TcpStream,
     ) -> Result<(Socket, AuthenticatedPeer), Error> {
-        shake_hands(self.acceptor.accept(self.prepare(stream)?)).await
-    }
-
-    fn prepare(&self, stream: TcpStream) -> io::Result<BufReader<TcpStream>> {
         stream.set_nodelay(true)?;
-        Ok(BufReader::with_capacity(self.read_ahead, stream))
+        shake_hands(self.acceptor.accept(stream)).await
     }
 }
 
@@ -83,11 +65,7 @@ async fn shake_hands<S: Into<Socket> + Send + 'static>(
     // Dropping the set ends the handshake.
     let mut task = JoinSet::new();
     task.spawn_on(handshake, HANDSHAKER.handle());
-    let mut socket: Socket = task.join_all().await.remove(0)?.into();
-    match &mut socket {
-        TlsStream::Client(client) => client.get_mut().1.set_buffer_limit(Some(WRITE_BATCH)),
-        TlsStream::Server(server) => server.get_mut().1.set_buffer_limit(Some(WRITE_BATCH)),
-    }
+    let socket: Socket = task.join_all().await.remove(0)?.into();
     let identity = Identity::of_peer(socket.get_ref().1)?;
     let role = identity.role();
     let peer = role.peer().ok_or(Error::NotAPeer(identity))?;

@@ -13,7 +13,7 @@ use twinsite_protocol::types::ids::{GroupId, GroupKey, Site};
 use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
 
 /// A message that can be sent in a frame.
-pub trait Payload: Serialize + DeserializeOwned {
+pub trait Payload: Serialize + DeserializeOwned + Send + 'static {
     fn lane(&self) -> Lane;
 
     /// Whether it must be delivered as it arrives, without waiting for those sent after it.

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
-use twinsite_protocol::types::extent::BLOCK;
+use rustix::io::{Errno, ReadWriteFlags, preadv2, pwritev};
 
 use super::health::Access;
 use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk};
@@ -33,6 +33,8 @@ pub struct FileDisk {
     dir: Arc<PathBuf>,
     open: Arc<Mutex<BTreeMap<FileId, Arc<File>>>>,
     health: Arc<Health>,
+    /// Whether the folder is on tmpfs, where nothing waits for a device.
+    in_memory: bool,
     bounce: Vec<u8>,
 }
 
@@ -42,7 +44,9 @@ impl FileDisk {
     }
 
     pub(crate) fn watched(dir: &Path, health: Arc<Health>) -> FileDisk {
-        FileDisk { dir: Arc::new(dir.into()), open: Arc::default(), health, bounce: Vec::new() }
+        let in_memory = rustix::fs::statfs(dir).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC);
+        let (open, bounce) = Default::default();
+        FileDisk { dir: Arc::new(dir.into()), open, health, in_memory, bounce }
     }
 
     fn path(&self, id: FileId) -> PathBuf {
@@ -108,6 +112,19 @@ impl FileDisk {
             .map_err(|error| failed("write", &self.path(id), error))
     }
 
+    /// Writes blocks one after another in a data file, without first copying them together.
+    pub(crate) fn write_blocks(
+        &self,
+        id: FileId,
+        offset: u64,
+        blocks: &[Bytes],
+    ) -> Result<(), DiskError> {
+        let write = || write_all_parts(&*self.open(id, OFlags::CREATE)?, offset, blocks);
+        self.health
+            .watch(Access::Write, write)
+            .map_err(|error| failed("write", &self.path(id), error))
+    }
+
     /// Waits for the writeback that the last call started, and starts it for the writes made since.
     /// This only paces the writes, and nothing is durable before a sync. Like a sync, it must not
     /// be retried if it fails.
@@ -147,11 +164,17 @@ impl ReadDisk for FileDisk {
         Ok(())
     }
 
+    fn can_prefetch(&self) -> bool {
+        !self.in_memory
+    }
+
     /// Errors are ignored here, because the read that follows will report them.
-    fn prefetch(&mut self, id: FileId, offset: u64) {
-        let len = NonZero::new(BLOCK);
+    fn prefetch(&mut self, id: FileId, offset: u64, len: u64) {
+        let len = NonZero::new(len);
         let advise = |file: &File| Ok(rustix::fs::fadvise(file, offset, len, Advice::WillNeed)?);
-        self.if_present(id, Access::Other, advise).ok();
+        if self.can_prefetch() {
+            self.if_present(id, Access::Other, advise).ok();
+        }
     }
 }
 
@@ -261,7 +284,9 @@ impl ReadDisk for Cached<'_> {
     fn read_at(&mut self, id: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         let (len, file) = (buffer.len(), self.0.open_files().get(&id).cloned());
         let buffers = &mut [IoSliceMut::new(buffer)];
-        match file.map(|file| preadv2(&*file, buffers, offset, ReadWriteFlags::NOWAIT)) {
+        // tmpfs refuses the flag, and has no need of it.
+        let flags = if self.0.in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
+        match file.map(|file| preadv2(&*file, buffers, offset, flags)) {
             Some(Ok(read)) if read == len => Ok(()),
             _ => Err(DiskError::Failed {
                 action: "read",
@@ -283,6 +308,23 @@ fn read_until_end(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usi
         }
     }
     Ok(done)
+}
+
+fn write_all_parts(file: &File, mut offset: u64, parts: &[Bytes]) -> io::Result<()> {
+    let mut slices = Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)));
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match pwritev(file, rest, offset) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(len) => {
+                offset += len as u64;
+                IoSlice::advance_slices(&mut rest, len);
+            }
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
 }
 
 #[allow(unsafe_code)]

@@ -47,12 +47,24 @@ impl Health {
         Health { state: Mutex::default(), report: Box::new(report) }
     }
 
-    /// To be called every [`Health::TICK`], with the faults to inject from now on.
+    /// To be called every [`Health::TICK`] by one thread, with the faults to inject from now on. It
+    /// reports if the disk has become stalled or has recovered.
     pub(crate) fn tick(&self, faults: DiskFaults) {
-        self.update(|state| {
+        let change = self.update(|state| {
             state.ticks += 1;
             state.faults = faults;
+            let hung =
+                state.outstanding.iter().any(|began| state.ticks - began > Self::TIMEOUT_TICKS);
+            let full = state.waiting_for_space > 0;
+            let was_stalled = std::mem::replace(&mut state.stalled, hung || full);
+            (was_stalled != state.stalled && !state.closed).then_some((hung, full))
         });
+        let Some((hung, full)) = change else { return };
+        match hung || full {
+            true => tracing::warn!(hung, full, "the disk has stalled"),
+            false => tracing::info!("the disk works again"),
+        }
+        (self.report)(hung || full);
     }
 
     pub(crate) fn is_waiting_for_space(&self) -> bool {
@@ -122,21 +134,7 @@ impl Health {
         }
     }
 
-    /// Changes the state, and reports if the disk has become stalled or recovered. It reports under
-    /// the lock, so that reports arrive in order.
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock().expect("no holder of the lock panics");
-        let result = change(&mut state);
-        let hung = state.outstanding.iter().any(|began| state.ticks - began > Self::TIMEOUT_TICKS);
-        let full = state.waiting_for_space > 0;
-        if state.stalled != (hung || full) && !state.closed {
-            state.stalled = hung || full;
-            match state.stalled {
-                true => tracing::warn!(hung, full, "the disk has stalled"),
-                false => tracing::info!("the disk works again"),
-            }
-            (self.report)(state.stalled);
-        }
-        result
+        change(&mut self.state.lock().expect("no holder of the lock panics"))
     }
 }

@@ -6,6 +6,8 @@ mod sim;
 
 use std::fmt;
 
+use bytes::Bytes;
+
 pub(crate) use file::DIRECT_ALIGN;
 pub use file::FileDisk;
 pub(crate) use health::Health;
@@ -16,8 +18,13 @@ pub use sim::{FileFault, SimDisk};
 pub trait ReadDisk {
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError>;
 
-    /// A hint that the block at `offset` will soon be read.
-    fn prefetch(&mut self, _file: FileId, _offset: u64) {}
+    /// Whether [`prefetch`](ReadDisk::prefetch) does anything.
+    fn can_prefetch(&self) -> bool {
+        false
+    }
+
+    /// A hint that a range will soon be read.
+    fn prefetch(&mut self, _file: FileId, _offset: u64, _len: u64) {}
 }
 
 /// Read and write access to a folder's files.
@@ -27,6 +34,17 @@ pub trait ReadDisk {
 pub trait Disk: ReadDisk {
     /// Writes `data`, and creates the file if it is missing.
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError>;
+
+    /// Writes whole blocks, one after another. The write may still be in progress when this returns,
+    /// so the range must not be read or written until the file has been synced.
+    fn start_write(
+        &mut self,
+        file: FileId,
+        offset: u64,
+        blocks: Vec<Bytes>,
+    ) -> Result<(), DiskError> {
+        self.write_at(file, offset, &blocks.concat())
+    }
 
     /// Frees the disk space of a range that will not be read until it has been written again.
     fn punch(&mut self, file: FileId, offset: u64, len: u64) -> Result<(), DiskError>;

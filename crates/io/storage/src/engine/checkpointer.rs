@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use twinsite_protocol::types::store::Unencoded;
 
 use super::ballast::Ballast;
+use super::data_writer::DataWriter;
 use super::journal_writer::JournalJob;
 use super::lock;
 use super::paced_writer::PacedWriter;
@@ -15,7 +16,7 @@ use super::warm_up::WarmUp;
 use crate::checkpoint::Checkpoint;
 use crate::disk::DiskError;
 use crate::journal::ReplayPoint;
-use crate::store::{FrozenStore, Store};
+use crate::store::{FrozenStore, Space, Store};
 
 /// How often the thread checks whether a checkpoint or a hole punch is due.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,10 +36,11 @@ const REST_BESIDE_WRITES: u32 = 9;
 
 pub(super) struct Checkpointer {
     pub(super) store: Arc<Mutex<Store>>,
-    pub(super) frozen: Receiver<(FrozenStore, Unencoded)>,
+    pub(super) frozen: Receiver<((FrozenStore, Space), Unencoded)>,
     pub(super) points: Receiver<ReplayPoint>,
     pub(super) journal: Sender<JournalJob>,
     pub(super) ballast: Ballast,
+    pub(super) data_writer: DataWriter,
 }
 
 impl Checkpointer {
@@ -64,7 +66,8 @@ impl Checkpointer {
             let overdue = unsaved > 0 && (quiet || now - saved_at >= UNSAVED_AGE_MAX);
             let cleanup = (store.has_cleanup_work() || store.has_unsaved_drop())
                 && (quiet || now - saved_at >= QUIET);
-            if (overdue || cleanup) && now - saved_at >= took * REST_BETWEEN_SAVES {
+            let merge = quiet && store.has_buffered_entries();
+            if (overdue || cleanup || merge) && now - saved_at >= took * REST_BETWEEN_SAVES {
                 self.journal.send(JournalJob::WantCheckpoint).ok();
             }
             let hole = store.take_hole();
@@ -83,13 +86,13 @@ impl Checkpointer {
     fn save(
         &self,
         context: &mut Context,
-        frozen: FrozenStore,
+        frozen: (FrozenStore, Space),
         state: &Unencoded,
     ) -> Result<(), DiskError> {
         let Ok(point) = self.points.recv() else { return Ok(()) };
         let flushed = lock(&self.store).take_flushed();
         drop(flushed);
-        context.backpressure.start(frozen.data_bytes());
+        context.backpressure.start(frozen.0.data_bytes());
         while lock(&self.store).has_stale_reads() {
             if context.is_stopped() {
                 return Ok(());
@@ -97,11 +100,16 @@ impl Checkpointer {
             std::thread::sleep(Duration::from_millis(1));
         }
         let mut checkpoint = Checkpoint::new(point, frozen, state.encode());
-        checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
+        checkpoint.save(&mut PacedWriter::new(
+            &mut context.disk,
+            &context.backpressure,
+            &self.data_writer,
+        ))?;
         context.backpressure.finish();
         // Update the store first, because the journal may request the next checkpoint at once.
-        checkpoint.finish_store(&mut lock(&self.store));
+        let unneeded = checkpoint.finish_store(&mut lock(&self.store));
         self.journal.send(JournalJob::FinishCheckpoint).ok();
+        drop(unneeded);
         Ok(())
     }
 }
@@ -117,14 +125,13 @@ mod tests {
 
     use super::super::threads::Threads;
     use super::*;
-    use crate::store::Snapshot;
     use crate::{Folder, Geometry};
 
     #[test]
     fn a_slow_read_delays_the_checkpoint_that_would_reuse_its_blocks() {
         let dir = tempfile::tempdir().unwrap();
         let mut threads = Threads::new(Folder::lock(dir.path()).unwrap(), Arc::new(drop));
-        let empty = Store::restore(Snapshot::empty(Geometry::TINY.store), None);
+        let empty = Store::empty(Geometry::TINY.store);
         let store = Arc::new(Mutex::new(empty));
         let ((to_saver, frozen), (to_points, points)) = (channel(), channel());
         let (journal, jobs) = channel();
@@ -134,6 +141,7 @@ mod tests {
             points,
             journal,
             ballast: Ballast::new(dir.path(), 0),
+            data_writer: DataWriter::start(&mut threads).unwrap(),
         };
         threads.spawn("checkpoint", |context| saver.run(context, WarmUp::new(0))).unwrap();
 

@@ -4,7 +4,8 @@
 //! append ───> journal ───────> the ring                          Synced, CheckpointDue
 //! perform ──> the store, in memory
 //!               ├─> readers ─────> data, index                    Answer
-//!               └─> checkpointer > data, index, checkpoint files
+//!               └─> checkpointer > index, checkpoint files
+//!                     └─> data writer > data
 //!             watchdog                                            DiskStalled
 //! ```
 //!
@@ -15,6 +16,7 @@
 mod backpressure;
 mod ballast;
 mod checkpointer;
+mod data_writer;
 mod journal_writer;
 mod paced_writer;
 mod readers;
@@ -35,6 +37,7 @@ use twinsite_protocol::types::store::{StoreOp, Unencoded};
 
 use self::ballast::Ballast;
 use self::checkpointer::Checkpointer;
+use self::data_writer::DataWriter;
 use self::journal_writer::{JournalJob, JournalWriter};
 use self::readers::Readers;
 use self::threads::Threads;
@@ -44,7 +47,7 @@ use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
 use crate::quarantine;
 use crate::recovery::{OpenError, Recovered, recover};
-use crate::store::{FrozenStore, Store};
+use crate::store::{FrozenStore, Space, Store, Usage};
 
 /// How long a lazy record, which needs no prompt sync, may wait for an urgent record to share a
 /// batch with.
@@ -67,22 +70,27 @@ pub struct EngineOptions {
 /// unlocks the folder.
 pub struct Engine {
     journal: Sender<JournalJob>,
-    /// Lazy records that have not been passed to the journal's thread yet.
-    records: Vec<(Lsn, Record)>,
-    lazy_since: Option<Instant>,
+    lazy: Mutex<LazyRecords>,
     /// Shared with the checkpointer, which never holds the lock during I/O.
     store: Arc<Mutex<Store>>,
     readers: Readers,
-    checkpointer: Sender<(FrozenStore, Unencoded)>,
+    checkpointer: Sender<((FrozenStore, Space), Unencoded)>,
     /// Declared last, so that the channels are closed before its destructor waits for the threads.
     _threads: Threads,
+}
+
+/// The lazy records that have not been passed to the journal's thread yet.
+#[derive(Default)]
+struct LazyRecords {
+    held: Vec<(Lsn, Record)>,
+    since: Option<Instant>,
 }
 
 impl Engine {
     /// Claims the folder and recovers it. Returns the durable state and the last record in it.
     ///
-    /// `deliver` is called from the engine's threads, possibly before this returns, and must not
-    /// block. An error is delivered at most once and is final: the process should exit.
+    /// `deliver` is called from the engine's threads, possibly before this returns. It must not wait
+    /// for the disk, but may call the engine. An error is delivered at most once and is final: the process should exit.
     pub fn open(
         options: EngineOptions,
         deliver: impl Fn(Result<NodeInput, DiskError>) + Send + Sync + 'static,
@@ -104,29 +112,31 @@ impl Engine {
     /// Queues records for the journal without blocking. [`NodeInput::Synced`] is delivered once
     /// they are durable. Lazy records are held until a later call, so this must be called
     /// periodically even with no records.
-    pub fn append(&mut self, records: impl IntoIterator<Item = (Lsn, Record)>) {
-        let kept = self.records.len();
-        self.records.extend(records);
-        let urgent = self.records[kept..].iter().any(|(_, record)| !record.is_lazy());
+    pub fn append(&self, records: impl IntoIterator<Item = (Lsn, Record)>) {
+        let LazyRecords { held, since } = &mut *lock(&self.lazy);
+        let kept = held.len();
+        held.extend(records);
+        let urgent = held[kept..].iter().any(|(_, record)| !record.is_lazy());
         if urgent
-            || !self.records.is_empty()
-                && self.lazy_since.get_or_insert_with(Instant::now).elapsed() > LAZY_FLUSH_DELAY
+            || !held.is_empty()
+                && since.get_or_insert_with(Instant::now).elapsed() > LAZY_FLUSH_DELAY
         {
             // If the thread has exited, it has already delivered its error.
-            self.journal.send(JournalJob::Append(std::mem::take(&mut self.records))).ok();
-            self.lazy_since = None;
+            self.journal.send(JournalJob::Append(std::mem::take(held))).ok();
+            *since = None;
         }
     }
 
     /// Applies changes to the store in memory, and starts queries and checkpoints. It never waits
-    /// for the disk.
-    pub fn perform(&self, ops: impl IntoIterator<Item = StoreOp>) {
-        let mut store = lock(&self.store);
+    /// for the disk. It returns the answers that needed no disk, and delivers the others later.
+    #[must_use]
+    pub fn perform(&self, ops: impl IntoIterator<Item = StoreOp>) -> Vec<NodeInput> {
+        let (mut store, mut answers) = (lock(&self.store), Vec::new());
         for op in ops {
             match op {
                 StoreOp::Change(change) => store.apply(change),
                 StoreOp::Query(id, query, asker) => {
-                    self.readers.answer(id, store.read(query), asker)
+                    answers.extend(self.readers.answer(id, store.read(query), asker));
                 }
                 StoreOp::Checkpoint { lsn, state } => {
                     self.journal.send(JournalJob::BeginCheckpoint(lsn)).ok();
@@ -134,6 +144,13 @@ impl Engine {
                 }
             }
         }
+        answers
+    }
+
+    /// Returns a function by which any thread can get the store's current [`Usage`].
+    pub fn usage_reader(&self) -> impl Fn() -> Usage + Send + use<> {
+        let store = self.store.clone();
+        move || lock(&store).usage()
     }
 
     fn start(
@@ -170,6 +187,7 @@ impl Engine {
             points,
             journal: to_journal.clone(),
             ballast,
+            data_writer: DataWriter::start(&mut threads)?,
         };
         threads.spawn("journal", |context| journal_writer.run(context))?;
         let warm_up = WarmUp::new(geometry.journal_bytes);
@@ -177,8 +195,7 @@ impl Engine {
         let readers = Readers::start(&mut threads)?;
         let engine = Engine {
             journal: to_journal,
-            records: Vec::new(),
-            lazy_since: None,
+            lazy: Mutex::default(),
             store,
             readers,
             checkpointer: to_saver,

@@ -3,11 +3,13 @@
 //! A journal write queues behind whatever the disk has been given already. The checkpoint therefore
 //! gives the disk one short **burst** at a time, and prepares the next while that one is written.
 
-use std::time::Duration;
+use std::ops::Range;
 
+use bytes::Bytes;
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::backpressure::CheckpointBackpressure;
+use super::data_writer::DataWriter;
 use crate::disk::{Disk, DiskError, FileDisk, FileId, FileKind, ReadDisk};
 
 /// The extra cost of a non-sequential write. Costs are in units of the time to transfer one block.
@@ -18,31 +20,55 @@ const SEEK: u64 = 4;
 const BURST_MIN: u64 = 32;
 const BURST_MAX: u64 = 1024;
 
-/// The pause after each burst while the checkpoint is ahead of the journal.
-const REST: Duration = Duration::from_micros(500);
+/// The writes for which writeback has not been started yet.
+#[derive(Default)]
+pub(super) struct Burst {
+    cost: u64,
+    /// The offset at which the burst ends in each file.
+    ends: Vec<(FileId, u64)>,
+}
 
-/// A [`Disk`] that starts writeback after each burst, and reports the checkpoint's progress.
+impl Burst {
+    /// Counts a write that has been made. If that completes the burst, it starts writeback and
+    /// returns true. The limit grows geometrically with pressure, so mild pressure adds little
+    /// latency.
+    pub(super) fn add(
+        &mut self,
+        disk: &FileDisk,
+        backpressure: &CheckpointBackpressure,
+        file: FileId,
+        bytes: Range<u64>,
+    ) -> Result<bool, DiskError> {
+        let continued = self.ends.extract_if(.., |(it, _)| *it == file).next();
+        let seek = if continued == Some((file, bytes.start)) { 0 } else { SEEK };
+        self.cost += (bytes.end - bytes.start) / BLOCK + seek;
+        self.ends.push((file, bytes.end));
+        let growth = || ((BURST_MAX / BURST_MIN) as f64).powf(backpressure.pressure().urgency());
+        if self.cost < BURST_MIN || self.cost < (BURST_MIN as f64 * growth()) as u64 {
+            return Ok(false);
+        }
+        self.cost = 0;
+        self.ends.drain(..).try_for_each(|(file, _)| disk.write_behind(file))?;
+        Ok(true)
+    }
+}
+
+/// The [`Disk`] of a checkpoint. It passes data blocks to the [`DataWriter`], and writes the rest
+/// in bursts of its own.
 pub(super) struct PacedWriter<'a> {
     disk: &'a mut FileDisk,
     backpressure: &'a CheckpointBackpressure,
-    /// The cost of the current burst so far. `ends` holds the offset at which it ends in each file.
-    work: u64,
-    ends: Vec<(FileId, u64)>,
+    data_writer: &'a DataWriter,
+    burst: Burst,
 }
 
 impl<'a> PacedWriter<'a> {
     pub(super) fn new(
         disk: &'a mut FileDisk,
         backpressure: &'a CheckpointBackpressure,
+        data_writer: &'a DataWriter,
     ) -> PacedWriter<'a> {
-        PacedWriter { disk, backpressure, work: 0, ends: Vec::new() }
-    }
-
-    /// The cost at which a burst ends. It grows geometrically with pressure, so mild pressure adds
-    /// little latency.
-    fn burst(&self) -> u64 {
-        let growth = ((BURST_MAX / BURST_MIN) as f64).powf(self.backpressure.pressure().urgency());
-        (BURST_MIN as f64 * growth) as u64
+        PacedWriter { disk, backpressure, data_writer, burst: Burst::default() }
     }
 }
 
@@ -51,28 +77,29 @@ impl ReadDisk for PacedWriter<'_> {
         self.disk.read_at(file, offset, buffer)
     }
 
-    fn prefetch(&mut self, file: FileId, offset: u64) {
-        self.disk.prefetch(file, offset);
+    fn can_prefetch(&self) -> bool {
+        self.disk.can_prefetch()
+    }
+
+    fn prefetch(&mut self, file: FileId, offset: u64, len: u64) {
+        self.disk.prefetch(file, offset, len);
     }
 }
 
 impl Disk for PacedWriter<'_> {
     fn write_at(&mut self, file: FileId, offset: u64, data: &[u8]) -> Result<(), DiskError> {
         self.disk.write_at(file, offset, data)?;
-        let len = data.len() as u64;
-        if file.kind() == FileKind::Data {
-            self.backpressure.advance(len);
-        }
-        let continued = self.ends.extract_if(.., |(it, _)| *it == file).next();
-        self.work += len / BLOCK + if continued == Some((file, offset)) { 0 } else { SEEK };
-        self.ends.push((file, offset + len));
-        if self.work >= self.burst() {
-            self.work = 0;
-            self.ends.drain(..).try_for_each(|(file, _)| self.disk.write_behind(file))?;
-            if self.backpressure.is_ahead() {
-                std::thread::sleep(REST);
-            }
-        }
+        let bytes = offset..offset + data.len() as u64;
+        self.burst.add(self.disk, self.backpressure, file, bytes).map(drop)
+    }
+
+    fn start_write(
+        &mut self,
+        file: FileId,
+        offset: u64,
+        blocks: Vec<Bytes>,
+    ) -> Result<(), DiskError> {
+        self.data_writer.start_write(file, offset, blocks);
         Ok(())
     }
 
@@ -85,7 +112,10 @@ impl Disk for PacedWriter<'_> {
     }
 
     fn sync(&mut self, file: FileId) -> Result<(), DiskError> {
-        self.ends.retain(|(it, _)| *it != file);
+        if file.kind() == FileKind::Data {
+            self.data_writer.wait()?;
+        }
+        self.burst.ends.retain(|(it, _)| *it != file);
         self.disk.sync(file)
     }
 

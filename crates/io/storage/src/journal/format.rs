@@ -85,6 +85,10 @@ impl ReplayPoint {
         }
     }
 
+    pub(crate) fn geometry(&self) -> Geometry {
+        self.incarnation.geometry
+    }
+
     /// Whether replay can start here without its counters overflowing.
     pub(crate) fn is_valid(&self) -> bool {
         let counters = [self.cursor.ring, self.cursor.spill, self.lsn.0, self.sequence];

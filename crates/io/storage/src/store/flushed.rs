@@ -20,10 +20,10 @@ impl FlushedGeneration {
     pub(super) fn release(&mut self, bytes: u64) {
         let Some(generation) = self.0.as_mut().and_then(Arc::get_mut) else { return };
         let mut freed = 0;
-        while let Some(mut layer) = generation.last_entry().filter(|_| freed < bytes.max(1)) {
-            match layer.get_mut().pop() {
+        while let Some((_, patches)) = generation.last_mut().filter(|_| freed < bytes.max(1)) {
+            match patches.pop() {
                 Some(piece) => freed += piece.payload().max(1),
-                None => drop(layer.remove()),
+                None => drop(generation.pop()),
             }
         }
     }

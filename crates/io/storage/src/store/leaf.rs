@@ -6,14 +6,20 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
-use super::heap::{Address, BlockWriter, Heap};
+use super::block_writer::BlockWriter;
+use super::heap::{Address, Heap};
 use crate::checksum;
 use crate::disk::{Disk, DiskError, ReadDisk};
 
 pub(super) type Block = [u8; BLOCK as usize];
+
+/// The limit on block numbers. It is far above any volume's size, and its byte offset cannot
+/// overflow.
+pub(super) const BLOCKS_MAX: u64 = 1 << 50;
 
 const ENTRY_LEN: usize = 16;
 
@@ -22,10 +28,11 @@ const ENTRY_LEN: usize = 16;
 const ADDRESS_SHIFT: u32 = 32 + checksum::BLOCK_SUM_BITS;
 
 /// An index entry, which maps a block of the volume to its address in the data heap.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub(super) block: u64,
     pub(super) address: Address,
+    #[serde(with = "postcard::fixint::le")]
     pub(super) sum: u64,
     /// A bit for each sector that was unreadable already when the block was written.
     pub(super) lost: u8,
@@ -58,19 +65,13 @@ impl Leaf {
             first,
             reach: (last - first) as u32,
             entries: entries.len() as u16,
-            page: index.put(disk, &page)?,
+            page: index.put(disk, Bytes::copy_from_slice(&page))?,
             sum: checksum::of_block(&page),
         })
     }
 
     pub(super) fn first(&self) -> u64 {
         self.first
-    }
-
-    /// A leaf with the same first block and no entries, which marks this leaf as removed in a
-    /// chain.
-    pub(super) fn emptied(&self) -> Leaf {
-        Leaf { first: self.first, reach: 0, entries: 0, page: Address(0), sum: 0 }
     }
 
     /// The range of blocks from the first entry to the last.
@@ -102,8 +103,15 @@ impl Leaf {
 }
 
 impl Entry {
+    /// Whether the entry fits in a page.
+    pub(super) fn is_valid(&self) -> bool {
+        self.block < BLOCKS_MAX - 1
+            && self.address.0 >> (u128::BITS - ADDRESS_SHIFT) == 0
+            && self.sum >> checksum::BLOCK_SUM_BITS == 0
+    }
+
     fn encode(&self, first: u64) -> [u8; ENTRY_LEN] {
-        assert!(self.address.0 >> (u128::BITS - ADDRESS_SHIFT) == 0, "the store is too large");
+        assert!(self.is_valid(), "the store is too large");
         let word = u128::from(self.address.0) << ADDRESS_SHIFT
             | u128::from(self.sum) << 32
             | u128::from(self.block - first) << 8

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use twinsite_protocol::types::extent::{BLOCK, Content, Piece, SECTOR};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 
 use super::Generation;
-use super::layer::Layer;
 use super::leaf::{Block, Entry, Leaf};
+use super::pages;
 use super::patches::Patches;
+use super::section::Section;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
 use crate::checksum;
@@ -24,7 +25,7 @@ pub(super) struct Lookup<'a> {
 /// The part of one layer that is in a generation or in the snapshot.
 enum LayerSource<'a> {
     Patches(&'a Patches),
-    Saved { layer: &'a Layer, open: Option<OpenLeaf> },
+    Saved { layer: LayerId, open: Option<OpenLeaf> },
 }
 
 /// The last page that was read. Its entries are `None` if it is damaged.
@@ -62,9 +63,7 @@ impl<'a> Lookup<'a> {
         for id in stack.iter().rev() {
             sources
                 .extend(generations.iter().filter_map(|it| it.get(id)).map(LayerSource::Patches));
-            sources.extend(
-                snapshot.layers.get(id).map(|layer| LayerSource::Saved { layer, open: None }),
-            );
+            sources.push(LayerSource::Saved { layer: *id, open: None });
         }
         Lookup { sources, snapshot }
     }
@@ -146,28 +145,43 @@ impl<'a> Lookup<'a> {
         Ok((!pieces.is_empty()).then_some((bytes, lost)))
     }
 
-    /// Prefetches the index pages and the data that [`block`](Lookup::block) will read for
-    /// `blocks`.
+    /// Prefetches the first `budget` blocks of data in `extents`, and the index page at the start of
+    /// each extent, so that the disk reads them side by side.
     pub(super) fn prefetch(
         &mut self,
         disk: &mut impl ReadDisk,
-        blocks: &[u64],
+        extents: &[Extent],
+        mut budget: usize,
     ) -> Result<(), DiskError> {
-        for source in &self.sources {
+        if !disk.can_prefetch() {
+            return Ok(());
+        }
+        let extents = &extents[..extents.len().min(budget)];
+        for source in self.sources.iter().filter(|_| extents.len() > 1) {
             let LayerSource::Saved { layer, .. } = source else { continue };
-            for leaf in blocks.iter().filter_map(|block| layer.leaf_from(*block)) {
-                self.snapshot.index.prefetch(disk, leaf.page);
+            let first_leaf = |extent: &Extent| {
+                let blocks = extent.blocks();
+                let pages = &self.snapshot.index.section_at(*layer, blocks.start)?.pages;
+                pages.leaf_from(blocks.start).filter(|leaf| leaf.first() < blocks.end)
+            };
+            for leaf in extents.iter().filter_map(first_leaf) {
+                self.snapshot.index_heap().prefetch(disk, leaf.page, 1);
             }
         }
-        for block in blocks {
-            let (mut offset, end) = (block * BLOCK, (block + 1) * BLOCK);
-            while offset < end {
-                let Span { bytes, found } = self.span(disk, offset..end)?;
-                if let Found::Blocks(entries) = found {
-                    self.snapshot.data.prefetch(disk, entries[0].address);
-                    break;
-                }
-                offset = bytes.end;
+        for extent in extents {
+            let mut offset = extent.offset;
+            while offset < extent.end() && budget > 0 {
+                let Span { bytes, found } = self.span(disk, offset..extent.end())?;
+                let blocks = match found {
+                    Found::Content(Content::Zero(_)) => 0,
+                    Found::Content(content) => (content.len() / BLOCK) as usize,
+                    Found::Blocks(entries) => {
+                        let blocks = entries.len().min(budget);
+                        self.snapshot.data_heap().prefetch(disk, entries[0].address, blocks);
+                        blocks
+                    }
+                };
+                (offset, budget) = (bytes.end, budget.saturating_sub(blocks));
             }
         }
         Ok(())
@@ -179,7 +193,7 @@ impl<'a> Lookup<'a> {
         disk: &mut impl ReadDisk,
         entries: &mut [Entry],
     ) -> Result<Bytes, DiskError> {
-        let (file, position) = self.snapshot.data.locate(entries[0].address);
+        let (file, position) = self.snapshot.data_heap().locate(entries[0].address);
         let mut data = vec![0; entries.len() * BLOCK as usize];
         salvage(disk, file, position, &mut data, BLOCK as usize, |at| entries[at].lost = u8::MAX)?;
         for (entry, bytes) in entries.iter_mut().zip(data.as_chunks().0) {
@@ -204,27 +218,30 @@ impl LayerSource<'_> {
             LayerSource::Patches(patches) => return Ok(probe_patches(patches, bytes)),
             LayerSource::Saved { layer, open } => (*layer, open),
         };
-        if reaches(layer.zeros.run_from(bytes.start / BLOCK), bytes) {
+        let first = bytes.start / BLOCK;
+        if bytes.end.div_ceil(BLOCK) > snapshot.shape.zone_of(first).end {
+            bytes.end = bytes.end.min(snapshot.index.start_after(layer, first) * BLOCK);
+        }
+        let Some(Section { pages, buffer, .. }) = snapshot.index.section_at(layer, first) else {
+            return Ok(None);
+        };
+        if let Some(found) = probe_entries(buffer, snapshot, bytes) {
+            return Ok(Some(found));
+        }
+        if reaches(pages.zeros.run_from(first), bytes) {
             return Ok(Some(Found::Content(Content::Zero(bytes.end - bytes.start))));
         }
-        if reaches(layer.lost.run_from(bytes.start / BLOCK), bytes) {
+        if reaches(pages.lost.run_from(first), bytes) {
             return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
         }
-        let leaf = layer.leaf_from(bytes.start / BLOCK);
+        let leaf = pages.leaf_from(first);
         let Some(leaf) = leaf.filter(|leaf| reaches(Some(leaf.blocks()), bytes)) else {
             return Ok(None);
         };
         let Some(entries) = OpenLeaf::entries(open, disk, snapshot, leaf)? else {
             return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
         };
-        let from = entries.partition_point(|entry| entry.block < bytes.start / BLOCK);
-        let to = entries.partition_point(|entry| entry.block * BLOCK < bytes.end);
-        let mut runs = entries[from..to].chunk_by(|one, next| {
-            one.block + 1 == next.block && snapshot.data.adjoin(one.address, next.address)
-        });
-        let run = runs.next();
-        let blocks = run.map(|run| run[0].block..run[0].block + run.len() as u64);
-        Ok(run.filter(|_| reaches(blocks, bytes)).map(|run| Found::Blocks(run.to_vec())))
+        Ok(probe_entries(entries, snapshot, bytes))
     }
 }
 
@@ -237,10 +254,24 @@ impl OpenLeaf {
     ) -> Result<Option<&'a [Entry]>, DiskError> {
         let page = match open.take().filter(|open| open.blocks == leaf.blocks()) {
             Some(page) => page,
-            None => OpenLeaf { blocks: leaf.blocks(), entries: leaf.read(disk, &snapshot.index)? },
+            None => OpenLeaf {
+                blocks: leaf.blocks(),
+                entries: leaf.read(disk, &snapshot.index_heap())?,
+            },
         };
         Ok(open.insert(page).entries.as_deref())
     }
+}
+
+fn probe_entries(entries: &[Entry], snapshot: &Snapshot, bytes: &mut Range<u64>) -> Option<Found> {
+    let entries = pages::within(entries, bytes.start / BLOCK..bytes.end.div_ceil(BLOCK));
+    let heap = snapshot.data_heap();
+    let mut runs = entries.chunk_by(|one, next| {
+        one.block + 1 == next.block && heap.adjoin(one.address, next.address)
+    });
+    let run = runs.next()?;
+    let blocks = run[0].block..run[0].block + run.len() as u64;
+    reaches(Some(blocks), bytes).then(|| Found::Blocks(run.to_vec()))
 }
 
 fn probe_patches(patches: &Patches, bytes: &mut Range<u64>) -> Option<Found> {

@@ -1,6 +1,6 @@
 //! A bitmap of the blocks of one segment.
 
-use std::ops::{BitOr, BitXor, Range, Sub};
+use std::ops::{BitOr, Range, Sub};
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,10 @@ impl Mask {
             }))
         };
         below(blocks.end) - below(blocks.start)
+    }
+
+    pub(super) fn single(block: u64) -> Mask {
+        Mask(std::array::from_fn(|word| u64::from(word as u64 == block / 64) << (block % 64)))
     }
 
     pub(super) fn is_empty(self) -> bool {
@@ -53,14 +57,6 @@ impl BitOr for Mask {
 
     fn bitor(self, other: Mask) -> Mask {
         Mask(std::array::from_fn(|word| self.0[word] | other.0[word]))
-    }
-}
-
-impl BitXor for Mask {
-    type Output = Mask;
-
-    fn bitxor(self, other: Mask) -> Mask {
-        Mask(std::array::from_fn(|word| self.0[word] ^ other.0[word]))
     }
 }
 

@@ -13,40 +13,51 @@
 //! is admitted. Later checkpoints **fold** it into the layer below by merging their index entries.
 //! None of these steps moves any data.
 //!
-//! On disk, `heap` allocates blocks, and `leaf` defines the index pages that map a layer's blocks
-//! to addresses. `edit` writes a new snapshot, and `lookup` reads through the layers.
+//! On disk, `heap` and `allocator` place blocks, and `leaf` defines the index pages that map a
+//! layer's blocks to addresses. `index` and `section` collect many changes for each page before it
+//! is rewritten. `edit` writes a new snapshot, and `lookup` reads through the layers.
 
+mod allocator;
+mod block_writer;
 mod edit;
 mod flushed;
 mod heap;
-mod layer;
+mod index;
 mod leaf;
+mod leak_search;
 mod lookup;
 mod mask;
+mod max_tree;
+mod pages;
 mod patches;
 mod query;
 #[cfg(test)]
 mod scale;
+mod section;
 mod snapshot;
+mod space;
 mod stacks;
 mod steps;
+mod usage;
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::store::{Change, Query};
+use twinsite_protocol::util::tables;
 
 pub(crate) use self::edit::NewSnapshot;
 use self::flushed::FlushedGeneration;
 pub use self::heap::Hole;
-use self::heap::SegmentsToPunch;
 use self::patches::Patches;
 pub use self::query::PendingRead;
 pub(crate) use self::snapshot::Snapshot;
+pub(crate) use self::space::{Bitmaps, Space};
 use self::stacks::{LayerId, Stacks};
+pub(crate) use self::steps::{Map, Steps, Sweep};
+pub use self::usage::Usage;
 use crate::chain::Chain;
-use crate::disk::{Disk, DiskError};
+use crate::geometry::Shape;
 
 /// The store's state in memory. Its methods never touch the disk. They return objects, such as
 /// [`PendingRead`] and [`Hole`], that do the I/O on any thread.
@@ -66,10 +77,11 @@ pub struct Store {
     chain: Option<Chain>,
     /// The previous snapshot, whose blocks a slow read may still need.
     former: Weak<Snapshot>,
-    to_punch: SegmentsToPunch,
+    /// `None` while a checkpoint has it.
+    space: Option<Space>,
 }
 
-type Generation = BTreeMap<LayerId, Patches>;
+type Generation = tables::Map<LayerId, Patches>;
 
 /// The state of the store at the moment that a checkpoint began.
 pub(crate) struct FrozenStore {
@@ -80,16 +92,22 @@ pub(crate) struct FrozenStore {
 }
 
 impl Store {
-    pub(crate) fn restore(snapshot: Snapshot, chain: Option<Chain>) -> Store {
+    pub(crate) fn empty(shape: Shape) -> Store {
+        let snapshot = Snapshot::empty(shape);
+        let space = Space::new(&snapshot, Bitmaps::default());
+        Store::restore(snapshot, space, None)
+    }
+
+    pub(crate) fn restore(snapshot: Snapshot, space: Space, chain: Option<Chain>) -> Store {
         Store {
             stacks: snapshot.stacks.clone(),
-            active: Generation::new(),
+            active: Generation::default(),
             unsaved: 0,
             unsaved_drop: false,
             frozen: None,
             flushed: FlushedGeneration::default(),
             former: Weak::new(),
-            to_punch: snapshot.empty_segments(),
+            space: Some(space),
             snapshot: Arc::new(snapshot),
             chain,
         }
@@ -137,6 +155,12 @@ impl Store {
         self.snapshot.has_cleanup_work()
     }
 
+    /// Whether a checkpoint would merge index entries into their pages, even with nothing unsaved.
+    /// That frees the blocks that they replace, for reuse.
+    pub fn has_buffered_entries(&self) -> bool {
+        self.snapshot.index.0.values().any(|section| !section.buffer.is_empty())
+    }
+
     /// Whether a read still uses the previous snapshot. No checkpoint may be saved meanwhile,
     /// because it could reuse blocks that are being read.
     pub fn has_stale_reads(&self) -> bool {
@@ -144,14 +168,13 @@ impl Store {
     }
 
     pub fn has_holes(&self) -> bool {
-        !self.to_punch.is_empty() && self.frozen.is_none() && !self.has_stale_reads()
+        self.space.as_ref().is_some_and(Space::has_holes) && !self.has_stale_reads()
     }
 
     /// Returns one segment's free space, to be given back to the file system. The hole must be
     /// punched before the next checkpoint is saved, or not at all.
     pub fn take_hole(&mut self) -> Option<Hole> {
-        let (kind, segment) = self.has_holes().then(|| self.to_punch.pop_first())??;
-        Some(self.snapshot.heap(kind).hole(segment))
+        self.has_holes().then(|| self.space.as_mut()?.take_hole())?
     }
 
     /// Takes what remains of the last flushed generation, so that the caller can free it outside
@@ -160,21 +183,27 @@ impl Store {
         std::mem::take(&mut self.flushed)
     }
 
-    pub(crate) fn begin_checkpoint(&mut self) -> FrozenStore {
-        let generation = Arc::new(std::mem::take(&mut self.active));
-        assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
+    pub(crate) fn begin_checkpoint(&mut self) -> (FrozenStore, Space) {
+        let space = self.space.take().expect("one checkpoint at a time");
+        let next = Generation::with_capacity_and_hasher(self.active.len(), Default::default());
+        let generation = Arc::new(std::mem::replace(&mut self.active, next));
+        self.frozen = Some(generation.clone());
         (self.unsaved, self.unsaved_drop) = (0, false);
         let (stacks, snapshot) = (self.stacks.clone(), self.snapshot.clone());
-        FrozenStore { stacks, generation, snapshot, chain: self.chain }
+        (FrozenStore { stacks, generation, snapshot, chain: self.chain }, space)
     }
 
     /// Switches to the new snapshot. Both copies of the checkpoint must be durable.
-    pub(crate) fn finish_checkpoint(&mut self, new_snapshot: &NewSnapshot, chain: Option<Chain>) {
-        self.chain = chain;
+    pub(crate) fn finish_checkpoint(
+        &mut self,
+        new_snapshot: &NewSnapshot,
+        space: Space,
+        chain: Option<Chain>,
+    ) {
+        (self.space, self.chain) = (Some(space), chain);
         self.flushed = FlushedGeneration::new(self.frozen.take());
         self.former = Arc::downgrade(&self.snapshot);
         self.snapshot = new_snapshot.snapshot.clone();
-        self.to_punch.extend(&new_snapshot.to_punch);
         for (volume, layer) in &new_snapshot.folded_away {
             self.stacks_mut().remove(*volume, *layer);
         }
@@ -197,10 +226,5 @@ impl FrozenStore {
     /// An estimate of the data bytes that saving it will write.
     pub(crate) fn data_bytes(&self) -> u64 {
         self.generation.values().map(Patches::data_bytes).sum()
-    }
-
-    /// Writes the generation out, and makes it durable. It may be repeated if the disk is full.
-    pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<NewSnapshot, DiskError> {
-        NewSnapshot::write(disk, self)
     }
 }

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use twinsite_protocol::types::extent::{
-    BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX,
+    BLOCK, Content, Extent, PART_MAX, Piece, Run, SECTOR, VOLUME_SIZE_MAX,
 };
 use twinsite_protocol::types::store::{Answer, Digests, Fingerprint, Query};
-use twinsite_protocol::wire::message::PART_MAX;
 
 use super::lookup::Lookup;
 use super::patches::Patches;
@@ -17,6 +16,9 @@ use crate::disk::{DiskError, ReadDisk};
 
 /// The most spans that one `Query::Map` examines.
 const MAP_STEPS_MAX: usize = 4096;
+
+/// The most blocks that one query prefetches.
+const PREFETCH_MAX: u64 = 512;
 
 /// The most patches of one layer that a query copies. A host's read never has so many.
 const PATCHES_MAX: usize = 2 * (PART_MAX / SECTOR) as usize;
@@ -68,6 +70,12 @@ impl PendingRead {
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
         let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot);
+        let blocks = match self.kind {
+            QueryKind::Read { budget } if self.reach() > BLOCK => budget.div_ceil(BLOCK),
+            QueryKind::Digest { limit } => limit.into(),
+            QueryKind::Read { .. } | QueryKind::Map => 0,
+        };
+        lookup.prefetch(disk, &self.extents, blocks.min(PREFETCH_MAX) as usize)?;
         match self.kind {
             QueryKind::Read { budget } => {
                 read(disk, lookup, &self.extents, budget).map(Answer::Read)

@@ -1,29 +1,32 @@
-//! What checkpoints cost a large store, whose snapshot is made up. Only the map is read and written.
+//! What checkpoints cost a large store, whose map is made up. Only the map is read and written.
 //!
 //! `STORE_GB=8000 cargo test --release -p twinsite-storage --lib scale -- --nocapture`
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::VolumeId;
 
-use super::Snapshot;
-use super::heap::{Address, BlockWriter, Cause, SegmentsToPunch};
-use super::layer::Layer;
-use super::leaf::Leaf;
+use super::allocator::{Allocator, Cause};
+use super::edit::CheckpointContext;
+use super::heap::Address;
+use super::leaf::{Entry, Leaf};
 use super::mask::Mask;
+use super::pages::Pages;
+use super::section::Section;
+use super::{Bitmaps, Map, Snapshot, Space};
 use crate::chain::Chain;
 use crate::checksum;
-use crate::disk::{FileDisk, SimDisk};
+use crate::disk::{Disk, FileDisk, FileId, SimDisk};
 use crate::geometry::Geometry;
 
 /// Pages that are split as they fill are about two thirds full.
 const ENTRIES: u64 = 170;
-const VOLUME_LEAVES: u64 = (64 << 30) / BLOCK / ENTRIES;
+const SECTION_LEAVES: u64 = 1024;
+const VOLUME_SECTIONS: u64 = 96;
 
-/// Half a ring of random writes, each to a leaf of its own.
+/// Half a ring of random writes.
 const WRITES: u64 = 60_000;
 
 /// A pseudo-random number that depends only on `seed`.
@@ -31,10 +34,8 @@ fn mix(seed: u64) -> u64 {
     checksum::of_bytes(0, &seed.to_le_bytes())
 }
 
-fn leaf(number: u64, salt: u64) -> Leaf {
-    let noise = mix(number ^ salt << 32);
-    let fields =
-        (number % VOLUME_LEAVES * 256, 255u32, ENTRIES as u16, noise >> 40, noise.to_le_bytes());
+fn leaf(first: u64, noise: u64) -> Leaf {
+    let fields = (first, 255u32, ENTRIES as u16, noise >> 40, noise.to_le_bytes());
     postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
 }
 
@@ -45,34 +46,48 @@ fn scattered(blocks: u64) -> Vec<Mask> {
     (0..blocks / 224).map(mask).collect()
 }
 
-fn made_up(leaves: u64) -> Snapshot {
-    let mut snapshot = Snapshot::empty(Geometry::PRODUCTION.store);
-    for (first, volume) in (0..leaves).step_by(VOLUME_LEAVES as usize).zip(0..) {
-        let id = Arc::make_mut(&mut snapshot.stacks).begin_image(VolumeId(volume));
-        let leaves = (first..leaves.min(first + VOLUME_LEAVES)).map(|it| leaf(it, 0)).collect();
-        snapshot.layers.insert(id, Arc::new(Layer { leaves, ..Layer::default() }));
+fn made_up(leaves: u64) -> (Snapshot, Space) {
+    let (mut snapshot, mut layer) = (Snapshot::empty(Geometry::PRODUCTION.store), None);
+    for section in 0..leaves / SECTION_LEAVES {
+        let start = section % VOLUME_SECTIONS * snapshot.shape.zone_blocks;
+        if start == 0 {
+            layer = Some(Arc::make_mut(&mut snapshot.stacks).begin_image(VolumeId(section)));
+        }
+        let leaves = (0..SECTION_LEAVES).map(|at| leaf(start + at * 256, mix(section << 16 | at)));
+        let pages = Pages { leaves: leaves.collect(), ..Pages::default() };
+        snapshot.index.0.insert((layer.unwrap(), start), Arc::new(Section::new(pages, Vec::new())));
     }
-    (snapshot.data.used, snapshot.index.used) = (scattered(leaves * ENTRIES), scattered(leaves));
-    snapshot
+    let bitmaps = Bitmaps { data: scattered(leaves * ENTRIES), index: scattered(leaves) };
+    let space = Space::new(&snapshot, bitmaps);
+    (snapshot, space)
 }
 
-/// Changes the map as a generation does, and copies as much of it.
-fn rewritten(old: &Snapshot, leaves: u64, round: u64) -> Snapshot {
-    let picks = || (0..WRITES).map(|write| mix(round * WRITES + write));
-    let mut new = Snapshot { layers: old.layers.clone(), ..old.without_map() };
-    let mut layers: Vec<_> = new.layers.values_mut().map(Arc::make_mut).collect();
-    for number in picks().map(|pick| pick % leaves) {
-        let layer = &mut layers[(number / VOLUME_LEAVES) as usize];
-        layer.leaves[(number % VOLUME_LEAVES) as usize] = leaf(number, round);
-    }
-    for (heap, next) in [(&old.data, &mut new.data), (&old.index, &mut new.index)] {
-        let (mut writer, blocks) = (BlockWriter::new(heap.clone()), heap.used.len() as u64 * 256);
-        for pick in picks() {
-            writer.allocate();
-            writer.free(Address(pick % blocks), Cause::Rewritten);
+/// Changes the map as a checkpoint does. Merging is imitated, because the pages do not exist.
+fn rewritten(old: &Snapshot, space: &mut Space, round: u64) -> Snapshot {
+    let mut new = Snapshot { index: old.index.clone(), ..old.without_map() };
+    let (sections, blocks) = (new.index.0.len() as u64, space.data.used().len() as u64 * 256);
+    let merge_every = Geometry::PRODUCTION.buffered_entries_max() / WRITES;
+    space.both().for_each(|allocator| allocator.begin(0));
+    for (at, ((_, start), section)) in (0..).zip(&mut new.index.0) {
+        let (section, writes) = (Arc::make_mut(section), WRITES / sections);
+        let entry = |write| {
+            let noise = mix(round << 40 | at << 16 | write);
+            let block = start + write * 256 + noise % 256;
+            Entry { block, address: space.data.allocate(), sum: noise >> 8, lost: 0 }
+        };
+        let entries: Vec<Entry> = (0..writes).map(entry).collect();
+        let disk = &mut SimDisk::new();
+        section.add(&mut CheckpointContext::new(disk, space, old), &entries, Cause::Rewritten);
+        if (at + round).is_multiple_of(merge_every) {
+            for entry in std::mem::take(&mut section.buffer).iter() {
+                let holder = (entry.block - start) / 256;
+                Arc::make_mut(&mut section.pages).leaves[holder as usize] =
+                    leaf(start + holder * 256, entry.sum);
+                space.data.free(Address(entry.sum % blocks), Cause::Rewritten);
+            }
         }
-        *next = writer.finish(&mut SimDisk::new(), &mut SegmentsToPunch::new()).unwrap();
     }
+    space.both().for_each(Allocator::commit);
     new
 }
 
@@ -82,40 +97,48 @@ fn memory(field: &str) -> u64 {
     size.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }
 
-fn encoded(snapshot: &Snapshot) -> Bytes {
-    postcard::to_stdvec(snapshot).unwrap().into()
+fn checksum_of(snapshot: &Snapshot, bitmaps: &Bitmaps) -> u64 {
+    checksum::of_bytes(0, &postcard::to_stdvec(&(snapshot, bitmaps)).unwrap())
 }
 
+fn log_lengths(disk: &mut FileDisk) -> [u64; 2] {
+    [false, true].map(|slot| disk.size(FileId::Map { slot, copy: 0 }).unwrap().unwrap_or(0))
+}
+
+/// It runs until a sweep has replaced the first log.
 #[test]
-fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
+fn no_checkpoint_writes_the_whole_map_and_memory_stays_in_its_budget() {
     let gigabytes: u64 = std::env::var("STORE_GB").map_or(1000, |size| size.parse().unwrap());
     let leaves = gigabytes * 1_000_000_000 / BLOCK / ENTRIES;
     let dir = tempfile::tempdir().unwrap();
     let disk = &mut FileDisk::new(dir.path());
-    let mut snapshot = made_up(leaves);
+    let (mut snapshot, mut space) = made_up(leaves);
     println!("{gigabytes} GB in {leaves} leaves: {} MiB at rest", memory("VmRSS:"));
+    let map = Map { snapshot: &snapshot, space: &space };
+    let mut chain = Chain::save(disk, None, &snapshot, map).unwrap();
+    println!("the whole map takes {} MB", log_lengths(disk)[0] / 1_000_000);
 
-    let (new, began) = (rewritten(&snapshot, leaves, 0), Instant::now());
-    let mut chain = Chain::save(disk, None, &snapshot, &new).unwrap();
-    println!("the whole map: twice {} MB in {:.2?}", chain.len / 1_000_000, began.elapsed());
-    snapshot = new;
-    for round in 1..=5 {
-        let began = Instant::now();
-        let new = rewritten(&snapshot, leaves, round);
-        let edited = began.elapsed();
-        let next = Chain::save(disk, Some(chain), &snapshot, &new).unwrap();
-        let (added, saved) = (next.len - chain.len, began.elapsed() - edited);
+    for round in 1.. {
+        let (before, began) = (log_lengths(disk), Instant::now());
+        if before[0] == 0 {
+            break;
+        }
+        let new = rewritten(&snapshot, &mut space, round);
+        let (edited, map) = (began.elapsed(), Map { snapshot: &new, space: &space });
+        chain = Chain::save(disk, Some(chain), &snapshot, map).unwrap();
+        let added = log_lengths(disk).iter().sum::<u64>() - before.iter().sum::<u64>();
+        let saved = began.elapsed() - edited;
         println!("a change: made in {edited:.2?}, twice {} kB in {saved:.2?}", added / 1000);
-        assert!(added < 64 * WRITES);
-        (snapshot, chain) = (new, next);
+        assert!(added < if log_lengths(disk)[1] == 0 { 64 } else { 4 * 64 } * WRITES);
+        Chain::remove_all_but(disk, Some(chain)).unwrap();
+        snapshot = new;
     }
-    let peak = memory("VmHWM:");
-    println!("{peak} MiB at the peak");
-    assert!(peak <= 200 * gigabytes / 1000 + 56);
+    println!("{} MiB at the peak", memory("VmHWM:"));
+    assert!(memory("VmHWM:") <= 200 * gigabytes / 1000 + 56);
 
     let began = Instant::now();
     let steps = chain.load(disk).unwrap().unwrap();
-    let loaded = snapshot.without_map().with_map(&steps).unwrap();
+    let (loaded, bitmaps) = snapshot.without_map().with_map(&steps).unwrap();
     println!("the chain is loaded in {:.2?}", began.elapsed());
-    assert!(encoded(&loaded) == encoded(&snapshot));
+    assert_eq!(checksum_of(&loaded, &bitmaps), checksum_of(&snapshot, &space.bitmaps()));
 }

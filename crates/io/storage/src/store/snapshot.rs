@@ -1,89 +1,60 @@
 //! The store's part of a checkpoint.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::extent::BLOCK;
 
-use super::heap::{Heap, HeapKind, SegmentsToPunch};
-use super::layer::{self, Layer};
+use super::heap::{Heap, HeapKind};
+use super::index::Index;
 use super::leaf::Leaf;
-use super::stacks::{LayerId, Stacks};
-use crate::disk::{Disk, DiskError, FileId};
+use super::pages;
+use super::stacks::Stacks;
 use crate::geometry::Shape;
 
-pub(super) type Layers = BTreeMap<LayerId, Arc<Layer>>;
-
-/// The store's state at a checkpoint: its layers, index leaves and allocation bitmaps. Neither it
-/// nor any block that it refers to is ever modified.
+/// The store's contents at a checkpoint. Neither it nor any block that it refers to is ever
+/// modified.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Snapshot {
+    pub(super) shape: Shape,
     pub(super) stacks: Arc<Stacks>,
-    /// An empty layer has no entry.
-    pub(super) layers: Layers,
+    pub(super) index: Index,
     /// Leaves that have been dropped from their layers. Each page must still be read to free its
     /// data blocks.
     pub(super) to_free: Vec<Leaf>,
-    pub(super) data: Heap,
-    pub(super) index: Heap,
+    /// Whether a damaged page has been freed, whose data blocks are still allocated.
+    pub(super) has_leaks: bool,
 }
 
 impl Snapshot {
     pub(crate) fn empty(shape: Shape) -> Snapshot {
-        Snapshot {
-            stacks: Arc::default(),
-            layers: Layers::new(),
-            to_free: Vec::new(),
-            data: Heap::new(HeapKind::Data, shape),
-            index: Heap::new(HeapKind::Index, shape),
-        }
+        let (stacks, index, to_free) = Default::default();
+        Snapshot { shape, stacks, index, to_free, has_leaks: false }
     }
 
     /// Checks the invariants that the store relies on. A checksum shows only that a checkpoint is
     /// unchanged since it was written.
     pub(crate) fn is_valid(&self) -> bool {
-        let shape = self.index.shape;
-        self.data.is_valid(HeapKind::Data)
-            && self.index.is_valid(HeapKind::Index)
+        self.shape.is_valid()
             && self.stacks.is_valid()
-            && self.layers.values().all(|layer| layer.is_valid(shape))
-            && self.to_free.iter().all(|leaf| layer::is_valid(leaf.blocks(), shape))
-            && self.index.holds_once_each(self.leaves().map(|leaf| leaf.page))
+            && self.index.is_valid(self.shape)
+            && self.to_free.iter().all(|leaf| pages::is_valid(leaf.blocks(), self.shape))
     }
 
-    /// The files that are missing or end too soon, each with the offset of its last block in use.
-    pub(crate) fn short_files(
-        &self,
-        disk: &mut impl Disk,
-    ) -> Result<Vec<(FileId, u64)>, DiskError> {
-        let mut short = Vec::new();
-        for (file, last) in self.data.last_blocks().chain(self.index.last_blocks()) {
-            // A recovery that was killed may have extended the file without making that durable.
-            disk.sync(file)?;
-            if disk.size(file)?.unwrap_or(0) < last + BLOCK {
-                short.push((file, last));
-            }
-        }
-        Ok(short)
-    }
-
-    fn leaves(&self) -> impl Iterator<Item = &Leaf> {
-        self.layers.values().flat_map(|layer| &layer.leaves).chain(&self.to_free)
+    pub(super) fn leaves(&self) -> impl Iterator<Item = &Leaf> {
+        self.index.0.values().flat_map(|section| &section.pages.leaves).chain(&self.to_free)
     }
 
     pub(super) fn has_cleanup_work(&self) -> bool {
-        !self.to_free.is_empty() || self.stacks.images().any(|(_, stack)| stack.len() > 1)
+        !self.to_free.is_empty()
+            || self.has_leaks
+            || self.stacks.images().any(|(_, stack)| stack.len() > 1)
     }
 
-    pub(super) fn heap(&self, kind: HeapKind) -> &Heap {
-        match kind {
-            HeapKind::Data => &self.data,
-            HeapKind::Index => &self.index,
-        }
+    pub(super) fn data_heap(&self) -> Heap {
+        Heap { kind: HeapKind::Data, shape: self.shape }
     }
 
-    pub(super) fn empty_segments(&self) -> SegmentsToPunch {
-        self.data.empty_segments().chain(self.index.empty_segments()).collect()
+    pub(super) fn index_heap(&self) -> Heap {
+        Heap { kind: HeapKind::Index, shape: self.shape }
     }
 }

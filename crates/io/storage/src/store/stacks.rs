@@ -4,23 +4,26 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::util::tables::{Map, SmallVec};
 
 /// Identifies a layer. Ids are never reused, so a volume that is dropped and recreated does not
 /// find its old contents.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(super) struct LayerId(u64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Stacks {
     /// Each volume's layers, from the bottom up. Writes go to the last one.
-    images: BTreeMap<VolumeId, Vec<LayerId>>,
+    images: Map<VolumeId, SmallVec<LayerId>>,
     staged: BTreeMap<GroupId, BTreeMap<VolumeId, LayerId>>,
     last: LayerId,
 }
 
 impl Stacks {
     pub(super) fn image(&self, volume: VolumeId) -> &[LayerId] {
-        self.images.get(&volume).map_or(&[], Vec::as_slice)
+        self.images.get(&volume).map_or(&[], SmallVec::as_slice)
     }
 
     pub(super) fn images(&self) -> impl Iterator<Item = (VolumeId, &[LayerId])> {
@@ -41,7 +44,7 @@ impl Stacks {
 
     pub(super) fn begin_image(&mut self, volume: VolumeId) -> LayerId {
         self.last.0 += 1;
-        self.images.insert(volume, vec![self.last]);
+        self.images.insert(volume, [self.last].into_iter().collect());
         self.last
     }
 
@@ -62,7 +65,7 @@ impl Stacks {
     }
 
     pub(super) fn drop_volume(&mut self, volume: VolumeId) {
-        self.images.remove(&volume);
+        self.images.swap_remove(&volume);
         self.staged.retain(|_, volumes| {
             volumes.remove(&volume);
             !volumes.is_empty()

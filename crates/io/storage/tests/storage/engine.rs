@@ -78,22 +78,24 @@ impl Node {
         self.append();
         self.await_synced();
         let state = postcard::to_stdvec(&DurableState::default()).unwrap().into();
-        self.engine.perform([StoreOp::Checkpoint {
+        _ = self.engine.perform([StoreOp::Checkpoint {
             lsn: self.last,
             state: Unencoded::new(move || bytes::Bytes::clone(&state)),
         }]);
     }
 
     fn change(&self, op: &Op) {
-        self.engine.perform([StoreOp::Change(op.change().unwrap())]);
+        _ = self.engine.perform([StoreOp::Change(op.change().unwrap())]);
     }
 
     fn check(&self, ops: &[Op]) {
         let extents = vec![Extent { offset: 0, len: VOLUME_SECTORS * SECTOR }];
         let query = Query::Read { volume: VolumeId(0), extents, budget: u64::MAX };
-        self.engine.perform([StoreOp::Query(QueryId(1), query, Asker::Host)]);
+        let mut at_once = self.engine.perform([StoreOp::Query(QueryId(1), query, Asker::Host)]);
         let mut found = loop {
-            if let NodeInput::Answer(_, Answer::Read(pieces)) = self.next().unwrap() {
+            if let NodeInput::Answer(_, Answer::Read(pieces)) =
+                at_once.pop().unwrap_or_else(|| self.next().unwrap())
+            {
                 break sectors_of(&pieces);
             }
         };
@@ -133,6 +135,26 @@ fn writes_are_read_back_from_the_cache_and_after_restarts() {
         node.await_synced();
         synced = node.last;
     }
+}
+
+#[test]
+fn the_nodes_own_queries_are_answered_in_order_however_long_each_takes() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut node = Node::open(dir.path());
+    node.change(&Op::Write { volume: 0, sectors: 0..VOLUME_SECTORS, value: Sector::Data(1) });
+    node.checkpoint();
+    let ids = || (0..200).map(QueryId);
+    let digest = |id: QueryId| {
+        let limit = if id.0.is_multiple_of(4) { 1024 } else { 1 };
+        StoreOp::Query(id, Query::Digest { volume: VolumeId(0), from: 0, limit }, Asker::Node)
+    };
+    _ = node.engine.perform(ids().map(digest));
+    let answered =
+        std::iter::repeat_with(|| node.next().unwrap()).filter_map(|input| match input {
+            NodeInput::Answer(id, _) => Some(id),
+            _ => None,
+        });
+    assert!(answered.take(ids().count()).eq(ids()));
 }
 
 #[test]

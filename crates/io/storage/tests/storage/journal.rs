@@ -1,5 +1,7 @@
 //! The journal and the checkpoint, when the disk has been tampered with.
 
+use std::collections::BTreeSet;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, OpenError, ReadDisk, SimDisk};
@@ -186,17 +188,20 @@ fn rot_the_end(disk: &mut SimDisk, file: FileId) {
 
 #[test]
 fn either_copy_of_the_map_may_rot_and_recovery_renews_it() {
+    let mut counts = BTreeSet::new();
     for checkpoints in 0..12 {
         let mut rig = large_store(checkpoints);
         let image = rig.image();
         for copy in [0, 1, 0] {
             let files = map_files(&mut rig.disk);
-            assert_eq!(files.len(), 2);
-            rot_the_end(&mut rig.disk, files[copy]);
+            counts.insert(files.len());
+            files.chunks(2).for_each(|copies| rot_the_end(&mut rig.disk, copies[copy]));
             rig = Rig::recover(&mut rig.disk, Geometry::TINY).unwrap();
             assert_eq!(rig.image(), image);
         }
     }
+    // The map has one log, or two during a sweep.
+    assert_eq!(counts, [2, 4].into());
 }
 
 /// It must not pass for an append that a crash cut short.

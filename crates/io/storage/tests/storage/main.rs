@@ -6,6 +6,7 @@ mod file_faults;
 mod folder;
 mod forgery;
 mod journal;
+mod leaks;
 mod model;
 mod rig;
 mod store;

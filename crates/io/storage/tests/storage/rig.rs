@@ -160,7 +160,7 @@ impl Rig {
     /// Saves everything, folds every layer and gives all spare space back.
     pub(crate) fn tidy_up(&mut self) {
         self.checkpoint();
-        while self.store.has_cleanup_work() {
+        while self.store.has_cleanup_work() || self.store.has_buffered_entries() {
             self.checkpoint();
         }
         while self.store.has_holes() {

@@ -57,6 +57,23 @@ fn after(ops: Vec<Op>) -> (Vec<Sector>, Rig) {
 }
 
 #[test]
+fn the_estimate_of_a_volumes_data_follows_writes_and_trims() {
+    let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(1 << 20));
+    let (blocks, per_block) = (10_000, BLOCK / SECTOR);
+    let mut estimate_after = |ops: Vec<Op>| {
+        rig.run(ops);
+        rig.tidy_up();
+        assert_eq!(rig.store.usage().estimate_bytes(VolumeId(1)), 0);
+        rig.store.usage().estimate_bytes(VolumeId(0)) / BLOCK
+    };
+    let run = |n: u64| write(n * 200 * per_block..(n * 200 + 100) * per_block, Sector::Data(1));
+    let written = estimate_after((0..blocks / 100).map(run).collect());
+    assert!(written.abs_diff(blocks) < blocks / 5, "{written}");
+    let trimmed = estimate_after(vec![write(0..blocks * per_block, Sector::Zero)]);
+    assert!(trimmed.abs_diff(blocks / 2) < blocks / 5, "{trimmed}");
+}
+
+#[test]
 fn the_largest_volume_is_thin_and_zeroing_it_is_quick() {
     let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(1 << 20));
     rig.run([write(0..1, Sector::Data(1)), write(LAST_SECTOR..LAST_SECTOR + 1, Sector::Data(2))]);
@@ -179,6 +196,52 @@ fn rewriting_takes_bounded_space() {
     }
 }
 
+/// Every write goes to a page of its own, and most are to blocks that are written again.
+#[test]
+fn random_writes_share_the_pages_that_they_rewrite() {
+    const ZONES: u64 = 200;
+    let store =
+        Shape { zone_blocks: 64, merge_pages: 1, section_leaves: 4, ..Geometry::PRODUCTION.store };
+    let mut rig = Rig::new(Geometry { store, ..Geometry::PRODUCTION }.with_journal_bytes(16 << 20));
+    let blocks =
+        |blocks: std::ops::Range<u64>| write(blocks.start * 8..blocks.end * 8, Sector::Data(1));
+    (0..ZONES).for_each(|zone| rig.run([blocks(zone * 64..zone * 64 + 64)]));
+    rig.tidy_up();
+    let index = |rig: &mut Rig| {
+        let mut pages = vec![0; 4 * (ZONES * BLOCK) as usize];
+        rig.disk.read_at(FileId::Index(0), 0, &mut pages).unwrap();
+        pages
+    };
+    let (mut random, mut pages_written) = (rng(1), 0);
+    for _ in 0..30 {
+        let before = index(&mut rig);
+        rig.run((0..ZONES).map(|zone| zone * 64 + random(64)).map(|at| blocks(at..at + 1)));
+        rig.checkpoint();
+        let after = index(&mut rig);
+        let pages = before.chunks(BLOCK as usize).zip(after.chunks(BLOCK as usize));
+        pages_written += pages.filter(|(before, after)| before != after).count() as u64;
+    }
+    assert!((1..30 * ZONES / 10).contains(&pages_written), "{pages_written}");
+    assert!(rig.disk.bytes_used(FileKind::Data) <= ZONES * 64 * BLOCK * 3 / 2);
+}
+
+/// A store of this size may keep as many blocks spare as it has in use.
+#[test]
+fn overwritten_blocks_that_wait_for_a_merge_come_out_of_the_spare_space() {
+    const BLOCKS: u64 = 4000;
+    let store = Shape { segment_blocks: 16, segments_per_file: 1 << 20, ..GEOMETRY.store };
+    let mut rig = Rig::new(Geometry { store, ..Geometry::PRODUCTION }.with_journal_bytes(64 << 20));
+    let block = |at: u64| write(at * 8..at * 8 + 8, Sector::Data(1));
+    rig.run((0..BLOCKS).map(block));
+    let mut random = rng(1);
+    for _ in 0..200 {
+        rig.checkpoint();
+        rig.run((0..100).map(|_| block(random(BLOCKS))));
+    }
+    let used = rig.disk.bytes_used(FileKind::Data) / BLOCK;
+    assert!(rig.store.has_buffered_entries() && used < BLOCKS * 5 / 2, "{used}");
+}
+
 #[test]
 fn a_query_about_very_many_patches_is_answered_in_parts() {
     let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(128 << 20));
@@ -251,6 +314,33 @@ proptest! {
         rig.tidy_up();
         prop_assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
         prop_assert_eq!(rig.disk.bytes_used(FileKind::Index), 0);
+    }
+
+    /// Each later change gets a checkpoint, so that pages move while the search for leaks runs.
+    #[test]
+    fn a_damaged_page_loses_nothing_later_and_its_blocks_are_freed(
+        ops in vec(any_op(), 1..30),
+        later in vec(any_op(), 0..40),
+        seeds in vec(any::<u64>(), 1..3),
+    ) {
+        let (_, mut rig) = after(ops);
+        rig.run([Op::Admit { group: 0 }, Op::Admit { group: 1 }]);
+        rig.tidy_up();
+        seeds.into_iter().for_each(|seed| _ = rig.disk.rot(FileKind::Index, rng(seed)));
+        let as_write = |((volume, at), value)| Op::Write { volume, sectors: at..at + 1, value };
+        let mut history: Vec<Op> = rig.image().into_iter().map(as_write).collect();
+        for op in later {
+            history.push(op.clone());
+            rig.run([op]);
+            rig.checkpoint();
+        }
+        rig.tidy_up();
+        prop_assert_eq!(rig.image(), Model::of(&history).image);
+        rig.run((0..VOLUMES).map(|volume| Op::Drop { volume }));
+        rig.checkpoint();
+        let mut rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
+        rig.tidy_up();
+        prop_assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
     }
 
     #[test]

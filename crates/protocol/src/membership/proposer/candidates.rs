@@ -2,8 +2,8 @@
 //!
 //! The group's count of writes at risk says what a promotion loses, provided that the candidates
 //! have all that was written while their site was in sync. Three kinds of image have less: that of
-//! a copy which left before the rest of its site, one whose disk has been rolled back, and one that
-//! the other members omitted. The configuration's [`RemovedReplica`]s tell these from a sound
+//! a replica which left before the rest of its site, one whose disk has been rolled back, and one
+//! that the other members omitted. The configuration's [`RemovedReplica`]s tell these from a sound
 //! image.
 //!
 //! Where the site has no image of a shard, the other site's is taken. The shards then stand at different
@@ -12,15 +12,16 @@
 use std::cmp::Reverse;
 
 use super::{Proposer, StepContext, Watermarks};
-use crate::membership::{Fitness, Report};
+use crate::membership::Report;
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, LogPoint, RemovedReplica};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{NodeId, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::status::{ImageAge, OlderImage, PromotedImage};
 use crate::types::time::WallTime;
 
-/// The image of a copy that is connected to the witness, and that a promotion could use.
+/// The image of a replica that is connected to the witness, and that a promotion could use.
 pub(super) struct Candidate {
     pub(super) placement: Placement,
     pub(super) log_point: LogPoint,
@@ -51,7 +52,7 @@ impl Candidate {
         }
     }
 
-    /// Whether the copy that left as `removed_replica` may have writes that this image lacks.
+    /// Whether the replica that left as `removed_replica` may have writes that this image lacks.
     pub(super) fn may_be_behind(&self, removed_replica: &RemovedReplica) -> bool {
         self.log_point < removed_replica.log_point || self.age == Age::Omitted
     }
@@ -108,8 +109,9 @@ impl Proposer {
         candidates
     }
 
-    /// An empty copy among `nodes` with which `shard` could start again, at `site` if there is one.
-    pub(super) fn empty_copy(
+    /// An empty replica among `nodes` with which `shard` could start again, at `site` if there is
+    /// one.
+    pub(super) fn empty_replica(
         &self,
         shard: ShardIndex,
         site: Site,
@@ -117,7 +119,7 @@ impl Proposer {
     ) -> Option<Placement> {
         let reports = nodes.iter().filter_map(|node| self.live(*node));
         let empty =
-            reports.filter(|it| it.fitness == Fitness::Blank && it.placement.shard == shard);
+            reports.filter(|it| it.disk_state == DiskState::Blank && it.placement.shard == shard);
         empty.map(|report| report.placement).min_by_key(|placement| placement.site != site)
     }
 
@@ -132,7 +134,7 @@ impl Proposer {
     /// one trusted log or two undamaged ones to rule it out.
     fn may_have_been_omitted(&self, base: &Config, report: &Report) -> bool {
         let peers = || self.peer_reports(base, report.placement);
-        let is_ruled_out = peers().any(|it| it.fitness == Fitness::Trusted)
+        let is_ruled_out = peers().any(|it| it.disk_state == DiskState::Trusted)
             || peers().filter(|it| !it.is_out() && !it.damaged).count() >= 2;
         peers().any(|it| it.omissions.omitted.contains(&report.placement.node))
             || (report.omissions.may_be_omitted && !is_ruled_out)
@@ -144,15 +146,16 @@ impl Proposer {
         placement: Placement,
         watermarks: Watermarks,
     ) -> Option<Candidate> {
-        let report = self.live(placement.node).filter(|report| report.fitness != Fitness::Blank)?;
+        let report =
+            self.live(placement.node).filter(|report| report.disk_state != DiskState::Blank)?;
         let removed_replica = base.removed_replica(placement.node);
-        let owed = removed_replica
+        let expected = removed_replica
             .map(|it| it.log_point)
             .or_else(|| watermarks(placement.node))
             .unwrap_or_default();
         let log_point = match report.sealed {
             Some((seal, log_point)) if base.admission_of(placement.node) == Some(seal) => log_point,
-            _ if report.fitness == Fitness::Trusted => owed,
+            _ if report.disk_state == DiskState::Trusted => expected,
             _ => report.log_point,
         };
         let among_last = !base.has_site(placement.site) && base.fallback.contains(&placement.node);
@@ -163,7 +166,9 @@ impl Proposer {
                 Age::Omitted
             }
             None if self.may_have_been_omitted(base, report) => Age::Omitted,
-            _ if log_point < owed && !mutants::active(Mutant::TrustOldCandidate) => Age::RolledBack,
+            _ if log_point < expected && !mutants::active(Mutant::TrustOldCandidate) => {
+                Age::RolledBack
+            }
             // A damaged member may have lost entries beyond its watermark, and nothing would show
             // it.
             None if report.damaged => Age::RolledBack,
@@ -181,11 +186,11 @@ impl Proposer {
     /// is connected and trusted, unless the group needs both sites and so may be stopped by a cut
     /// link.
     pub fn promoted_images(&self, watermarks: Watermarks) -> [Vec<PromotedImage>; 2] {
-        let is_well = |node| self.live(node).is_some_and(|it| it.fitness == Fitness::Trusted);
-        let is_troubled = |config: &&Config| {
+        let is_well = |node| self.live(node).is_some_and(|it| it.disk_state == DiskState::Trusted);
+        let has_member_reported_fault = |config: &&Config| {
             config.is_crossed() || !config.members.iter().all(|it| is_well(it.node))
         };
-        let Some(base) = self.active_config.as_ref().filter(is_troubled) else {
+        let Some(base) = self.active_config.as_ref().filter(has_member_reported_fault) else {
             return Default::default();
         };
         let describe = |candidate: Candidate| {
@@ -201,17 +206,17 @@ impl Proposer {
             .map(|site| self.candidates(base, site, watermarks).into_iter().map(describe).collect())
     }
 
-    /// Gives `next` one [`RemovedReplica`] for each absent copy. Whatever any member has committed
-    /// is durable at the copies that now leave, unless they were omitted. A member that learns of
-    /// an omission after its report refuses the proposal.
+    /// Gives `next` one [`RemovedReplica`] for each absent replica. Whatever any member has
+    /// committed is durable at the replicas that now leave, unless they were omitted. A member that
+    /// learns of an omission after its report refuses the proposal.
     pub(super) fn note_removed_replicas(&self, next: &mut Config, context: &StepContext) {
         let removed_replica = |placement: &Placement| {
             next.removed_replica(placement.node).copied().unwrap_or_else(|| {
                 let knows = |it: &Report| {
-                    it.placement.shard == placement.shard && it.fitness == Fitness::Trusted
+                    it.placement.shard == placement.shard && it.disk_state == DiskState::Trusted
                 };
                 let told =
-                    self.members_present().filter(|(_, it)| knows(it)).map(|(_, it)| it.log_point);
+                    self.members_in_term().filter(|(_, it)| knows(it)).map(|(_, it)| it.log_point);
                 let log_point =
                     told.chain((context.watermarks)(placement.node)).max().unwrap_or_default();
                 let mut kept = next.members_of(placement.shard).filter_map(|it| self.live(it.node));
@@ -228,7 +233,7 @@ impl Proposer {
         next.removed_replicas = next.absent.iter().map(removed_replica).collect();
     }
 
-    /// The report of a copy that is connected now, whichever term it has promised.
+    /// The report of a replica that is connected now, whichever term it has promised.
     pub(super) fn live(&self, node: NodeId) -> Option<&Report> {
         self.replicas.get(node).filter(|it| it.live).map(|record| &record.report)
     }

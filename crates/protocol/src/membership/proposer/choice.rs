@@ -7,9 +7,10 @@
 //! Any choice made here is safe, provided that each shard keeps a trusted member, and that the
 //! members kept are a quorum.
 
-use crate::membership::{Fitness, Report};
+use crate::membership::Report;
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, Seal};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{NodeId, Site};
 use crate::types::layout::Placement;
 use crate::types::status::Rule;
@@ -92,8 +93,9 @@ fn with_quorum(
     Some(choice)
 }
 
-/// For each site, the members that would remain if it won every dispute. The preferred site comes
-/// first, and a site that could not go on is left out.
+/// For each site, the members that would remain if it won every dispute, which is a pair of members
+/// of which one suspects the other. The preferred site comes first, and a site that could not go on
+/// is left out.
 fn possible_winners(
     config: &Config,
     able: &[(Placement, &Report)],
@@ -163,8 +165,9 @@ fn cross_sites(
 }
 
 fn is_trusted(able: &[(Placement, &Report)], node: NodeId) -> bool {
-    able.iter()
-        .any(|(placement, report)| placement.node == node && report.fitness == Fitness::Trusted)
+    able.iter().any(|(placement, report)| {
+        placement.node == node && report.disk_state == DiskState::Trusted
+    })
 }
 
 /// Drops one member of each pair in which one suspects the other, sparing the site `winner`.

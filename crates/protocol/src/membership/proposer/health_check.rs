@@ -1,9 +1,9 @@
 //! The health check that comes before any removal of members.
 //!
-//! A copy answers a health check only after a write to its disk, so no group is left to a copy
-//! whose disk has hung. The witness waits for every member that is connected, but only briefly for
-//! one that another member suspects. After a split, that short wait is the time that the preferred
-//! site has to answer before the other site wins.
+//! A replica answers a health check only after a write to its disk, so no group is left to a
+//! replica whose disk has hung. The witness waits for every member that is connected, but only
+//! briefly for one that another member suspects. After a split, that short wait is the time that
+//! the preferred site has to answer before the other site wins.
 
 use super::choice::{self, Choice};
 use super::{Phase, Proposer, StepContext, Timeout};
@@ -17,7 +17,9 @@ use crate::types::status::Rule;
 impl Proposer {
     pub(super) fn start_health_check(&mut self) {
         self.health_check.0 += 1;
-        self.phase = Phase::Checking;
+        if self.phase != Phase::Preparing {
+            self.phase = Phase::Checking;
+        }
     }
 
     /// Whether `report` is the first from a member's new incarnation, so that the health check must
@@ -28,7 +30,8 @@ impl Proposer {
         let is_awaited = match &self.phase {
             Phase::Checking => true,
             Phase::Proposed(proposal, rule) => proposal.has(node) && *rule != Rule::Promotion,
-            Phase::Preparing | Phase::Stable => false,
+            Phase::Preparing => self.rechecking.is_some(),
+            Phase::Stable => false,
         };
         is_awaited
             && self
@@ -42,10 +45,12 @@ impl Proposer {
             && !mutants::active(Mutant::PollAcrossRestart)
     }
 
+    /// Once the awaited members have answered, proposes a configuration of those that can go on, or
+    /// returns to `Stable`.
     pub(super) fn follow_health_check(&mut self, context: &StepContext) {
         let answered = |report: &Report| report.answered == self.health_check;
         let suspected =
-            |node| self.members_present().any(|(_, r)| answered(r) && r.suspects.contains(&node));
+            |node| self.members_in_term().any(|(_, r)| answered(r) && r.suspects.contains(&node));
         let excused = |node| match context.timeout {
             Timeout::None => false,
             Timeout::Grace => suspected(node),
@@ -54,11 +59,11 @@ impl Proposer {
         let mut members =
             self.active_config.iter().flat_map(|config| &config.members).map(|s| s.node);
         let awaited = |node| (context.connected)(node) && !excused(node);
-        if members.any(|node| !self.present(node).is_some_and(answered) && awaited(node)) {
+        if members.any(|node| !self.report_in_term(node).is_some_and(answered) && awaited(node)) {
             return;
         }
         let choice = self.choose(answered).filter(|choice| {
-            self.is_troubled()
+            self.has_member_reported_fault()
                 && self.is_worth_proposing(choice)
                 && self.promises_cover(&choice.members, answered)
         });
@@ -80,7 +85,7 @@ impl Proposer {
             }
             // If no change can help, wait for the timeout, or health checks would follow one
             // another without pause.
-            _ if self.is_troubled() && context.timeout == Timeout::None => {}
+            _ if self.has_member_reported_fault() && context.timeout == Timeout::None => {}
             _ => self.phase = Phase::Stable,
         }
     }
@@ -88,15 +93,17 @@ impl Proposer {
     /// Whether nothing is wrong except that `site` is leaving, and its hosts will have no stale
     /// caches.
     fn exits_cleanly(&self, base: &Config, site: Site) -> bool {
-        let reports = || base.members.iter().map(|placement| self.present(placement.node));
+        let reports = || base.members.iter().map(|placement| self.report_in_term(placement.node));
         reports().all(|it| {
             it.is_some_and(|it| it.answered == self.health_check && it.suspects.is_empty())
         }) && reports().flatten().any(|it| it.placement.site == site && it.clean_exit)
     }
 
-    pub(super) fn is_troubled(&self) -> bool {
+    /// Whether some member reports that it is out, suspects another, is leaving, or has accepted a
+    /// proposal that is not active.
+    pub(super) fn has_member_reported_fault(&self) -> bool {
         let Some(active_config) = &self.active_config else { return false };
-        self.members_present().any(|(_, report)| {
+        self.members_in_term().any(|(_, report)| {
             report.active_config_id() == Some(active_config.id)
                 && (report.is_out() || !report.is_fully_connected() || report.accepted.is_some())
         })
@@ -105,14 +112,14 @@ impl Proposer {
     /// Whether `choice` needs a proposal. The same members are proposed again only if one of them
     /// has accepted a dropped proposal, since it commits nothing until a newer one is active.
     pub(super) fn is_worth_proposing(&self, choice: &Choice) -> bool {
-        choice.rule != Rule::Reissue || self.members_present().any(|(_, r)| r.accepted.is_some())
+        choice.rule != Rule::Reissue || self.members_in_term().any(|(_, r)| r.accepted.is_some())
     }
 
     pub(super) fn choose(&self, counts: impl Fn(&Report) -> bool) -> Option<Choice> {
         let active_config = self.active_config.as_ref()?;
         let current = |report: &&Report| report.active_config_id() == Some(active_config.id);
         choice::choose(active_config, |node| {
-            self.present(node).filter(current).filter(|r| counts(r))
+            self.report_in_term(node).filter(current).filter(|r| counts(r))
         })
     }
 }

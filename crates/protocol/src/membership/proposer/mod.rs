@@ -1,6 +1,6 @@
 //! A witness's side of membership, for one group: the Paxos proposer.
 //!
-//! A [`Proposer`] keeps each copy's latest [`Report`], and moves between four phases as they
+//! A [`Proposer`] keeps each replica's latest [`Report`], and moves between four phases as they
 //! change:
 //!
 //! ```text
@@ -13,6 +13,7 @@
 //!                                       └───────────────────────────────┘
 //! ```
 //!
+//! A term that may replace another witness's runs a health check before it leaves `Preparing`.
 //! A health check that finds nothing to propose returns to `Stable`. A new term, or news of a newer
 //! configuration, leads back to `Preparing` from any phase.
 //!
@@ -30,7 +31,7 @@ mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Announcement, HealthCheck, Report};
-use crate::types::config::{Config, LogPoint, Term};
+use crate::types::config::{Config, ConfigId, LogPoint, Term};
 use crate::types::ids::{Incarnation, NodeId, WitnessId};
 use crate::types::status::Rule;
 use crate::types::time::WallTime;
@@ -92,7 +93,10 @@ pub struct Proposer {
     admissions_held: bool,
     /// Whether a member has promised another witness a higher term, and no member has reported to
     /// this witness since.
-    deposed: bool,
+    superseded: bool,
+    /// Set while `Preparing` waits for the answers to `health_check`. It holds the proposal that the
+    /// promises showed when that check began, if any.
+    rechecking: Option<Option<ConfigId>>,
     health_check: HealthCheck,
     /// The epoch of the last configuration proposed in this term.
     epoch: u32,
@@ -129,7 +133,7 @@ impl Proposer {
     pub fn awaited(&self) -> Option<(Term, HealthCheck, u32)> {
         let waiting = matches!(self.phase, Phase::Checking | Phase::Proposed(..));
         self.term
-            .filter(|_| waiting && !self.deposed)
+            .filter(|_| waiting && !self.superseded)
             .map(|term| (term, self.health_check, self.epoch))
     }
 
@@ -143,12 +147,12 @@ impl Proposer {
     }
 
     /// Notes the term that a member has promised. If that is a higher term of another witness, this
-    /// one stops deciding, so that the remaining copies turn to the other too.
+    /// one stops deciding, so that the remaining replicas turn to the other too.
     pub fn learn_promise(&mut self, node: NodeId, promised: Option<Term>) {
         let (Some(ours), Some(theirs)) = (self.term, promised) else { return };
         if theirs > ours && theirs.witness != ours.witness {
             self.lose(node);
-            self.deposed = true;
+            self.superseded = true;
         }
     }
 
@@ -170,16 +174,14 @@ impl Proposer {
         {
             accepted.share_with(Some(proposal));
         }
-        self.deposed &= !self.active_config.as_ref().is_some_and(|config| config.has(node));
+        self.superseded &= !self.active_config.as_ref().is_some_and(|config| config.has(node));
         if self.is_outdated_by(&report) {
             self.start_health_check();
         }
+        let is_in_term = report.promised.is_some() && report.promised == self.term;
         let old = self.replicas.get_mut(node);
         let mut promises = old.map(|old| std::mem::take(&mut old.promises)).unwrap_or_default();
-        if report.promised.is_some()
-            && report.promised == self.term
-            && !promises.contains(&report.incarnation)
-        {
+        if is_in_term && !promises.contains(&report.incarnation) {
             promises.insert(0, report.incarnation);
             promises.truncate(PROMISES_KEPT);
         }
@@ -196,14 +198,14 @@ impl Proposer {
     /// Advances as far as the reports allow. If a configuration became active, returns why it was
     /// chosen.
     pub fn step(&mut self, context: &StepContext) -> Option<Rule> {
-        if self.deposed {
+        if self.superseded {
             return None;
         }
         if self.needs_term(context) {
             self.start_term(context);
         }
         let enacted = match &self.phase {
-            Phase::Preparing => self.count_promises(),
+            Phase::Preparing => self.count_promises(context),
             Phase::Proposed(..) => self.follow_proposal(context),
             Phase::Checking => {
                 self.follow_health_check(context);
@@ -224,23 +226,24 @@ impl Proposer {
         connected: &dyn Fn(NodeId) -> bool,
     ) -> Option<Announcement> {
         let proposal = match &self.phase {
-            Phase::Proposed(proposal, _) if !self.deposed => Some(proposal.clone()),
+            Phase::Proposed(proposal, _) if !self.superseded => Some(proposal.clone()),
             _ => None,
         };
         Some(Announcement {
             term: self.term?,
             hears_all: self.hears_all(connected),
             active_config: self.active_config.clone(),
-            decides: self.decides() && self.present(node).is_some(),
+            decides: self.decides() && self.report_in_term(node).is_some(),
             health_check: self.health_check,
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
             group_backlog: self.group_backlog(node),
             watermark: None,
+            inherits: self.inheriting(),
             proposal,
         })
     }
 
-    /// The copies that should be sent announcements.
+    /// The replicas that should be sent announcements.
     pub fn audience(&self) -> SmallVec<NodeId, 8> {
         let placements =
             self.active_config.iter().flat_map(Config::placements).map(|placement| placement.node);
@@ -259,13 +262,15 @@ impl Proposer {
                 .any(|placement| placement.node == node)
     }
 
+    /// Whether this witness can decide: its term has the promises that it needs, and no other has
+    /// superseded it.
     pub fn decides(&self) -> bool {
-        !self.deposed
+        !self.superseded
             && !matches!(self.phase, Phase::Preparing | Phase::Proposed(_, Rule::Promotion))
     }
 
     /// The report of `node`, if it is connected now and has promised this term.
-    fn present(&self, node: NodeId) -> Option<&Report> {
+    fn report_in_term(&self, node: NodeId) -> Option<&Report> {
         self.live(node).filter(|report| report.promised == self.term)
     }
 
@@ -276,8 +281,8 @@ impl Proposer {
             .all(|placement| connected(placement.node))
     }
 
-    fn members_present(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+    fn members_in_term(&self) -> impl Iterator<Item = (NodeId, &Report)> {
         let members = self.active_config.iter().flat_map(|config| &config.members);
-        members.filter_map(|placement| Some((placement.node, self.present(placement.node)?)))
+        members.filter_map(|placement| Some((placement.node, self.report_in_term(placement.node)?)))
     }
 }

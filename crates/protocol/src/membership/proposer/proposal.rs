@@ -2,18 +2,41 @@
 
 use super::{Phase, Proposer, StepContext, Timeout};
 use crate::membership::Report;
+use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, ConfigId};
 use crate::types::ids::NodeId;
 use crate::types::status::Rule;
 
 impl Proposer {
     pub(super) fn propose(&mut self, mut config: Config, rule: Rule, context: &StepContext) {
+        if rule != Rule::Promotion {
+            self.assert_may_propose(&config);
+        }
         self.epoch += 1;
         let term = self.term.expect("a proposal without a term");
         config.id = ConfigId { timeline: config.id.timeline, term, epoch: self.epoch };
+        let incarnation = |node| Some((node, self.replicas.get(node)?.report.incarnation));
+        config.proposed_to = config.members.iter().filter_map(|it| incarnation(it.node)).collect();
         config.note_exposure(context.wall);
         self.note_removed_replicas(&mut config, context);
         self.phase = Phase::Proposed(config, rule);
+    }
+
+    /// Asserts the rules for every proposal but a promotion. They compare `next` with the active
+    /// configuration and the reports as this witness has them, so they hold even if those are false.
+    fn assert_may_propose(&self, next: &Config) {
+        assert!(self.decides(), "a witness proposes only in a term that has its promises");
+        let base = self.active_config.as_ref().expect("a proposal follows an active configuration");
+        assert_eq!(next.id.timeline, base.id.timeline, "only a promotion starts a timeline");
+        assert!(
+            base.is_covered_by(&base.members, |member| next.has(member.node)),
+            "a proposal keeps a member of every shard"
+        );
+        let counts = |node| next.has(node) || self.report_in_term(node).is_some_and(Report::is_out);
+        assert!(
+            base.could_go_on_with(counts) || mutants::active(Mutant::LoneSurvivorOfFour),
+            "the members that a proposal keeps, with those that know they are out, are a quorum"
+        );
     }
 
     pub(super) fn follow_proposal(&mut self, context: &StepContext) -> Option<Rule> {
@@ -24,7 +47,7 @@ impl Proposer {
             (self.phase, self.has_decided) = (Phase::Stable, true);
             return Some(rule);
         }
-        let gone = |node| match self.present(node) {
+        let gone = |node| match self.report_in_term(node) {
             Some(report) => self.has_backed_out(node, report, proposal),
             None => rule != Rule::Promotion || !(context.connected)(node),
         };
@@ -37,19 +60,24 @@ impl Proposer {
         None
     }
 
-    /// Whether a member will never accept `proposal`: its disk has turned out to be old, it knows
-    /// of an omission, or it is a source whose log has grown since the seal.
+    /// Whether a member will never accept `proposal`: it has restarted, its disk has turned out to
+    /// be old, it knows of an omission, or it is a source whose log has grown since the seal.
     fn has_backed_out(&self, node: NodeId, report: &Report, proposal: &Config) -> bool {
+        if report.accepted_id() == Some(proposal.id) {
+            return false;
+        }
+        if !proposal.is_proposed_to(node, report.incarnation) {
+            return true;
+        }
         let Some(base) =
             self.active_config.as_ref().filter(|base| base.id.timeline == proposal.id.timeline)
         else {
             return false;
         };
         let mut joiners = proposal.joiners_of(node, base);
-        report.accepted_id() != Some(proposal.id)
-            && ((base.has(node) && report.is_out())
-                || !report.omissions.allow(base, proposal, report.placement.shard)
-                || !report.omissions.are_recorded_in(proposal)
-                || joiners.any(|j| !report.joiners.contains(&(j, proposal.admission_of(j)))))
+        (base.has(node) && report.is_out())
+            || !report.omissions.allow(base, proposal, report.placement.shard)
+            || !report.omissions.are_recorded_in(proposal)
+            || joiners.any(|j| !report.joiners.contains(&(j, proposal.admission_of(j))))
     }
 }

@@ -4,16 +4,17 @@
 use std::collections::BTreeSet;
 
 use super::{Phase, Proposer, StepContext, choice};
-use crate::membership::{Fitness, GroupBacklog, Report};
+use crate::membership::{GroupBacklog, Report};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, Seal};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::NodeId;
 use crate::types::layout::Placement;
 use crate::types::status::Rule;
 
 impl Proposer {
     pub(super) fn look_for_change(&mut self, context: &StepContext) {
-        if self.is_troubled() {
+        if self.has_member_reported_fault() {
             // A health check costs every member a disk write, so start one only if a change could
             // follow.
             if self.choose(|_| true).is_some_and(|choice| self.is_worth_proposing(&choice)) {
@@ -42,16 +43,16 @@ impl Proposer {
         };
         let open = matches!(self.phase, Phase::Stable | Phase::Proposed(_, Rule::Admission))
             && !self.admissions_held
-            && !(self.phase == Phase::Stable && self.is_troubled());
+            && !(self.phase == Phase::Stable && self.has_member_reported_fault());
         let current =
             |(_, report): &(NodeId, &Report)| report.active_config_id() == Some(active_config.id);
-        if !open || self.members_present().filter(current).count() < active_config.members.len() {
+        if !open || self.members_in_term().filter(current).count() < active_config.members.len() {
             return Vec::new();
         }
-        let offers = self.members_present().flat_map(|(source, report)| {
+        let offers = self.members_in_term().flat_map(|(source, report)| {
             report.joiners.iter().filter_map(move |(joiner, seal)| {
                 let placement =
-                    self.present(*joiner).filter(|it| it.is_fully_connected())?.placement;
+                    self.report_in_term(*joiner).filter(|it| it.is_fully_connected())?.placement;
                 let fed = !active_config.has(*joiner)
                     && active_config.source_of(placement) == Some(source);
                 fed.then_some((placement, *seal))
@@ -63,25 +64,25 @@ impl Proposer {
     /// Whether the site that is out may still have an image of every shard from the moment when it
     /// left. Once one of those is known to be gone, the other shards need not wait for it.
     ///
-    /// A copy that was empty when it joined may not have reported since. So its report shows that
-    /// an image is gone only if it was made under `config`.
+    /// A replica that was empty when it joined may not have reported since. So its report shows
+    /// that an image is gone only if it was made under `config`.
     pub(super) fn has_ordered_image(&self, config: &Config) -> bool {
         let current = |node| self.live(node).filter(|it| it.active_config_id() == Some(config.id));
-        let is_empty = |node| current(node).is_some_and(|it| it.fitness == Fitness::Blank);
+        let is_empty = |node| current(node).is_some_and(|it| it.disk_state == DiskState::Blank);
         let has_image = |placement: Placement| {
             config.fallback.contains(&placement.node) && !is_empty(placement.node)
         };
         config.is_covered_by(&config.absent, has_image) && !mutants::active(Mutant::AdmitPartOfSite)
     }
 
-    /// The backlog of the whole group, to send to `member`. A shard needs only one copy at the
+    /// The backlog of the whole group, to send to `member`. A shard needs only one replica at the
     /// absent site, so its smallest backlog counts.
     pub(super) fn group_backlog(&self, member: NodeId) -> Option<GroupBacklog> {
         let active_config = self
             .active_config
             .as_ref()
             .filter(|it| it.has(member) && self.has_ordered_image(it))?;
-        let backlog = |placement: Placement| self.present(placement.node)?.backlog;
+        let backlog = |placement: Placement| self.report_in_term(placement.node)?.backlog;
         active_config.members.iter().copied().find_map(backlog)?;
         let shards: BTreeSet<_> =
             active_config.members.iter().map(|placement| placement.shard).collect();
@@ -92,17 +93,18 @@ impl Proposer {
     /// The next step towards the target layout, if every member is trusted and reports the same
     /// target.
     fn rearrangement(&self, base: &Config) -> Option<(Config, Rule)> {
-        let target = self.present(base.members.first()?.node)?.target.as_ref()?;
-        let current = |node| self.present(node).filter(|it| it.active_config_id() == Some(base.id));
+        let target = self.report_in_term(base.members.first()?.node)?.target.as_ref()?;
+        let current =
+            |node| self.report_in_term(node).filter(|it| it.active_config_id() == Some(base.id));
         let agrees = |it: &Report| {
-            it.fitness == Fitness::Trusted
+            it.disk_state == DiskState::Trusted
                 && !it.omissions.may_be_omitted
                 && it.target.as_ref() == Some(target)
         };
         let agreed =
             base.members.iter().all(|placement| current(placement.node).is_some_and(agrees));
         let founds =
-            |placement, it: &Report| it.placement == placement && it.fitness == Fitness::Blank;
+            |placement, it: &Report| it.placement == placement && it.disk_state == DiskState::Blank;
         let founder = |placement: Placement| {
             current(placement.node)
                 .is_some_and(|it| founds(placement, it) && it.is_fully_connected())

@@ -3,25 +3,26 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::membership::Fitness;
 use crate::mutants::{self, Mutant};
 use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
 use crate::node::view::OpenView;
 use crate::types::config::{Config, ExposedShard};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{Peer, ShardIndex, Site};
 use crate::types::layout::WhenStale;
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
+use crate::util::tables::SmallVec;
 use crate::wire::message::{MemberState, Preference, QuorumState, Route};
 
-/// How long a copy that reaches neither its peers nor a witness keeps hosts waiting before it
+/// How long a replica that reaches neither its peers nor a witness keeps hosts waiting before it
 /// closes its route.
-const ISOLATION: Duration = Duration::from_secs(1);
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
-    /// Whether this copy may serve now. It is checked after a request has arrived, and before the
-    /// request is numbered or read.
+    /// Whether this replica may serve now. It is checked after a request has arrived, and before
+    /// the request is numbered or read.
     pub(super) fn may_serve(&self, cx: &Cx) -> bool {
         // A message that has not been reconciled yet may have revoked a lease.
         !self.needs_reconcile && self.holds_leases(cx)
@@ -31,33 +32,38 @@ impl Replica {
         let ignore = mutants::active(Mutant::IgnoreLeases);
         let leased = |peer| cx.shared.connections.holds_lease(cx.now, peer) || ignore;
         cx.membership()
-            .is_some_and(|config| self.is_backed(config, cx.durable.placement.shard, leased))
+            .is_some_and(|config| self.has_needed_peers(config, cx.durable.placement.shard, leased))
     }
 
-    /// Whether this copy is trusted and in an established view, and `behind` holds for every peer
-    /// whose lease it needs.
-    fn is_backed(&self, config: &Config, shard: ShardIndex, behind: impl Fn(Peer) -> bool) -> bool {
-        self.trust == Fitness::Trusted
-            && self.view.as_ref().is_some_and(OpenView::is_established)
-            && self.participants(config).all(|peer| behind(peer.id()))
-            && self.is_seen_from_outside(config, shard, behind)
-    }
-
-    /// Whether `behind` holds for the peers outside this site whose leases the shard needs.
-    ///
-    /// A shard whose members all lie in one site needs a lease from the witness or the other site's
-    /// copy of the shard, so that a promotion stops it. If its site lacks some other shard, it
-    /// needs one from any node across the link as well, since each site would otherwise serve its
-    /// own part of the group through a split.
-    fn is_seen_from_outside(
+    /// Whether this replica is trusted and in an established view, and `is_available` holds for
+    /// every peer whose lease it needs.
+    fn has_needed_peers(
         &self,
         config: &Config,
         shard: ShardIndex,
-        behind: impl Fn(Peer) -> bool,
+        is_available: impl Fn(Peer) -> bool,
+    ) -> bool {
+        self.disk_state == DiskState::Trusted
+            && self.view.as_ref().is_some_and(OpenView::is_established)
+            && self.participants(config).all(|peer| is_available(peer.id()))
+            && self.has_needed_outside_peers(config, shard, is_available)
+    }
+
+    /// Whether `is_available` holds for the peers outside this site whose leases the shard needs.
+    ///
+    /// A shard whose members all lie in one site needs a lease from the witness or the other site's
+    /// replica of the shard, so that a promotion stops it. If its site lacks some other shard, it
+    /// needs one from any node across the link as well, since each site would otherwise serve its
+    /// own part of the group through a split.
+    fn has_needed_outside_peers(
+        &self,
+        config: &Config,
+        shard: ShardIndex,
+        is_available: impl Fn(Peer) -> bool,
     ) -> bool {
         let Some(&ExposedShard { site, .. }) = config.exposure_of(shard) else { return true };
         if config.is_crossed() && !mutants::active(Mutant::ServeCrossedInSplit) {
-            let is_linked = self.other_site(site).any(&behind);
+            let is_linked = self.other_site(site).any(&is_available);
             if !is_linked || mutants::active(Mutant::ServeCrossedAfterPromotion) {
                 return is_linked;
             }
@@ -67,16 +73,33 @@ impl Replica {
             .announcement_on(config)
             .map(|announcement| announcement.term.witness);
         let mut outsiders = self.peers.iter().filter(|peer| peer.placement.site != site);
-        witness.is_some_and(|witness| behind(Peer::Witness(witness)))
+        witness.is_some_and(|witness| is_available(Peer::Witness(witness)))
             || outsiders.any(|peer| {
-                peer.member_state(config) == Some(MemberState::Out) && behind(peer.id())
+                peer.member_state(config) == Some(MemberState::Out) && is_available(peer.id())
             })
             || mutants::active(Mutant::ServeIsolated)
     }
 
+    /// Lets a write go on once a node at the other site has answered a heartbeat that was sent after
+    /// the write arrived, as Raft's ReadIndex does for reads. On their leases alone, both sites of a
+    /// group that needs both would take writes for a while after a cut.
+    pub(super) fn confirm_writes(&mut self, cx: &mut Cx) {
+        if !self.view.as_ref().is_some_and(OpenView::has_unconfirmed_writes) {
+            return;
+        }
+        let peers: SmallVec<_> = self.other_site(cx.durable.placement.site).collect();
+        let Some(view) = &mut self.view else { return };
+        let connections = &mut cx.shared.connections;
+        view.confirm_writes(|arrived| peers.iter().any(|it| connections.has_echoed(*it, arrived)));
+        if view.has_unconfirmed_writes() {
+            peers.iter().for_each(|peer| connections.request_echo(cx.now, *peer));
+            cx.shared.awaiting_echo.push(cx.group);
+        }
+    }
+
     pub(super) fn update_routes(&mut self, cx: &mut Cx) {
         let route = self.route(cx);
-        self.routes = Site::BOTH.map(|site| match is_barred(cx.durable, site) {
+        self.routes = Site::BOTH.map(|site| match refuses_hosts_at(cx.durable, site) {
             true => Route::Closed,
             false => route,
         });
@@ -84,12 +107,13 @@ impl Replica {
     }
 
     fn route(&mut self, cx: &mut Cx) -> Route {
-        let Some(config) = cx.membership().filter(|_| self.trust != Fitness::Doubtful) else {
+        let Some(config) = cx.membership().filter(|_| self.disk_state != DiskState::NeedsPromotion)
+        else {
             return Route::Closed;
         };
         let up = |peer| cx.shared.connections.is_up(peer);
         let shard = cx.durable.placement.shard;
-        let backed = self.is_backed(config, shard, up);
+        let is_open = self.has_needed_peers(config, shard, up);
         let preference =
             match config.site_leader(shard, cx.durable.placement.site) == Some(cx.shared.id) {
                 _ if cx.shared.space.nearly_full => Preference::NearlyFull,
@@ -99,16 +123,16 @@ impl Replica {
         let may_omit = usize::from(cx.durable.quorum() == QuorumState::AllButOne);
         // No witness can help a group that needs both sites while they are cut apart.
         let is_cut = config.is_crossed() && !self.other_site(cx.durable.placement.site).any(up);
-        let hopeful = (cx.shared.reaches_a_witness() && !is_cut)
+        let may_open_soon = (cx.shared.reaches_a_witness() && !is_cut)
             || (self.proposer_client.is_confirmed()
                 && self.peers.unreachable(cx, config).len() <= may_omit
-                && self.is_seen_from_outside(config, shard, up));
-        if backed || hopeful {
+                && self.has_needed_outside_peers(config, shard, up));
+        if is_open || may_open_soon {
             self.isolated_since = None;
-            return if backed { Route::Open(preference) } else { Route::Soon };
+            return if is_open { Route::Open(preference) } else { Route::Soon };
         }
         let since = *self.isolated_since.get_or_insert(cx.now);
-        match cx.has_passed(since.max(cx.shared.connections.awake_since()) + ISOLATION) {
+        match cx.has_passed(since.max(cx.shared.connections.awake_since()) + ISOLATION_TIMEOUT) {
             true => Route::Closed,
             false => Route::Soon,
         }
@@ -153,14 +177,14 @@ impl Replica {
                 passes: scrub.passes,
                 last_pass: scrub.last_pass,
             }),
-            unvouched: self.self_vouched,
+            self_vouched: self.self_vouched,
             repaired_bytes: self.repaired_bytes,
         }
     }
 
     fn state(&self, now: Instant, durable: &DurableReplica, shared: &Shared) -> ReplicaState {
         let Some(config) = durable.acceptor.membership() else { return ReplicaState::Out };
-        if self.is_backed(config, durable.placement.shard, |peer| {
+        if self.has_needed_peers(config, durable.placement.shard, |peer| {
             shared.connections.holds_lease(now, peer)
         }) {
             return ReplicaState::Serving;
@@ -171,10 +195,10 @@ impl Replica {
         let absent: Vec<_> = absent.map(|peer| peer.placement.node).collect();
         let is_linked =
             self.other_site(durable.placement.site).any(|peer| shared.connections.is_up(peer));
-        ReplicaState::Waiting(match self.trust {
+        ReplicaState::Waiting(match self.disk_state {
             _ if shared.connections.is_withdrawn() => Wait::Disk,
-            Fitness::Doubtful => Wait::Promotion,
-            Fitness::Trusted if absent.is_empty() && config.is_crossed() && !is_linked => {
+            DiskState::NeedsPromotion => Wait::Promotion,
+            DiskState::Trusted if absent.is_empty() && config.is_crossed() && !is_linked => {
                 Wait::OtherSite
             }
             _ if absent.is_empty() || !self.proposer_client.is_confirmed() => Wait::Witness,
@@ -183,23 +207,27 @@ impl Replica {
     }
 }
 
-/// Whether the group's settings keep the hosts at `site` from using this copy.
-fn is_barred(durable: &DurableReplica, site: Site) -> bool {
+/// Whether the group's settings keep the hosts at `site` from using this replica.
+fn refuses_hosts_at(durable: &DurableReplica, site: Site) -> bool {
     // A site that is back with only some shards is still stale as a whole.
     let is_partial = |config: &Config| !config.is_whole_at(site) && !config.is_crossed();
     let is_stale =
         site != durable.placement.site || durable.acceptor.membership().is_some_and(is_partial);
-    is_held(durable, site) || (is_stale && durable.layout.when_stale == WhenStale::Refuse)
+    awaits_resume(durable, site) || (is_stale && durable.layout.when_stale == WhenStale::Refuse)
 }
 
-fn is_held(durable: &DurableReplica, site: Site) -> bool {
-    durable.acceptor.active_config.as_ref().is_some_and(|it| it.holds(site, durable.layout.resume))
+fn awaits_resume(durable: &DurableReplica, site: Site) -> bool {
+    durable
+        .acceptor
+        .active_config
+        .as_ref()
+        .is_some_and(|it| it.awaits_resume(site, durable.layout.resume))
 }
 
 /// Whether this site could leave without its hosts' caches going stale. Caches go stale when their
 /// hosts are shut out while others write. So it is enough that this site's hosts would be
-/// forwarded, or that the other site's are held.
+/// forwarded, or that the other site's wait for a manual resume.
 pub(super) fn may_exit_cleanly(durable: &DurableReplica) -> bool {
     durable.layout.when_stale == WhenStale::Forward
-        || is_held(durable, durable.placement.site.other())
+        || awaits_resume(durable, durable.placement.site.other())
 }

@@ -1,9 +1,10 @@
-//! The volatile state of one copy, which ties membership, views and resync together.
+//! The volatile state of one replica, which ties membership, views and resync together.
 //!
 //! Requests and acknowledgements take a short path through the open view. Any other event, such as
 //! an announcement, a peer's status or a lost connection, sets `needs_reconcile`. The replica then
-//! works out its whole position again from its current state, in `reconcile`, and sends whatever
-//! has changed. It serves nothing while that flag is set.
+//! works out again, in `reconcile`, whether it is trusted, which view it should be in and what it
+//! should report. It does that from its current state alone, and sends whatever has changed. It
+//! serves nothing while that flag is set.
 
 mod access;
 mod omission;
@@ -22,17 +23,17 @@ use super::resync::{Joiner, SourceQuery, Sources};
 use super::shared::{Caller, Cx, Shared};
 use super::view::{Damage, OpenView, ViewQuery};
 use crate::connections::Change;
-use crate::membership::Fitness;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::types::log::View;
+use crate::types::resync::Attempt;
 use crate::types::status::Exposure;
 use crate::types::store::Answer;
 use crate::types::time::{Instant, TICK};
 use crate::wire::message::{
-    Attempt, GroupMessage, MemberState, PeerStatus, Reply, ResyncMessage, Route, ViewMessage,
-    ViewNonce,
+    GroupMessage, MemberState, PeerStatus, Reply, ResyncMessage, Route, ViewMessage, ViewNonce,
 };
 
 /// Why a query was sent to the store, which decides who handles the answer.
@@ -40,40 +41,44 @@ pub(super) enum Purpose {
     Client(Caller, VolumeId),
     View(View, ViewQuery),
     Source(NodeId, Attempt, SourceQuery),
-    Survey(Attempt),
+    DigestCompare(Attempt),
     DivergedExport(Attempt),
 }
 
+/// The part of a replica's state that a restart loses. [`DurableReplica`] is the rest.
 pub(super) struct Replica {
     /// Whether something has happened that is not part of the steady flow of requests.
     needs_reconcile: bool,
     /// The journal record that must be durable before the next report to the witness.
     report_due: Option<Lsn>,
     peers: PeerReplicas,
-    /// Whether this copy's last report named a suspect.
+    /// Whether this replica's last report named a suspect.
     suspects_a_peer: bool,
     other_shards: OtherShards,
     proposer_client: ProposerClient,
     omission: Omission,
-    /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
-    trust: Fitness,
-    /// Whether that trust rests on nothing but the copy's own disk.
+    /// How far this replica's disk can be relied on. Only `trust.rs` changes it.
+    disk_state: DiskState,
+    /// Whether the replica is trusted with no evidence but its own disk: no watermark and no other
+    /// member's log.
     self_vouched: bool,
     view_nonce: ViewNonce,
     /// The status that was last sent to the peers.
     peer_status: Option<PeerStatus>,
     view: Option<OpenView>,
+    /// Whether the replica has left a view, and has yet to tell its peers.
     left_view_unannounced: bool,
-    /// Whether the tail that this run began with has yet to be applied by a view. A write is
-    /// answered before its commit is durable, so any write in that tail may have been acknowledged.
+    /// Whether the tail that this incarnation began with has yet to be applied by a view. A write
+    /// is answered before its commit is durable, so any write in that tail may have been
+    /// acknowledged.
     tail_in_doubt: bool,
-    /// A promotion that has been proposed to this copy, and when the copy first heard of it.
+    /// A promotion that has been proposed to this replica, and when the replica first heard of it.
     promotion: Option<(ConfigId, Instant)>,
-    /// The last proposal accepted in this run. The disk cannot have been swapped since.
+    /// The last proposal that this incarnation accepted. The disk cannot have been swapped since.
     accepted: Option<ConfigId>,
-    /// Since when this copy has had neither its peers nor a witness.
+    /// Since when this replica has had neither its peers nor a witness.
     isolated_since: Option<Instant>,
-    /// Whether the node is shutting down, and it is this copy's turn to say so.
+    /// Whether the node is shutting down, and it is this replica's turn to say so.
     shutting_down: bool,
     /// The route that is announced to the gateways of each site.
     routes: [Route; 2],
@@ -81,13 +86,13 @@ pub(super) struct Replica {
     joiner: Joiner,
     /// The damage that earlier views had no time to repair.
     unrepaired: Vec<Damage>,
-    /// Whether this copy may need another member's sectors, so that no member must be retired.
+    /// Whether this replica may need another member's sectors, so that no member must be retired.
     repairing: bool,
     repaired_bytes: u64,
 }
 
 impl Replica {
-    pub(super) fn new(shared: &mut Shared, shutting_down: bool) -> Replica {
+    pub(super) fn new(shared: &mut Shared, disk_state: DiskState, shutting_down: bool) -> Replica {
         Replica {
             needs_reconcile: true,
             report_due: None,
@@ -96,7 +101,7 @@ impl Replica {
             other_shards: OtherShards::default(),
             proposer_client: ProposerClient::new(),
             omission: Omission::default(),
-            trust: Fitness::Unvouched,
+            disk_state,
             self_vouched: false,
             view_nonce: shared.new_view_nonce(),
             peer_status: None,
@@ -125,6 +130,7 @@ impl Replica {
         self.request_reconcile();
     }
 
+    /// Does all the work that the events since the last call have made possible.
     pub(super) fn advance(&mut self, cx: &mut Cx) {
         self.needs_reconcile |= self.report_due.take_if(|lsn| cx.is_synced(*lsn)).is_some();
         loop {
@@ -139,19 +145,19 @@ impl Replica {
         }
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.durable);
-        self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+        self.proposer_client.report_progress(cx, self.disk_state == DiskState::Trusted, at_risk);
     }
 
     fn at_risk(&self, durable: &DurableReplica) -> Exposure {
         if self.tail_in_doubt {
             durable.at_risk.with_tail_of(&durable.log)
         } else {
-            durable.at_risk.total
+            durable.at_risk.total()
         }
     }
 
-    /// Works out the copy's position again from its current state, and sends any changes to its
-    /// peers, the witnesses and the gateways.
+    /// Takes every step of membership, views and resync that the current state allows, and sends
+    /// any changes to the peers, the witnesses and the gateways.
     fn reconcile(&mut self, cx: &mut Cx) {
         self.seek_confirmation(cx);
         self.seek_trust(cx);
@@ -159,7 +165,7 @@ impl Replica {
         self.choose_omission(cx);
         self.plan_resyncs(cx);
         self.leave_view_if_over(cx);
-        self.fence_omitted(cx);
+        self.wait_out_leases_of_omitted(cx);
         self.promise_view(cx);
         self.follow_proposal(cx);
         self.publish_peer_status(cx);
@@ -167,11 +173,29 @@ impl Replica {
         self.follow_witnesses(cx);
         self.report(cx);
         self.update_routes(cx);
+        self.assert_consistent_with(cx.durable);
+    }
+
+    /// Asserts that the running state agrees with the durable one.
+    fn assert_consistent_with(&self, durable: &DurableReplica) {
+        let recorded = durable.disk_state();
+        match self.disk_state {
+            DiskState::Trusted => assert_eq!(
+                recorded,
+                DiskState::Unverified,
+                "only a member with an undamaged log is trusted"
+            ),
+            DiskState::NeedsPromotion => {
+                assert!(recorded.is_member(), "only a member needs a promotion")
+            }
+            other => assert_eq!(other, recorded, "any other disk state is the one on the disk"),
+        }
+        assert!(self.view.is_none() || recorded.is_member(), "only a member is in a view");
     }
 
     fn plan_resyncs(&mut self, cx: &mut Cx) {
         let Some(config) = self.config_for_resync(cx) else { return self.sources.stop(cx) };
-        // With leases from the view's other members, this copy has every committed entry.
+        // With leases from the view's other members, this replica has every committed entry.
         let is_current = self.sources.is_frozen() || self.holds_leases(cx);
         let readmits = self.omission.member.filter(|_| is_current);
         self.sources.plan(
@@ -185,10 +209,13 @@ impl Replica {
 
     fn advance_view(&mut self, cx: &mut Cx) {
         let may_serve = self.may_serve(cx);
-        // A copy that has accepted a proposal commits nothing until a newer configuration is
+        if may_serve {
+            self.confirm_writes(cx);
+        }
+        // A replica that has accepted a proposal commits nothing until a newer configuration is
         // active.
-        let bound = cx.durable.acceptor.accepted.is_some();
-        let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
+        let has_accepted = cx.durable.acceptor.accepted.is_some();
+        let Some(view) = self.view.as_mut().filter(|_| !has_accepted) else { return };
         let was_established = view.is_established();
         let quorum = cx.durable.log.quorums().next();
         view.commit(cx, &self.peers);
@@ -197,7 +224,8 @@ impl Replica {
         self.tail_in_doubt &= !view.is_established();
         view.serve(cx, may_serve);
         view.repair_in_background(cx, |cx| {
-            self.unrepaired.pop().or_else(|| self.sources.next_unconfirmed(cx))
+            let urgent = self.unrepaired.pop().or_else(|| self.sources.next_unconfirmed(cx));
+            urgent.or_else(|| cx.durable.bad_sectors.next_unconfirmed())
         });
         let repairing = view.has_background_repair() || !self.unrepaired.is_empty();
         self.needs_reconcile |= std::mem::replace(&mut self.repairing, repairing) != repairing;
@@ -205,12 +233,9 @@ impl Replica {
             view.follow_layout(cx);
         }
         view.verify(cx, may_serve);
-        if may_serve && view.has_no_small_write_in_flight() && !cx.shared.writes.small.has_room() {
-            self.admit_writes(cx, Class::Small);
-        }
     }
 
-    /// Takes this shard's turn at the node's write window, or at its bulk window.
+    /// Takes this shard's turn at admitting writes of one class.
     pub(super) fn admit_writes(&mut self, cx: &mut Cx, class: Class) {
         if !self.may_serve(cx) {
             return cx.wake_at(cx.now + TICK);
@@ -243,16 +268,16 @@ impl Replica {
     }
 
     pub(super) fn handle_layout(&mut self, cx: &mut Cx) {
-        // The manager is told of a founding copy only once that copy is durable.
+        // The manager is told of a new group's replica only once that replica is durable.
         self.proposer_client.probe(cx);
-        self.meet_peers(cx);
+        self.refresh_peers(cx);
         self.sources.drop_unwanted(cx);
         if let Some(view) = &mut self.view {
             view.layout_changed();
         }
     }
 
-    pub(super) fn meet_peers(&mut self, cx: &mut Cx) {
+    pub(super) fn refresh_peers(&mut self, cx: &mut Cx) {
         for newcomer in self.peers.refresh(cx) {
             self.repeat_peer_status(cx, newcomer);
         }
@@ -262,7 +287,8 @@ impl Replica {
         self.is_redundant(cx.durable) && self.joiner.export_whole_image(cx)
     }
 
-    /// Whether the copy has lost its placement, and the witness agrees that the group has no use for it.
+    /// Whether the replica has lost its placement, and the witness agrees that the group has no use
+    /// for it.
     fn is_redundant(&self, durable: &DurableReplica) -> bool {
         let (me, active_config) = (durable.placement, durable.acceptor.active_config.as_ref());
         let unneeded = |config: &Config| {
@@ -278,8 +304,8 @@ impl Replica {
         durable.layout.placement_of(me.node) != Some(me) && active_config.is_some_and(unneeded)
     }
 
-    /// Whether a node that is shutting down should wait for this copy's handover. It should only if
-    /// a witness can decide and another member can take over.
+    /// Whether a node that is shutting down should wait for this replica's handover. It should only
+    /// if a witness can decide and another member can take over.
     pub(super) fn awaits_handover(&self, durable: &DurableReplica) -> bool {
         durable.acceptor.membership().is_some_and(|config| {
             let staying = |peer: &PeerReplica| {
@@ -290,12 +316,12 @@ impl Replica {
         })
     }
 
-    /// Closes the copy's view, resyncs, connections and routes, just before it is dropped.
-    pub(super) fn dissolve(&mut self, cx: &mut Cx) {
+    /// Closes the replica's view, resyncs, connections and routes, just before it is dropped.
+    pub(super) fn close(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
         self.other_shards.connect(cx, false);
-        self.peers.part_with(cx, |_| true);
+        self.peers.remove_where(cx, |_| true);
         cx.shared.announce_routes(cx.group, |_| Route::Closed);
     }
 
@@ -303,7 +329,7 @@ impl Replica {
     pub(super) fn handle_change(&mut self, cx: &mut Cx, change: Change) -> bool {
         match change {
             Change::Up(Peer::Witness(_)) => self.proposer_client.repeat_progress(),
-            Change::Down(Peer::Witness(witness)) => self.proposer_client.lose(witness),
+            Change::Down(Peer::Witness(witness)) => self.proposer_client.handle_disconnect(witness),
             Change::Up(Peer::Node(node)) if self.peers.get(node).is_some() => {
                 self.proposer_client.note_reconnection(node);
                 self.repeat_peer_status(cx, node);
@@ -312,8 +338,8 @@ impl Replica {
                 if self.other_shards.has(node) && self.peers.get(node).is_none() => {}
             Change::Down(Peer::Node(node)) => {
                 let Some(peer) = self.peers.get_mut(node) else { return false };
-                peer.lose();
-                self.sources.lose(cx, node);
+                peer.handle_disconnect();
+                self.sources.stop_attempt(cx, node);
                 let is_member = cx.membership().is_some_and(|config| config.has(node));
                 if is_member && self.omission.member != Some(node) {
                     self.leave_view(cx);
@@ -381,9 +407,9 @@ impl Replica {
                     self.handle_readmission(cx, seal);
                 }
                 message @ (ResyncMessage::Begin { .. }
-                | ResyncMessage::AskRoom
+                | ResyncMessage::AskFreeSpace
                 | ResyncMessage::Deleted(_)
-                | ResyncMessage::Survey { .. }
+                | ResyncMessage::AskDigests { .. }
                 | ResyncMessage::Chunk { .. }
                 | ResyncMessage::Seal(..)) => {
                     self.joiner.handle_message(cx, from, attempt, message)
@@ -407,7 +433,7 @@ impl Replica {
             Purpose::Source(joiner, attempt, query) => {
                 self.sources.handle_answer(cx, joiner, attempt, query, answer);
             }
-            Purpose::Survey(attempt) | Purpose::DivergedExport(attempt) => {
+            Purpose::DigestCompare(attempt) | Purpose::DivergedExport(attempt) => {
                 self.joiner.handle_answer(cx, attempt, answer)
             }
         }

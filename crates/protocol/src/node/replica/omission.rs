@@ -26,7 +26,7 @@
 //! `journal/two-faults.md` gives the reasons for this design, and its limits.
 
 use super::Replica;
-use crate::membership::{AcceptorStep, Fitness, Image, Omissions};
+use crate::membership::{AcceptorStep, Omissions};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::durable_state::DurableReplica;
@@ -34,6 +34,7 @@ use crate::node::peers::PeerReplica;
 use crate::node::shared::Cx;
 use crate::node::view::OpenView;
 use crate::types::config::{Config, Seal};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{Lsn, NodeId};
 use crate::types::log::Quorum;
 use crate::wire::message::{MemberState, QuorumState, Readiness};
@@ -43,11 +44,12 @@ use crate::wire::message::{MemberState, QuorumState, Readiness};
 pub(super) struct Omission {
     /// The only member that this one cannot work with, if there is just one.
     pub(super) suspect: Option<NodeId>,
-    /// The member that this copy's next view must omit. Its view nonce is good for no other view.
+    /// The member that this replica's next view must omit. Its view nonce is good for no other
+    /// view.
     pub(super) member: Option<NodeId>,
-    /// Whether the leases that this copy gave to that member have run out.
-    pub(super) is_fenced: bool,
-    /// The view number that this copy has promised with its present view nonce, and the journal
+    /// Whether the leases that this replica gave to that member have run out.
+    pub(super) leases_have_expired: bool,
+    /// The view number that this replica has promised with its present view nonce, and the journal
     /// record of that promise.
     pub(super) promise: Option<(u32, Lsn)>,
 }
@@ -143,16 +145,16 @@ impl Replica {
         let member = member.filter(|node| self.may_omit(*node));
         self.omission.suspect = suspect;
         if std::mem::replace(&mut self.omission.member, member) != member {
-            self.omission.is_fenced = false;
+            self.omission.leases_have_expired = false;
             self.leave_view(cx);
         }
     }
 
-    /// Whether this copy may omit `peer`. Before this node restarted, it and `peer` may have
+    /// Whether this replica may omit `peer`. Before this node restarted, it and `peer` may have
     /// accepted a configuration of just those two, which an old disk would not show. A peer that
     /// had not accepted it by the time that it was heard [never will](Omissions::reconnected).
     fn may_omit(&self, peer: NodeId) -> bool {
-        self.peers.get(peer).is_some_and(|peer| peer.was_heard_unbound)
+        self.peers.get(peer).is_some_and(|peer| peer.was_heard_without_proposal)
             || mutants::active(Mutant::OmitUnheard)
     }
 
@@ -171,15 +173,15 @@ impl Replica {
     }
 
     /// Waits out the leases of the omitted member. The caller has closed those of the last view.
-    pub(super) fn fence_omitted(&mut self, cx: &mut Cx) {
+    pub(super) fn wait_out_leases_of_omitted(&mut self, cx: &mut Cx) {
         if let Some(peer) = self.omission.member.and_then(|node| self.peers.get(node)) {
-            self.omission.is_fenced = self.omission.is_fenced
-                || cx.has_passed(peer.fenced_at())
+            self.omission.leases_have_expired = self.omission.leases_have_expired
+                || cx.has_passed(peer.leases_expire_at())
                 || mutants::active(Mutant::OmitWithoutLeaseWait);
         }
     }
 
-    /// The other members that take part in this copy's present or next view.
+    /// The other members that take part in this replica's present or next view.
     pub(super) fn participants<'a>(
         &'a self,
         config: &'a Config,
@@ -188,10 +190,14 @@ impl Replica {
     }
 
     /// Promises a number for the next view: a new one, and as high as any other participant's.
+    ///
+    /// The log alone says whether that is needed. A configuration that cannot omit anybody may grow
+    /// into one that can, with no view completed in between. The member that is then omitted must
+    /// not have entered a view whose number the others go on to use.
     pub(super) fn promise_view(&mut self, cx: &mut Cx) {
         let is_needed = self.view.is_none()
             && self.proposer_client.is_confirmed()
-            && cx.durable.quorum() != QuorumState::All
+            && cx.durable.log.quorums().any(|quorum| quorum == Quorum::AllButOne)
             && !mutants::active(Mutant::ReuseViewNumber);
         let Some(config) = cx.membership().filter(|_| is_needed) else { return };
         let offers = self.participants(config).filter(|peer| peer.fresh_view_nonce().is_some());
@@ -231,10 +237,11 @@ impl Replica {
         }
     }
 
-    /// The configuration from which this copy may feed resyncs, if any. One that may have been omitted
-    /// is known to be current only inside a view, and feeds only while that view omits somebody else.
+    /// The configuration from which this replica may feed resyncs, if any. One that may have been
+    /// omitted is known to be current only inside a view, and feeds only while that view omits
+    /// somebody else.
     pub(super) fn config_for_resync(&self, cx: &Cx) -> Option<Config> {
-        let is_fit = self.trust == Fitness::Trusted
+        let is_fit = self.disk_state == DiskState::Trusted
             && self.proposer_client.is_confirmed()
             && cx.durable.acceptor.accepted.is_none();
         let config = cx.membership().filter(|_| is_fit)?;
@@ -251,14 +258,13 @@ impl Replica {
     pub(super) fn handle_readmission(&mut self, cx: &mut Cx, seal: Seal) {
         let acceptor = &cx.durable.acceptor;
         if acceptor.seal == Some(seal)
-            && acceptor.image != Image::Current
+            && !acceptor.disk_state.is_member()
             && acceptor.accepted.is_none()
             && acceptor.active_config.as_ref().is_some_and(|config| config.has(cx.shared.id))
         {
             self.joiner.stop();
-            self.proposer_client.persist(cx, AcceptorStep::Readmit);
+            self.change_membership(cx, AcceptorStep::Readmit);
             self.proposer_client.confirm();
-            self.trust = Fitness::Unvouched;
             self.leave_view(cx);
         }
     }

@@ -11,6 +11,7 @@
 
 use super::Replica;
 use crate::membership::AcceptorStep;
+use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::peers::PeerReplica;
 use crate::node::shared::Cx;
@@ -18,7 +19,7 @@ use crate::node::view::OpenView;
 use crate::types::config::Config;
 use crate::types::ids::NodeId;
 use crate::types::log::{Position, View};
-use crate::wire::message::{GroupMessage, MemberState, Opening, Readiness};
+use crate::wire::message::{GroupMessage, MemberState, Opening, QuorumState, Readiness};
 
 /// The end of a member's log, if it is ready for a view that omits just `omitted`.
 fn ready_log(member_state: MemberState, omitted: Option<NodeId>) -> Option<Position> {
@@ -46,10 +47,16 @@ impl Replica {
         self.request_reconcile();
     }
 
-    fn fit_participants<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a PeerReplica> {
+    /// The other members that the next view must include, except those that know that they are out.
+    fn participants_not_out<'a>(
+        &'a self,
+        config: &'a Config,
+    ) -> impl Iterator<Item = &'a PeerReplica> {
         self.participants(config).filter(|peer| peer.member_state(config) != Some(MemberState::Out))
     }
 
+    /// Whether the peers have been told that this replica is ready for a view, with its current
+    /// nonce.
     fn has_offered_view_nonce(&self) -> bool {
         let offer = self
             .peer_status
@@ -60,21 +67,26 @@ impl Replica {
         })
     }
 
+    /// Leaves the view if this replica is no longer ready for it, or if a peer has left it.
     pub(super) fn leave_view_if_over(&mut self, cx: &mut Cx) {
         let unready = self.has_offered_view_nonce()
             && ready_log(self.member_state(cx), self.omission.member).is_none();
-        let deserted = cx.membership().filter(|_| self.view.is_some()).is_some_and(|config| {
-            self.fit_participants(config).any(|peer| peer.fresh_view_nonce().is_some())
-        });
-        if unready || deserted {
+        let a_peer_has_left =
+            cx.membership().filter(|_| self.view.is_some()).is_some_and(|config| {
+                self.participants_not_out(config).any(|peer| peer.fresh_view_nonce().is_some())
+            });
+        if unready || a_peer_has_left {
             self.leave_view(cx);
         }
-        // Heartbeats go on giving leases for the view until its end is announced, which is next.
+        // Heartbeats extend the leases of the view until the peers are sent a status with the new
+        // nonce. `reconcile` sends it just after this.
         if std::mem::take(&mut self.left_view_unannounced) {
-            self.peers.close_leases(cx);
+            self.peers.note_outstanding_leases(cx);
         }
     }
 
+    /// Opens a view if every member is ready and this one has the newest log. Returns `None` if
+    /// not.
     pub(super) fn open_view_if_newest(&mut self, cx: &mut Cx) -> Option<()> {
         let config =
             cx.membership().filter(|_| self.view.is_none() && self.has_offered_view_nonce())?;
@@ -84,7 +96,7 @@ impl Replica {
         let mut last_entries = Vec::new();
         // Without a member that is out the view cannot serve. But it makes the other members' logs
         // equal, so that they can be vouched for and have that member removed.
-        for peer in self.fit_participants(config) {
+        for peer in self.participants_not_out(config) {
             let theirs = ready_log(peer.member_state(config)?, self.omission.member)?;
             if (theirs, cx.shared.id) > (ours, peer.placement.node) {
                 return None;
@@ -101,7 +113,12 @@ impl Replica {
         if number <= ours.view.number || numbers.iter().any(|promised| *promised != number) {
             return None;
         }
-        let view = View { number, nonce: cx.shared.rng.next_u32() };
+        let promotions = config.id.timeline.promotions;
+        // This replica would refuse its own opening, and then open again without end.
+        if promotions < ours.view.promotions {
+            return None;
+        }
+        let view = View { promotions, number, nonce: cx.shared.rng.next_u32() };
         let omitted = cx.durable.omitted.iter().copied().chain(self.omission.member).collect();
         let (committed, suffix) = (cx.durable.log.committed(), cx.durable.log.tail().clone());
         let opening = Opening { view, view_nonces, omitted, committed, suffix };
@@ -125,12 +142,12 @@ impl Replica {
         let Some(tail) = cx.durable.log.complete_tail(opening.committed, opening.suffix) else {
             return self.leave_view(cx);
         };
-        // Copies that are promoted together need not have left at quite the same point.
-        let outdone = self.promotion.is_some() && !cx.durable.log.is_kept_by(&tail);
-        if outdone || !cx.durable.log.contains(tail.base) {
+        // Replicas that are promoted together need not have dropped out at the same index.
+        let has_diverged = self.promotion.is_some() && !cx.durable.log.is_kept_by(&tail);
+        if has_diverged || !cx.durable.log.contains(tail.base) {
             self.leave_view(cx);
             self.sources.stop(cx);
-            return self.proposer_client.persist(cx, AcceptorStep::Resign);
+            return self.change_membership(cx, AcceptorStep::Resign);
         }
         // The new log lacks entries that are committed here, which takes two old disks. Neither log
         // can be believed, so the shard does not serve.
@@ -139,7 +156,7 @@ impl Replica {
         }
         for (node, view_nonce) in &opening.view_nonces {
             if let Some(peer) = self.peers.get_mut(*node) {
-                peer.spent = Some(*view_nonce);
+                peer.used_view_nonce = Some(*view_nonce);
             }
         }
         let mut omitted = cx.durable.omitted.clone();
@@ -150,6 +167,17 @@ impl Replica {
         }
         if omitted != cx.durable.omitted {
             cx.record(Step::Omit(omitted));
+        }
+        if self.omission.member.is_some() {
+            assert!(
+                cx.durable.quorum() == QuorumState::AllButOne
+                    || mutants::active(Mutant::OmitWithoutConsent),
+                "a view omits a member only if the committed log allows that"
+            );
+            assert!(
+                self.omission.leases_have_expired,
+                "a view omits a member only after its leases have ended"
+            );
         }
         self.view = OpenView::enter(cx, opening.view, tail, self.omission.member);
         self.request_reconcile();

@@ -4,32 +4,28 @@
 use super::Replica;
 use super::access::may_exit_cleanly;
 use super::omission::Omission;
-use crate::membership::{AcceptorStep, Fitness, Image, Report, TargetLayout};
+use crate::membership::{AcceptorStep, Report, TargetLayout};
 use crate::mutants::{self, Mutant};
 use crate::node::shared::Cx;
 use crate::types::config::{Config, LogPoint};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{NodeId, Peer, Site};
 use crate::types::time::{LEASE, with_drift};
 use crate::util::tables::SmallVec;
-use crate::wire::message::{Credit, GroupMessage, MemberState, PeerStatus, QuorumState, Readiness};
+use crate::wire::message::{GroupMessage, MemberState, PeerStatus, QuorumState, Readiness};
 
 impl Replica {
-    /// Takes in that `config` has become active.
+    /// Records that `config` has become active, unless that is known already. It ends the view and
+    /// any resync.
     pub(super) fn learn(&mut self, cx: &mut Cx, config: &Config) {
         let Some(step) = cx.durable.acceptor.learn(config) else { return };
         self.leave_view(cx);
         self.sources.stop(cx);
-        let acceptor = &cx.durable.acceptor;
-        if acceptor.image != Image::Current {
-            // Nothing has been committed since this copy accepted, and its image was complete then.
-            let complete = self.accepted == Some(config.id) && !acceptor.is_promotion(config);
-            self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
-        }
         self.self_vouched &= config.exposure_of(cx.durable.placement.shard).is_some();
         self.joiner.stop();
-        self.peers.turn_over(cx);
-        self.proposer_client.persist(cx, step);
-        self.meet_peers(cx);
+        self.peers.reset_suspicion_of_non_members(cx);
+        self.change_membership(cx, step);
+        self.refresh_peers(cx);
     }
 
     /// Whether one more change could leave the group with no site that has every shard.
@@ -39,7 +35,7 @@ impl Replica {
         self.suspects_a_peer || cx.membership().is_some_and(is_uneven)
     }
 
-    /// The group's copies at the site other than `ours` that this copy keeps connections to.
+    /// The group's replicas at the site other than `ours` that this replica keeps connections to.
     pub(super) fn other_site(&self, ours: Site) -> impl Iterator<Item = Peer> {
         let placements =
             self.peers.iter().map(|peer| peer.placement).chain(self.other_shards.placements());
@@ -60,10 +56,9 @@ impl Replica {
             config.share_with(cx.durable.acceptor.active_config.as_ref());
         }
         // An old or empty disk may have forgotten a promise that its peers still keep.
-        let unvouched = cx.membership().is_none() || self.trust != Fitness::Trusted;
         if let Some(term) =
             peer_status.promised.filter(|term| Some(*term) > cx.durable.acceptor.promised)
-            && unvouched
+            && self.disk_state != DiskState::Trusted
         {
             self.proposer_client.persist(cx, AcceptorStep::Promise(term));
         }
@@ -79,11 +74,12 @@ impl Replica {
         self.request_reconcile();
     }
 
-    /// The proposal that this copy means to accept. A source admits a joiner only if its log has
+    /// The proposal that this replica means to accept. A source admits a joiner only if its log has
     /// not grown since the seal.
     fn proposal<'a>(&'a self, cx: &Cx) -> Option<&'a Config> {
         let acceptor = &cx.durable.acceptor;
-        let proposal = acceptor.proposal_to_accept(self.proposer_client.announcement()?)?;
+        let proposal = acceptor
+            .proposal_to_accept(self.proposer_client.announcement()?, cx.shared.incarnation)?;
         let sealed = |joiner| self.sources.seal_of(joiner) == proposal.admission_of(joiner);
         let base = acceptor.active_config.as_ref()?;
         let promotion = acceptor.is_promotion(proposal);
@@ -95,17 +91,21 @@ impl Replica {
         (promotion || is_safe()).then_some(proposal)
     }
 
-    /// Accepts the proposal once whoever it removes can no longer be serving.
+    /// Accepts the proposal once the leases of the members that it removes have expired, so that
+    /// they can no longer be serving.
     pub(super) fn follow_proposal(&mut self, cx: &mut Cx) {
         let Some(proposal) = self.proposal(cx).cloned() else { return };
         assert!(self.view.is_none(), "a proposal ends the view");
-        let mut fenced_at = cx.membership().map(|config| self.peers.fenced_at(config, &proposal));
+        let mut leases_expire_at =
+            cx.membership().map(|config| self.peers.leases_expire_at(config, &proposal));
         if cx.durable.acceptor.is_promotion(&proposal) {
             self.promotion.take_if(|(id, _)| *id != proposal.id);
             let (_, heard) = *self.promotion.get_or_insert((proposal.id, cx.now));
-            fenced_at = fenced_at.max(Some(heard + with_drift(LEASE)));
+            leases_expire_at = leases_expire_at.max(Some(heard + with_drift(LEASE)));
         }
-        if cx.has_passed(fenced_at.unwrap_or_default()) || mutants::active(Mutant::SkipLeaseWait) {
+        if cx.has_passed(leases_expire_at.unwrap_or_default())
+            || mutants::active(Mutant::SkipLeaseWait)
+        {
             self.accepted = Some(proposal.id);
             self.proposer_client.persist(cx, AcceptorStep::Accept(proposal));
             self.sources.stop(cx);
@@ -137,9 +137,9 @@ impl Replica {
             .is_some_and(|announcement| announcement.proposal.is_none());
         let pending = cx.durable.acceptor.accepted.is_some() && !dropped;
         let changing = promoting || pending || self.proposal(cx).is_some();
-        let Omission { suspect, member: omits, is_fenced, promise } = self.omission;
-        let is_prepared =
-            (omits.is_none() || is_fenced) && promise.is_none_or(|(_, lsn)| cx.is_synced(lsn));
+        let Omission { suspect, member: omits, leases_have_expired, promise } = self.omission;
+        let is_prepared = (omits.is_none() || leases_have_expired)
+            && promise.is_none_or(|(_, lsn)| cx.is_synced(lsn));
         let readiness = if changing || self.sources.is_frozen() || !is_prepared {
             Readiness::Busy
         } else if self.participants(config).all(|peer| cx.shared.connections.is_up(peer.id())) {
@@ -148,7 +148,7 @@ impl Replica {
             Readiness::Blocked
         };
         // Inside a view the log's end never stops moving. The peers need at most to know that this
-        // copy has entered the view, in case they had omitted it.
+        // replica has entered the view, in case they had omitted it.
         let (quorum, end) = (cx.durable.quorum(), cx.durable.log.end());
         let (log_end, last_entry) = match self.peer_status.as_ref().filter(|_| self.view.is_some())
         {
@@ -158,15 +158,14 @@ impl Replica {
             }) if log_end.view == end.view || quorum == QuorumState::All => (log_end, last_entry),
             _ => (end, cx.durable.log.last_entry()),
         };
-        let credit = match self.trust {
-            Fitness::Trusted => Credit::Trusted,
-            _ if cx.durable.damage.exists() => Credit::Damaged,
-            _ => Credit::Unvouched,
+        let disk_state = match self.disk_state {
+            DiskState::NeedsPromotion => cx.durable.disk_state(),
+            disk_state => disk_state,
         };
         let next_view = promise.map(|(number, _)| number);
         MemberState::Member {
             readiness,
-            credit,
+            disk_state,
             log_end,
             last_entry,
             quorum,
@@ -186,7 +185,7 @@ impl Replica {
             member_state: self.member_state(cx),
             full: cx.shared.space.full,
             // Only a shard with two members a site uses this. In any other it is constant, so that
-            // the loss of a witness does not make every copy resend its status.
+            // the loss of a witness does not make every replica resend its status.
             has_witness: self.proposer_client.has_witness()
                 || !cx.membership().is_some_and(|it| it.has_two_a_site(cx.durable.placement.shard)),
         };
@@ -230,11 +229,6 @@ impl Replica {
         let acceptor = &cx.durable.acceptor;
         let target =
             cx.membership().and_then(|config| TargetLayout::unmet(&cx.durable.layout, config));
-        let fitness = match acceptor.image {
-            Image::Blank => Fitness::Blank,
-            Image::Stale => Fitness::Stale,
-            Image::Current => self.trust,
-        };
         let shutting_down = self.shutting_down || self.leaves_for_lack_of_room(cx);
         let report = Report {
             placement: cx.durable.placement,
@@ -243,14 +237,15 @@ impl Replica {
             has_sole_witness: self.proposer_client.has_sole_witness(cx),
             active_config: acceptor.active_config.clone(),
             accepted: acceptor.accepted.clone(),
-            fitness,
+            reaccepted: acceptor.reaccepted,
+            disk_state: self.disk_state,
             omissions: self.omissions(cx),
-            log_point: match fitness {
-                Fitness::Trusted => self.proposer_client.committed(),
+            log_point: match self.disk_state {
+                DiskState::Trusted => self.proposer_client.committed(),
                 _ => LogPoint { timeline: cx.durable.timeline, index: cx.durable.log.end().index },
             },
             sealed: cx.durable.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
-            damaged: cx.durable.damage.exists(),
+            damaged: cx.durable.damaged,
             answered: self.proposer_client.answered(),
             suspects,
             reaches_other_site,

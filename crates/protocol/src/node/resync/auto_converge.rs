@@ -118,7 +118,7 @@ mod tests {
     const MIB: u64 = 1 << 20;
     const STEP: Duration = Duration::from_millis(100);
 
-    /// Models one endless pass that copies 1 MiB in each step.
+    /// Models one endless pass that replicas 1 MiB in each step.
     struct Race {
         auto_converge: AutoConverge,
         now: Instant,
@@ -152,7 +152,7 @@ mod tests {
     }
 
     #[test]
-    fn writes_that_outrun_a_pass_yield_before_it_ends() {
+    fn writes_that_outpace_a_pass_yield_before_it_ends() {
         let mut race = Race::begin(100 * MIB);
         race.run(600, 2);
         assert!(race.remaining <= MIB, "{} remain", race.remaining);

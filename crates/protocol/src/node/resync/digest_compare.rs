@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::DirtyLogStep;
-use super::blocks::BlockKind;
 use crate::types::extent::{BLOCK, Extent};
 use crate::types::ids::VolumeId;
+use crate::types::resync::{BlockKind, DirtyLogStep};
 use crate::types::store::{Digests, Query};
 use crate::types::time::Instant;
 

@@ -8,15 +8,15 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::unread_extents;
-use crate::membership::Image;
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
+use crate::types::disk_state::DiskState;
 use crate::types::extent::{Extent, Piece};
 use crate::types::ids::{GroupId, GroupKey, VolumeId};
+use crate::types::resync::{Attempt, ChunkId};
 use crate::types::store::Query;
-use crate::wire::message::{Attempt, ChunkId};
 
 /// Blocks of a replica's image that are about to be replaced by those of a later timeline.
 #[derive(Clone, Debug)]
@@ -65,7 +65,7 @@ fn has_unique_writes(cx: &Cx) -> bool {
 pub(super) fn has_lost_volumes(cx: &Cx) -> bool {
     let acceptor = &cx.durable.acceptor;
     let mut restarts = acceptor.active_config.iter().flat_map(|config| &config.restarts);
-    acceptor.image != Image::Blank
+    acceptor.disk_state != DiskState::Blank
         && restarts.any(|(shard, timeline)| {
             *shard == cx.durable.placement.shard && cx.durable.timeline < *timeline
         })
@@ -82,7 +82,8 @@ impl DivergedExport {
         // writes instead.
         let deposed = cx.durable.deposed && config.fallback.contains(&cx.shared.id);
         let ahead = deposed || has_unique_writes(cx);
-        (superseded && ahead && acceptor.image != Image::Blank).then(DivergedExport::default)
+        (superseded && ahead && acceptor.disk_state != DiskState::Blank)
+            .then(DivergedExport::default)
     }
 
     /// Exports every volume of a former survivor that has been replaced, or of an image of lost
@@ -93,7 +94,7 @@ impl DivergedExport {
         let superseded =
             acceptor.active_config.as_ref().is_some_and(|it| it.id.timeline != cx.durable.timeline);
         let is_unique = has_unique_writes(cx) || has_lost_volumes(cx);
-        if !superseded || !is_unique || acceptor.image == Image::Blank {
+        if !superseded || !is_unique || acceptor.disk_state == DiskState::Blank {
             return DivergedExport::default();
         }
         // The log's tail may hold acknowledged writes. They are applied first, because the export

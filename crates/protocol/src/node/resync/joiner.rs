@@ -4,17 +4,16 @@ use std::collections::VecDeque;
 
 use super::diverged_export::{DivergedExport, has_lost_volumes};
 use super::{StagingStep, digest_compare};
-use crate::membership::Image;
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{Lsn, NodeId};
 use crate::types::log::Index;
+use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::store::Answer;
-use crate::wire::message::{
-    Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
-};
+use crate::wire::message::{GroupMessage, ResyncMessage};
 
 /// The joiner's state for the current attempt.
 struct CurrentAttempt {
@@ -134,9 +133,9 @@ impl Joiner {
             return;
         };
         let (step, answer) = match message {
-            ResyncMessage::AskRoom => {
-                let room = cx.shared.space.staging.available_to(cx.now, from);
-                return send(cx, from, attempt, ResyncMessage::Room(room));
+            ResyncMessage::AskFreeSpace => {
+                let free_bytes = cx.shared.space.staging.available_to(cx.now, from);
+                return send(cx, from, attempt, ResyncMessage::FreeSpace(free_bytes));
             }
             // The joiner deletes a volume when the source's log says so, but not when a layout
             // does. The members might never act on the layout, and the source would then not resend
@@ -149,17 +148,25 @@ impl Joiner {
                 }
                 return;
             }
-            ResyncMessage::Survey { volume, from } => {
-                return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
+            ResyncMessage::AskDigests { volume, from } => {
+                return cx
+                    .query(digest_compare::query(volume, from), Purpose::DigestCompare(attempt));
             }
             ResyncMessage::Chunk { id, volume, pieces, needs } => {
                 if let Some(diverged_export) = &mut current.diverged_export {
                     diverged_export.add(id, volume, &pieces);
                 }
                 cx.shared.space.staging.reserve(cx.now, from, needs);
-                let room = cx.shared.space.staging.available_to(cx.now, from);
+                let free_bytes = cx.shared.space.staging.available_to(cx.now, from);
                 let at = ResumePoint { attempt, chunk: id };
-                (StagingStep::Chunk { at, volume, pieces }, ResyncMessage::Staged { id, room })
+                (
+                    StagingStep::Chunk { at, volume, pieces },
+                    ResyncMessage::Staged { id, free_bytes },
+                )
+            }
+            // No real log is so long. One that is could overflow, and so break the log's invariants.
+            ResyncMessage::Seal(_, snapshot) if snapshot.log.committed().index.0 > u64::MAX / 2 => {
+                return;
             }
             ResyncMessage::Seal(seal, snapshot) => {
                 (StagingStep::Seal(seal, snapshot), ResyncMessage::Sealed(seal))
@@ -173,7 +180,7 @@ impl Joiner {
         match answer {
             Answer::Digest(ours) => {
                 if let Some(current) = self.current.as_ref().filter(|it| it.attempt == attempt) {
-                    send(cx, current.source, attempt, ResyncMessage::Surveyed(ours));
+                    send(cx, current.source, attempt, ResyncMessage::Digests(ours));
                 }
             }
             Answer::Read(pieces) => {
@@ -216,13 +223,17 @@ impl CurrentAttempt {
             (None, Some(Basis::Store)) => start(Index(0)),
             (None, Some(Basis::Log(timeline, position))) => {
                 let related =
-                    durable.acceptor.image != Image::Blank && timeline == durable.timeline;
+                    durable.acceptor.disk_state != DiskState::Blank && timeline == durable.timeline;
                 (related && durable.log.contains(position)).then(|| start(position.index))?
             }
             (None, None) => return None,
         };
-        let room = cx.shared.space.staging.available_to(cx.now, source);
-        let begun = ResyncMessage::Begun { reached, room, gives_up: diverged_export.is_some() };
+        let free_bytes = cx.shared.space.staging.available_to(cx.now, source);
+        let begun = ResyncMessage::Begun {
+            reached,
+            free_bytes,
+            exports_diverged: diverged_export.is_some(),
+        };
         let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
         Some(CurrentAttempt { source, attempt, answers, diverged_export })
     }

@@ -14,11 +14,12 @@
 //!    the log stops changing and hosts wait. It sends the rest, and **seals** the layer by sending
 //!    a snapshot of its log.
 //! 4. The witness proposes a configuration that includes the joiner. When that becomes active, the
-//!    joiner adopts the layer and the snapshot. This is the one commit point for the whole group.
-//!    If it takes too long, the source thaws the shard and tries again later.
+//!    joiner merges the layer into its image, and replaces its log with the snapshot. This is the
+//!    one commit point for the whole group. If it takes too long, the source thaws the shard and
+//!    tries again later.
 //!
-//! The [`scheduler`] orders a node's resyncs, a [`throttle`] limits their share of the link, and
-//! [`lockstep`] keeps the shards of a group at about the same stage.
+//! The [`scheduler`] orders a node's resyncs, a [`Throttle`](crate::flow::Throttle) limits their
+//! share of the link, and [`lockstep`] keeps the shards of a group at about the same stage.
 //!
 //! # Why it is safe
 //!
@@ -28,21 +29,18 @@
 //!   leaves a consistent image.
 //! - A seal is offered to the witness only while the shard has been frozen ever since it was made.
 //! - The source sends sectors that it cannot read as lost, and does not seal until it has asked the
-//!   other members for them ([`bad_sectors`]).
+//!   other members for them (`types/resync/bad_sectors.rs`).
 //! - Acknowledged writes that only the joiner has are saved before they are replaced
 //!   ([`diverged_export`]).
+//!
+//! [`DirtyLog`]: crate::types::resync::DirtyLog
 
 mod auto_converge;
-mod bad_sectors;
-mod blocks;
 mod digest_compare;
-mod dirty_log;
-mod dirty_map;
 mod diverged_export;
 mod joiner;
 mod lockstep;
 mod path;
-mod probe_rtt;
 mod quiesce_limiter;
 mod reservations;
 mod scheduler;
@@ -51,11 +49,7 @@ mod sources;
 mod staging;
 #[cfg(test)]
 mod tests;
-mod throttle;
 
-pub(super) use self::dirty_log::DirtyLog;
-pub use self::dirty_log::DirtyLogStep;
-pub use self::dirty_map::DirtyMap;
 pub use self::diverged_export::Diverged;
 pub(super) use self::joiner::Joiner;
 pub(super) use self::reservations::SpaceReservations;
@@ -63,7 +57,7 @@ pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;
 pub(super) use self::staging::Staging;
-pub use self::staging::{ReplicaSnapshot, StagingStep};
+pub use self::staging::StagingStep;
 use crate::types::extent::{Extent, Piece};
 
 /// The parts of `extents`, which must be ascending, that lie after the last of the `pieces` read.

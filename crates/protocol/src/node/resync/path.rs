@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use super::throttle::{Throttle, Urgency};
 use crate::connections::Connections;
+use crate::flow::{Throttle, Urgency};
 use crate::types::ids::{GroupId, Peer};
 use crate::types::time::Instant;
 use crate::wire::message::GroupMessage;
@@ -24,7 +24,7 @@ pub(super) struct Path {
     /// Whether the joiner is in the other site.
     pub(super) crosses_link: bool,
     /// The bytes that the joiner last reported as available for staging.
-    pub(super) room: u64,
+    pub(super) free_bytes: u64,
 }
 
 impl Default for Path {
@@ -33,7 +33,7 @@ impl Default for Path {
             waiting: VecDeque::new(),
             throttle: Throttle::default(),
             crosses_link: true,
-            room: u64::MAX,
+            free_bytes: u64::MAX,
         }
     }
 }

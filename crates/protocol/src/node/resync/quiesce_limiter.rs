@@ -1,4 +1,4 @@
-//! A semaphore that limits how many shards a node freezes at once.
+//! A semaphore that limits how many shards a node freezes (quiesces) at once.
 //!
 //! If thousands of groups are frozen together, each stays frozen for the work of all. Admitting a
 //! few at a time takes as long in total, but freezes each only briefly.

@@ -9,13 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::path::Path;
-use super::probe_rtt::ProbeRtt;
 use super::quiesce_limiter::QuiesceLimiter;
 use crate::connections::Connections;
+use crate::flow::ProbeRtt;
+use crate::flow::tuning::{FROZEN_BYTES_MAX, RESYNC_WINDOW};
+use crate::flow::{TokenBucket, Window};
 use crate::types::ids::{GroupId, NodeId, Peer};
 use crate::types::layout::ResyncLimit;
 use crate::types::time::Instant;
-use crate::window::Window;
 
 /// The depth of the rate cap's token bucket, as time at the capped rate.
 const CAP_BURST: Duration = Duration::from_millis(50);
@@ -40,13 +41,12 @@ pub(super) enum Rank {
 /// The queue and the limits of all the resyncs for which a node is the source.
 pub(in crate::node) struct Scheduler {
     pub(super) limit: ResyncLimit,
-    /// The bytes in the rate cap's token bucket, and when it was last refilled.
-    tokens: (i64, Instant),
+    cap: TokenBucket,
     last_held_by_cap: Option<Instant>,
     last_mirrored_write: Option<Instant>,
     /// The bytes of hosts' writes sent over the link since the throttles were last told.
     live_bytes: u64,
-    probe_rtt: ProbeRtt,
+    pub(in crate::node) probe_rtt: ProbeRtt,
     /// Limits the bytes that have been read and not yet staged.
     pub(super) window: Window,
     pub(in crate::node) quiesce_limiter: QuiesceLimiter,
@@ -56,15 +56,15 @@ pub(in crate::node) struct Scheduler {
 }
 
 impl Scheduler {
-    pub(in crate::node) fn new(now: Instant, limit: ResyncLimit) -> Scheduler {
+    pub(in crate::node) fn new(limit: ResyncLimit) -> Scheduler {
         Scheduler {
             limit,
-            tokens: (0, now),
+            cap: TokenBucket::default(),
             last_held_by_cap: None,
             last_mirrored_write: None,
             live_bytes: 0,
             probe_rtt: ProbeRtt::default(),
-            window: Window::new(512 << 10..=16 << 20, Duration::from_millis(25)),
+            window: Window::new(&RESYNC_WINDOW),
             quiesce_limiter: QuiesceLimiter::default(),
             queue: BTreeSet::new(),
             ranks: BTreeMap::new(),
@@ -93,20 +93,27 @@ impl Scheduler {
         })
     }
 
-    /// Whether the window and the rate cap allow another read. A frozen shard ignores the cap, and
-    /// may use the window's reserve.
+    /// Whether the window and the rate cap allow another read. Hosts wait for a frozen shard, so
+    /// it has a fixed limit instead.
     pub(super) fn may_read(&mut self, now: Instant, rank: Rank) -> bool {
-        let (allowed, as_of) = &mut self.tokens;
-        *allowed = self.limit.bytes_per_second.map_or(i64::MAX / 2, |rate| {
-            let bytes_in = |span: Duration| (rate as f64 * span.as_secs_f64()).ceil() as i64;
-            allowed.saturating_add(bytes_in(now.since(*as_of))).min(bytes_in(CAP_BURST))
-        });
-        *as_of = now;
-        if *allowed <= 0 {
+        let is_capped = !self.cap.refill(now, self.limit.bytes_per_second, CAP_BURST).is_zero();
+        if is_capped {
             self.last_held_by_cap = Some(now);
         }
-        let frozen = rank == Rank::Frozen;
-        self.window.has_room_for(frozen) && (*allowed > 0 || frozen)
+        match rank {
+            Rank::Frozen => self.window.in_flight() < FROZEN_BYTES_MAX,
+            Rank::Live(..) if is_capped => false,
+            Rank::Live(..) => {
+                self.window.has_room(0) || self.window.in_flight() < self.window_floor()
+            }
+        }
+    }
+
+    /// On a busy node every answer is late, so the window shrinks as it would for a slow disk. It must
+    /// still feed a path within the site at that path's floor, with as much again being read or staged.
+    fn window_floor(&self) -> u64 {
+        let active = self.paths.values().filter(|path| path.throttle.awaits_receipts());
+        active.map(|path| 2 * path.throttle.in_site_floor()).max().unwrap_or(0)
     }
 
     pub(super) fn is_held_by_cap(&self, now: Instant) -> bool {
@@ -115,7 +122,7 @@ impl Scheduler {
 
     /// Counts bytes against the cap, or gives them back if negative.
     pub(super) fn charge(&mut self, bytes: i64) {
-        self.tokens.0 = self.tokens.0.saturating_sub(bytes);
+        self.cap.take(bytes);
     }
 
     pub(super) fn path(&mut self, joiner: NodeId) -> &mut Path {
@@ -158,6 +165,7 @@ impl Scheduler {
                 path.throttle.note_live(now, live_bytes / on_link);
             }
             path.throttle.probe_rtt = self.probe_rtt;
+            path.throttle.in_site = !path.crosses_link;
             path.throttle.no_foreground = !(path.crosses_link && foreground_active);
             path.send(now, Peer::Node(*joiner), connections);
         }

@@ -5,29 +5,28 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::auto_converge::AutoConverge;
-use super::blocks::BlockKind;
 use super::digest_compare::{self, DigestCompare};
-use super::dirty_map::Address;
 use super::lockstep::ShardLockstep;
 use super::path::QueuedChunk;
 use super::scheduler::Rank;
-use super::throttle::Urgency;
-use super::{DirtyLog, DirtyLogStep, unread_extents};
+use super::unread_extents;
+use crate::flow::Urgency;
+use crate::flow::cost;
 use crate::membership::{Backlog, GroupBacklog};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Seal;
-use crate::types::extent::{BLOCK, Extent, Piece};
+use crate::types::extent::{BLOCK, Extent, PART_MAX, Piece};
 use crate::types::ids::{NodeId, VolumeId};
+use crate::types::resync::{
+    Address, Attempt, BlockKind, ChunkId, DirtyLog, DirtyLogStep, ResumePoint, StagingId,
+};
 use crate::types::status::ResyncState;
 use crate::types::store::{Answer, Query};
 use crate::types::time::Instant;
-use crate::window::cost;
-use crate::wire::message::{
-    Attempt, ChunkId, GroupMessage, PART_MAX, ResumePoint, ResyncMessage, StagingId, ViewNonce,
-};
+use crate::wire::message::{GroupMessage, ResyncMessage, ViewNonce};
 
 /// Zeroed blocks are sent as ranges without data, so a chunk of them can be much larger. It covers
 /// at most this many blocks.
@@ -200,8 +199,12 @@ impl Source {
         let wants_turn = self.is_idle() && !self.auto_converge.is_converged() && !lockstep.yielding;
         let since = self.last_turn.max(lockstep.last_yield);
         let queued = wants_turn && since.is_none_or(|since| cx.has_passed(since + QUEUED_AFTER));
-        let pressing = lockstep.blocks_writes_until.is_some_and(|until| !cx.has_passed(until));
-        Some(Backlog { waiting: queued || self.blocked_by.is_some(), pressing, ..self.work(cx) })
+        let blocks_writes = lockstep.blocks_writes_until.is_some_and(|until| !cx.has_passed(until));
+        Some(Backlog {
+            waiting: queued || self.blocked_by.is_some(),
+            blocks_writes,
+            ..self.work(cx)
+        })
     }
 
     fn work(&self, cx: &Cx) -> Backlog {
@@ -267,9 +270,9 @@ impl Source {
             self.auto_converge.release_writes();
         }
         let was_frozen = self.urgency == Urgency::Frozen;
-        let pressing = self.auto_converge.is_blocking_writes(self.dirty_log(cx).data_bytes());
-        self.urgency = match pressing
-            || self.group_backlog().is_some_and(|group_backlog| group_backlog.pressing)
+        let blocks_writes = self.auto_converge.is_blocking_writes(self.dirty_log(cx).data_bytes());
+        self.urgency = match blocks_writes
+            || self.group_backlog().is_some_and(|group_backlog| group_backlog.blocks_writes)
         {
             _ if frozen && self.is_converged() => Urgency::Frozen,
             true => Urgency::BlockingWrites,
@@ -320,7 +323,7 @@ impl Source {
         }
         let (needed, free) = match self.joiner_is_full {
             true => (self.space_needed(cx).max(BLOCK), 0),
-            false => (self.space_needed(cx), cx.shared.resync.path(self.joiner).room),
+            false => (self.space_needed(cx), cx.shared.resync.path(self.joiner).free_bytes),
         };
         if needed <= free {
             return None;
@@ -328,7 +331,7 @@ impl Source {
         if cx.has_passed(self.ask_space_at) {
             self.ask_space_at = cx.now + ASK_SPACE_PERIOD;
             cx.wake_at(self.ask_space_at);
-            self.send(cx, ResyncMessage::AskRoom);
+            self.send(cx, ResyncMessage::AskFreeSpace);
         }
         Some(ResyncState::NoRoom { needed, free })
     }
@@ -356,7 +359,7 @@ impl Source {
                 cx.shared.resync.window.take(COMPARISON_COST);
                 self.comparison =
                     Some(DigestCompare { volume, began: cx.now, ours: None, theirs: None });
-                self.send(cx, ResyncMessage::Survey { volume, from });
+                self.send(cx, ResyncMessage::AskDigests { volume, from });
                 self.query(cx, digest_compare::query(volume, from), SourceQuery::DigestCompare);
             }
             None => self.read_chunk(cx),
@@ -369,7 +372,7 @@ impl Source {
         else {
             return;
         };
-        cx.shared.resync.window.complete(COMPARISON_COST, cx.now.since(began));
+        cx.shared.resync.window.complete(cx.now, COMPARISON_COST, cx.now.since(began));
         self.record(cx, result);
         self.comparison = None;
     }
@@ -473,12 +476,12 @@ impl Source {
 
     pub(super) fn handle_message(&mut self, cx: &mut Cx, message: ResyncMessage) {
         match (self.phase, message) {
-            (Phase::Handshake, ResyncMessage::Begun { reached, room, gives_up }) => {
+            (Phase::Handshake, ResyncMessage::Begun { reached, free_bytes, exports_diverged }) => {
                 (self.phase, self.last_chunk, self.joiner_exports) =
-                    (Phase::Copying, reached, gives_up);
+                    (Phase::Copying, reached, exports_diverged);
                 let remaining = self.dirty_log(cx).data_bytes();
                 let path = cx.shared.resync.path(self.joiner);
-                path.room = room;
+                path.free_bytes = free_bytes;
                 self.auto_converge = AutoConverge::begin(remaining, path.throttle.short_burst());
             }
             (Phase::Handshake, ResyncMessage::Unrelated) => {
@@ -486,20 +489,22 @@ impl Source {
                 self.record(cx, DirtyLogStep::Compare(staging));
                 self.send_begin(cx);
             }
-            (_, ResyncMessage::Room(room)) => cx.shared.resync.path(self.joiner).room = room,
-            (Phase::Copying, ResyncMessage::Surveyed(theirs)) => {
+            (_, ResyncMessage::FreeSpace(free_bytes)) => {
+                cx.shared.resync.path(self.joiner).free_bytes = free_bytes
+            }
+            (Phase::Copying, ResyncMessage::Digests(theirs)) => {
                 if let Some(comparison) = &mut self.comparison {
                     comparison.theirs = Some(theirs);
                 }
             }
-            (Phase::Copying, ResyncMessage::Staged { id, room }) => {
+            (Phase::Copying, ResyncMessage::Staged { id, free_bytes }) => {
                 let Some(pending) = self.sent.pop_front_if(|pending| pending.id == id) else {
                     return;
                 };
                 let path = cx.shared.resync.path(self.joiner);
-                path.room = room;
+                path.free_bytes = free_bytes;
                 let took = cx.now.since(pending.began).saturating_sub(path.throttle.round_trip());
-                cx.shared.resync.window.complete(pending.cost, took);
+                cx.shared.resync.window.complete(cx.now, pending.cost, took);
                 let upto = ResumePoint { attempt: self.attempt, chunk: id };
                 self.record(cx, DirtyLogStep::Staged { upto, payload: pending.payload });
                 self.auto_converge.in_lockstep = self.lockstep.is_some();

@@ -12,14 +12,15 @@ use crate::node::shared::Cx;
 use crate::types::config::{Config, Seal};
 use crate::types::extent::Extent;
 use crate::types::ids::{NodeId, VolumeId};
+use crate::types::resync::Attempt;
 use crate::types::status::{ResyncState, ResyncStatus};
 use crate::types::store::Answer;
 use crate::types::time::Instant;
-use crate::wire::message::{Attempt, GroupMessage, MemberState, ResyncMessage};
+use crate::wire::message::{GroupMessage, MemberState, ResyncMessage};
 
 /// The longest that a shard stays frozen for an admission. The time doubles after a timeout, at
 /// most twice, so that a slow disk eventually succeeds.
-const FREEZE: Duration = Duration::from_millis(800);
+const FREEZE_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// A replica's running resyncs, by joiner.
 #[derive(Default)]
@@ -29,6 +30,7 @@ pub(in crate::node) struct Sources {
     /// After a freeze that did not lead to admission, no new one starts before this time. Hosts get
     /// as long to write as a freeze may last.
     cooldown_until: Option<Instant>,
+    /// How many freezes have timed out.
     failures: u32,
     /// The offers and the backlog as last reported to the witness.
     offers: Vec<(NodeId, Option<Seal>)>,
@@ -61,7 +63,7 @@ impl Sources {
         std::mem::take(self).running.into_values().for_each(|source| source.stop(cx));
     }
 
-    pub(in crate::node) fn lose(&mut self, cx: &mut Cx, joiner: NodeId) {
+    pub(in crate::node) fn stop_attempt(&mut self, cx: &mut Cx, joiner: NodeId) {
         if let Some(source) = self.running.remove(&joiner) {
             source.stop(cx);
         }
@@ -72,7 +74,7 @@ impl Sources {
         let unwanted =
             self.running.keys().filter(|joiner| !cx.durable.dirty_logs.contains_key(joiner));
         for joiner in unwanted.copied().collect::<Vec<_>>() {
-            self.lose(cx, joiner);
+            self.stop_attempt(cx, joiner);
         }
     }
 
@@ -83,7 +85,7 @@ impl Sources {
         let affected =
             self.running.iter().filter(|(_, it)| !it.dirty_log(cx).bad_sectors.is_empty());
         for joiner in affected.map(|(joiner, _)| *joiner).collect::<Vec<_>>() {
-            self.lose(cx, joiner);
+            self.stop_attempt(cx, joiner);
         }
     }
 
@@ -125,7 +127,7 @@ impl Sources {
                 .map(|peer_status| peer_status.view_nonce);
             let joiner = peer.placement.node;
             if self.running.get(&joiner).map(|source| source.view_nonce) != view_nonce {
-                self.lose(cx, joiner);
+                self.stop_attempt(cx, joiner);
                 self.running.extend(view_nonce.map(|it| (joiner, Source::start(cx, joiner, it))));
             }
             if let Some(source) = self.running.get_mut(&joiner) {
@@ -148,7 +150,7 @@ impl Sources {
     fn freeze_or_thaw(&mut self, cx: &mut Cx, sealing: &[NodeId]) {
         self.cooldown_until.take_if(|until| cx.has_passed(*until));
         let wanted = self.offers().iter().any(|(joiner, _)| sealing.contains(joiner));
-        let span = FREEZE * (1 << self.failures.min(2));
+        let span = FREEZE_TIMEOUT * (1 << self.failures.min(2));
         if wanted && cx.shared.resync.quiesce_limiter.try_acquire(cx.group) {
             let until = *self.frozen_until.get_or_insert(cx.now + span);
             if !cx.has_passed(until) {

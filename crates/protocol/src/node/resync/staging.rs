@@ -4,20 +4,19 @@
 //! the unapplied tail of the joiner's log needs no undoing: it is discarded with the old log at
 //! admission.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::DirtyLog;
 use crate::mutants::{self, Mutant};
-use crate::node::durable_state::{AtRisk, DurableReplica};
-use crate::types::config::{LogPoint, Seal, Timeline};
+use crate::node::durable_state::DurableReplica;
+use crate::types::config::{LogPoint, Seal};
 use crate::types::extent::Piece;
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::log::{Index, Log};
+use crate::types::log::Index;
+use crate::types::resync::{ChunkId, DirtyLog, ReplicaSnapshot, ResumePoint, StagingId};
 use crate::types::scrub::Rescrub;
 use crate::types::store::Change;
-use crate::wire::message::{ChunkId, ResumePoint, StagingId};
 
 /// A journalled change to the staged layer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,17 +37,6 @@ const RESUME_POINTS_MAX: usize = 64;
 
 /// A dirty log that is larger than this many bytes when encoded is left out of a snapshot.
 const SNAPSHOT_MAP_MAX: usize = 4 << 20;
-
-/// The source's state, which becomes the joiner's if the sealed layer is admitted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaSnapshot {
-    timeline: Timeline,
-    log: Log,
-    at_risk: AtRisk,
-    /// The dirty logs of the replicas that are still absent, so that the joiner can become their
-    /// source.
-    dirty_logs: BTreeMap<NodeId, Box<DirtyLog>>,
-}
 
 /// What a joiner knows of its staged layer. The blocks themselves are in the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,6 +101,13 @@ impl DurableReplica {
                 staging.sealed = None;
                 staging.has_lost_sectors |= pieces.iter().any(Piece::is_lost);
                 staging.volumes.insert(*volume);
+                // If the layer is discarded, this costs at most a repair of sectors that are sound.
+                for piece in pieces {
+                    match piece.is_lost() {
+                        true => self.bad_sectors.note_own_loss(*volume, &[piece.extent()]),
+                        false => self.bad_sectors.note_written(*volume, piece.extent()),
+                    }
+                }
                 let (volume, pieces) = (*volume, pieces.clone());
                 if mutants::active(Mutant::ResyncInPlace) {
                     return changes
@@ -165,7 +160,7 @@ impl DurableReplica {
         changes.extend(gone.map(|volume| Change::DropVolume { volume }));
         (self.timeline, self.log, self.at_risk, self.dirty_logs) =
             (timeline, log, at_risk, dirty_logs);
-        self.damage.start_afresh();
+        self.clear_earlier_damage();
         // The scrub continued while this replica was absent, so the replica needs a new pass.
         if self.rescrub == Rescrub::Running {
             self.rescrub = Rescrub::Wanted;
@@ -183,7 +178,7 @@ impl DurableReplica {
         ReplicaSnapshot {
             timeline: self.timeline,
             log: self.log.clone(),
-            at_risk: self.at_risk,
+            at_risk: self.at_risk.clone(),
             dirty_logs: dirty_logs.collect(),
         }
     }

@@ -7,14 +7,15 @@ use crate::membership::AcceptorStep;
 use crate::node::replica::Purpose;
 use crate::node::shared::{Cx, Shared};
 use crate::node::{DurableState, NodeOptions, Record, Step};
-use crate::types::config::{Config, Timeline};
+use crate::types::config::{Config, Seal, Timeline};
 use crate::types::extent::{BLOCK, Content};
 use crate::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
 use crate::types::layout::{Layout, Placement, Resume, WhenStale};
-use crate::types::log::{Entry, Index};
+use crate::types::log::{Entry, Index, Log, Position};
+use crate::types::resync::{Attempt, Basis, ChunkId, ReplicaSnapshot, ResumePoint, StagingId};
 use crate::types::store::Answer;
 use crate::types::time::Instant;
-use crate::wire::message::{Attempt, Basis, ChunkId, ResumePoint, ResyncMessage, StagingId};
+use crate::wire::message::ResyncMessage;
 
 const GROUP: GroupId = GroupId(0);
 const VOLUME: VolumeId = VolumeId(0);
@@ -50,6 +51,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
     let shared = &mut Shared::new(&options, Default::default(), Lsn(0), now);
     let cx =
         &mut Cx { now, group: GROUP, durable: durable_state.replica_mut(GROUP).unwrap(), shared };
+    cx.record(Step::Acceptor(Box::new(AcceptorStep::Promise(alone.id.term))));
     cx.record(Step::Acceptor(Box::new(AcceptorStep::Accept(alone.clone()))));
     cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(alone.clone()))));
     cx.record(Step::Append(Entry::Resize { volume: VOLUME, size: BLOCK }));
@@ -66,12 +68,16 @@ fn queued_chunks_are_dropped_when_their_attempt_ends() {
     as_survivor(|cx, _| {
         let view_nonce = cx.shared.new_view_nonce();
         cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty.add(
-            blocks::BlockKind::Data,
+            crate::types::resync::BlockKind::Data,
             VOLUME,
             Extent::of_blocks(0..1),
         );
         let mut source = Source::start(cx, OTHER, view_nonce);
-        let begun = ResyncMessage::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: false };
+        let begun = ResyncMessage::Begun {
+            reached: ChunkId(0),
+            free_bytes: u64::MAX,
+            exports_diverged: false,
+        };
         source.handle_message(cx, begun);
         source.take_turn(cx);
         source.handle_answer(cx, SourceQuery::Chunk(ChunkId(1)), the_block());
@@ -108,6 +114,7 @@ fn a_layer_is_resumed_only_if_it_holds_the_very_chunks_that_the_source_counted()
     as_survivor(|cx, _| {
         let at = |attempt, chunk| ResumePoint { attempt: Attempt(attempt), chunk: ChunkId(chunk) };
         let id = StagingId(1);
+        cx.record(Step::Acceptor(Box::new(AcceptorStep::Resign)));
         cx.record(Step::Staging(StagingStep::Begin { id, committed: Index(0) }));
         for at in [at(1, 1), at(1, 2), at(1, 3), at(3, 4)] {
             cx.record(Step::Staging(StagingStep::Chunk { at, volume: VOLUME, pieces: Vec::new() }));
@@ -116,5 +123,27 @@ fn a_layer_is_resumed_only_if_it_holds_the_very_chunks_that_the_source_counted()
         assert!([None, Some(at(1, 2)), Some(at(3, 4))].iter().all(|it| layer.can_resume(id, *it)));
         // Attempt 2 went to a disk that had only the first chunk.
         assert!([at(2, 2), at(1, 4), at(3, 5)].iter().all(|it| !layer.can_resume(id, Some(*it))));
+    });
+}
+
+#[test]
+fn a_joiner_refuses_a_snapshot_whose_log_index_could_overflow() {
+    as_survivor(|cx, alone| {
+        cx.record(Step::Acceptor(Box::new(AcceptorStep::Resign)));
+        let mut joiner = Joiner::default();
+        let (config, staging, basis) = (alone.id, StagingId(1), Some(Basis::Store));
+        let begin =
+            ResyncMessage::Begin { config, staging, staged: None, basis, volumes: [].into() };
+        joiner.handle_message(cx, OTHER, Attempt(1), begin);
+        for (index, is_sealed) in [(u64::MAX, false), (7, true)] {
+            // A log's encoding begins with its view and its committed position.
+            let position = Position { index: Index(index), ..Position::default() };
+            let mut bytes = postcard::to_stdvec(&Log::default()).unwrap();
+            bytes.splice(..5, postcard::to_stdvec(&(position.view, position)).unwrap());
+            let log = postcard::from_bytes(&bytes).unwrap();
+            let snapshot = Box::new(ReplicaSnapshot { log, ..cx.durable.snapshot(OTHER) });
+            joiner.handle_message(cx, OTHER, Attempt(1), ResyncMessage::Seal(Seal(1), snapshot));
+            assert_eq!(cx.durable.acceptor.seal.is_some(), is_sealed);
+        }
     });
 }

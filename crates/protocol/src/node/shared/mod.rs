@@ -1,14 +1,11 @@
 //! The state that all of a node's replicas share, and the context through which each reaches it.
 
-mod admission;
-mod bulk_window;
 mod clients;
 mod journal;
 mod requests;
 
 use std::collections::BTreeMap;
 
-use self::admission::WriteAdmission;
 pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
 use self::requests::{DivergedSaves, Queries};
@@ -17,15 +14,17 @@ use super::replica::Purpose;
 use super::resync::{Diverged, Scheduler, SpaceReservations};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
+use crate::flow::Admission;
+use crate::timers::Timers;
 use crate::types::config::Config;
 use crate::types::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, WitnessId};
 use crate::types::layout::ResyncLimit;
+use crate::types::resync::Attempt;
 use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
-use crate::util::timers::Timers;
-use crate::wire::message::{Attempt, GroupMessage, Reply, Route, ViewNonce};
+use crate::wire::message::{GroupMessage, Reply, Route, ViewNonce};
 
 /// The parts of a node that do not belong to any one replica.
 pub(super) struct Shared {
@@ -55,10 +54,14 @@ pub(super) struct Shared {
     // Which replica runs next.
     /// The replicas to advance at the next poll.
     pub(super) touched: ReadyQueue<GroupId>,
+    /// The replicas to advance when the next heartbeat arrives.
+    pub(super) awaiting_echo: ReadyQueue<GroupId>,
     pub(super) timers: Timers,
     /// When the next step of the background scrub is due, for each shard that this node sequences.
     pub(super) scrubs: Timers,
-    pub(super) writes: WriteAdmission,
+    /// The admission of writes that cross the link, and of those that do not. Their latencies
+    /// differ, so each has its own window.
+    pub(super) admissions: [Admission; 2],
     pub(super) resync: Scheduler,
 }
 
@@ -101,10 +104,11 @@ impl Shared {
             space: DiskSpace::default(),
             outputs: Vec::new(),
             touched: ReadyQueue::default(),
+            awaiting_echo: ReadyQueue::default(),
             timers: Timers::default(),
             scrubs: Timers::default(),
-            writes: WriteAdmission::new(),
-            resync: Scheduler::new(now, limit),
+            admissions: Default::default(),
+            resync: Scheduler::new(limit),
         }
     }
 
@@ -133,7 +137,7 @@ impl Shared {
     /// Asks the driver to save diverged blocks. The export of `attempt` is told when it has.
     pub(super) fn save_diverged(&mut self, attempt: Attempt, diverged: Diverged) {
         let id = self.diverged_saves.begin(diverged.group, attempt);
-        self.outputs.push(NodeOutput::GiveUp(id, diverged));
+        self.outputs.push(NodeOutput::SaveDiverged(id, diverged));
     }
 
     /// Tells each gateway that watches `group` its route, if that has changed.
@@ -155,7 +159,7 @@ pub(super) struct Cx<'a> {
 impl Cx<'_> {
     /// Applies a step to the durable state in memory, and queues it for the journal.
     pub(super) fn record(&mut self, step: Step) -> Lsn {
-        self.durable.apply(&step, &mut self.shared.changes);
+        self.durable.apply_checked(&step, &mut self.shared.changes);
         self.shared.journal.append(Record::Step(self.group, step), &mut self.shared.changes)
     }
 

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::node::GiveUpId;
+use crate::node::DivergedSaveId;
 use crate::node::replica::Purpose;
 use crate::types::ids::GroupId;
+use crate::types::resync::Attempt;
 use crate::types::store::QueryId;
-use crate::wire::message::Attempt;
 
 /// The queries that the store has yet to answer. It may answer them in any order.
 pub(in crate::node) struct Queries {
@@ -28,16 +28,16 @@ impl Queries {
 
 /// The batches of diverged blocks that the driver has yet to save. It saves them in order.
 pub(in crate::node) struct DivergedSaves {
-    pub(in crate::node) pending: VecDeque<(GiveUpId, GroupId, Attempt)>,
-    last: GiveUpId,
+    pub(in crate::node) pending: VecDeque<(DivergedSaveId, GroupId, Attempt)>,
+    last: DivergedSaveId,
 }
 
 impl DivergedSaves {
     pub(super) fn new() -> DivergedSaves {
-        DivergedSaves { pending: VecDeque::new(), last: GiveUpId(0) }
+        DivergedSaves { pending: VecDeque::new(), last: DivergedSaveId(0) }
     }
 
-    pub(super) fn begin(&mut self, group: GroupId, attempt: Attempt) -> GiveUpId {
+    pub(super) fn begin(&mut self, group: GroupId, attempt: Attempt) -> DivergedSaveId {
         self.last.0 += 1;
         self.pending.push_back((self.last, group, attempt));
         self.last

@@ -16,7 +16,6 @@
 //! Messages between two members arrive in order, so a member matches each index that it gets back
 //! to the oldest entry that it has forwarded. A message that does not fit ends the view.
 
-mod fair_queue;
 mod repair;
 mod service;
 mod verify;
@@ -33,9 +32,8 @@ use super::peers::PeerReplicas;
 use super::replica::Purpose;
 use super::shared::Cx;
 use crate::mutants::{self, Mutant};
-use crate::types::class::Class;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
-use crate::types::log::{Entry, Index, Quorum, Tail, View, Write};
+use crate::types::log::{Entry, Index, Quorum, Tail, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
 use crate::types::time::Instant;
@@ -48,7 +46,7 @@ pub(super) enum ViewQuery {
 }
 
 /// The error for a message that is invalid in the view's current state. It ends the view.
-pub(super) struct OutOfStep;
+pub(super) struct UnexpectedMessage;
 
 /// Who waits for the index of an entry that has been forwarded.
 enum Author {
@@ -77,6 +75,9 @@ pub(super) struct OpenView {
     forwarded: VecDeque<(Author, Entry)>,
     /// Whether [`OpenView::follow_layout`] has run for the current layout.
     follows_layout: bool,
+    /// Whether each write waits for an answer from the other site before it is admitted. It does
+    /// if the shard lies in one site, and the group needs both.
+    confirms_writes: bool,
     service: Service,
     repairer: Repairer,
     /// This replica's answer to a step of the scrub. It is held until repair of the damage that it
@@ -93,6 +94,10 @@ impl OpenView {
         omits: Option<NodeId>,
     ) -> Option<OpenView> {
         let (config, me) = (cx.membership()?, cx.durable.placement);
+        let confirms_writes = config.exposure_of(me.shard).is_some()
+            && config.is_crossed()
+            && !mutants::active(Mutant::ServeCrossedInSplit)
+            && !mutants::active(Mutant::WriteCrossedOnLease);
         let config = omits.map_or_else(|| config.clone(), |node| config.without(node));
         let sequencer = config.sequencer(me.shard)?;
         let mut others: Vec<_> =
@@ -119,7 +124,8 @@ impl OpenView {
             unsynced: VecDeque::from([(lsn, cx.durable.log.end().index)]),
             forwarded: VecDeque::new(),
             follows_layout: false,
-            service: Service::default(),
+            confirms_writes,
+            service: Service::new(config.exposure_of(me.shard).is_some()),
             repairer: Repairer::default(),
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),
@@ -127,10 +133,10 @@ impl OpenView {
     }
 
     /// Ends the view. Every waiting request is answered with `Retry`, so its gateway resends it.
-    pub(super) fn close(self, cx: &mut Cx) {
+    pub(super) fn close(mut self, cx: &mut Cx) {
         for (author, _) in self.forwarded {
             if let Author::Gateway(admitted) = author {
-                admitted.cancel(cx);
+                self.service.cancel(cx, admitted);
             }
         }
         self.service.close(cx);
@@ -158,7 +164,7 @@ impl OpenView {
         }
         if self.sequencer == cx.shared.id {
             let index = self.number(cx, entry, None);
-            return self.service.await_commit(index, admitted);
+            return self.service.await_commit(cx.now, index, admitted);
         }
         self.forward(cx, Author::Gateway(admitted), entry, expires);
     }
@@ -175,6 +181,7 @@ impl OpenView {
     /// As the sequencer, appends a gateway's entry. The layout's fences are logged first, because
     /// the log of a promoted replica may lack fences that were already in effect.
     fn number(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
+        assert_eq!(self.sequencer, cx.shared.id, "only the sequencer numbers entries");
         self.follow_layout(cx);
         self.append(cx, entry, author)
     }
@@ -182,10 +189,12 @@ impl OpenView {
     /// Appends an entry to the log and sends it downstream. The `author` already has the payload,
     /// and gets only the index.
     fn append(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
-        if let Entry::Write(write) = &entry {
-            note_foreground_write(cx, write);
+        if matches!(entry, Entry::Write(_)) && !cx.durable.at_risk.is_exposed() {
+            cx.shared.resync.on_foreground_write(cx.now);
         }
-        let index = cx.durable.log.end().index.next();
+        let end = cx.durable.log.end();
+        assert_eq!(end.view, self.id, "entries are appended only in the log's latest view");
+        let index = end.index.next();
         for node in &self.downstream {
             let message = match author == Some(*node) {
                 true => ViewMessage::Numbered(index),
@@ -202,7 +211,7 @@ impl OpenView {
         cx: &mut Cx,
         from: NodeId,
         message: ViewMessage,
-    ) -> Result<(), OutOfStep> {
+    ) -> Result<(), UnexpectedMessage> {
         let next = cx.durable.log.end().index.next();
         let sequencing = self.sequencer == cx.shared.id;
         match message {
@@ -218,16 +227,16 @@ impl OpenView {
                 }
             }
             ViewMessage::Numbered(index) if index == next => {
-                match self.forwarded.pop_front().ok_or(OutOfStep)? {
+                match self.forwarded.pop_front().ok_or(UnexpectedMessage)? {
                     (Author::Gateway(admitted), entry) => {
                         self.append(cx, entry, None);
-                        self.service.await_commit(index, admitted);
+                        self.service.await_commit(cx.now, index, admitted);
                     }
                     (Author::Member(node), entry) => _ = self.append(cx, entry, Some(node)),
                 }
             }
-            ViewMessage::Expired => match self.forwarded.pop_front().ok_or(OutOfStep)?.0 {
-                Author::Gateway(admitted) => self.service.reject_expired(cx, admitted),
+            ViewMessage::Expired => match self.forwarded.pop_front().ok_or(UnexpectedMessage)?.0 {
+                Author::Gateway(admitted) => self.service.cancel(cx, admitted),
                 Author::Member(node) => self.send(cx, node, ViewMessage::Expired),
             },
             ViewMessage::Append(index, entry) if index == next && !sequencing => {
@@ -242,7 +251,7 @@ impl OpenView {
             }
             ViewMessage::Rescrub if sequencing => self.rescrub(cx, from),
             ViewMessage::Digests(index, digests) => self.handle_digests(from, index, digests),
-            _ => return Err(OutOfStep),
+            _ => return Err(UnexpectedMessage),
         }
         Ok(())
     }
@@ -253,6 +262,10 @@ impl OpenView {
         let synced = |lsn| cx.is_synced(lsn) || mutants::active(Mutant::AckBeforeSync);
         let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
         let newly_durable = durable.last().map(|(_, index)| index);
+        assert!(
+            newly_durable.is_none() || newly_durable >= self.durable,
+            "the durable index never goes back within a view"
+        );
         self.durable = newly_durable.or(self.durable);
         let Some(ours) = self.durable else { return };
 
@@ -269,6 +282,7 @@ impl OpenView {
         }
 
         if let Some(durable) = newly_durable {
+            self.service.note_synced(cx.now, durable);
             let reached = Reached { durable, committed: cx.durable.log.committed().index };
             self.others.iter().for_each(|node| self.send(cx, *node, ViewMessage::Reached(reached)));
         }
@@ -277,6 +291,16 @@ impl OpenView {
     /// Applies entries up to `limit`. It stops after a `Compare` entry, so that every member reads
     /// its store at exactly that index.
     fn apply(&mut self, cx: &mut Cx, limit: Index) {
+        assert_eq!(cx.durable.log.end().view, self.id, "only the log's latest view commits");
+        assert!(
+            self.durable >= Some(limit)
+                && self.unsynced.front().is_none_or(|(_, index)| *index > limit),
+            "a member applies only entries that are durable on its own disk"
+        );
+        assert!(
+            cx.durable.acceptor.accepted.is_none(),
+            "a member that has accepted a proposal commits nothing until a configuration is active"
+        );
         let mut comparison = None;
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
@@ -371,16 +395,6 @@ impl OpenView {
             }
             _ => unreachable!("the answer does not match the query"),
         }
-    }
-}
-
-/// Tells the bulk window and the resync throttles that a foreground write competes with them.
-fn note_foreground_write(cx: &mut Cx, write: &Write) {
-    if Class::of(write.piece.payload()) == Class::Small {
-        cx.shared.writes.bulk.on_foreground_write(cx.now);
-    }
-    if !cx.durable.at_risk.is_exposed() {
-        cx.shared.resync.on_foreground_write(cx.now);
     }
 }
 

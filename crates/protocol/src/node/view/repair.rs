@@ -7,20 +7,20 @@
 //!
 //! No repair is silently lost when a view ends. The scrub waits for its repairs and then checks
 //! them, a resync keeps its unconfirmed sectors in the durable state, and a gateway resends its
-//! read.
+//! read. Sectors that no member can supply are recorded, and asked for again in each later view.
 
 use std::collections::VecDeque;
 
 use super::OpenView;
-use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
+use crate::node::Step;
 use crate::node::shared::{Caller, Cx};
-use crate::node::{DirtyLogStep, Step};
-use crate::types::extent::{BLOCK, Extent, Piece};
+use crate::types::extent::{BLOCK, Extent, PART_MAX, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::Entry;
+use crate::types::outcome::Failure;
 use crate::types::store::Digests;
-use crate::wire::message::{PART_MAX, Reply, ViewMessage};
+use crate::wire::message::{Reply, ViewMessage};
 
 /// A read may queue a repair only while fewer than this many are queued. The scrub and the resyncs
 /// add only a few at a time.
@@ -155,20 +155,11 @@ impl OpenView {
         else {
             return;
         };
-        let unconfirmed = cx
-            .durable
-            .dirty_logs
-            .iter()
-            .filter(|(_, dirty_log)| dirty_log.bad_sectors.has_unconfirmed());
-        for joiner in unconfirmed
-            .map(|(joiner, _)| *joiner)
-            .filter(|_| !extents.is_empty())
-            .collect::<Vec<_>>()
-        {
-            cx.record(Step::DirtyLog(
-                joiner,
-                DirtyLogStep::LostEverywhere(volume, extents.clone()),
-            ));
+        // A host that keeps reading a lost sector must not fill the journal.
+        let is_news = cx.durable.bad_sectors.is_news(volume, &extents);
+        let is_awaited = cx.durable.dirty_logs.values().any(|it| it.bad_sectors.has_unconfirmed());
+        if !extents.is_empty() && (is_news || is_awaited) {
+            cx.record(Step::LostEverywhere(volume, extents));
         }
         if let Some(caller) = caller {
             cx.reply(caller, if changed { Reply::Retry } else { Reply::Failed(Failure::Lost) });

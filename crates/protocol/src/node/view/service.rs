@@ -3,30 +3,31 @@
 //! A write waits until the replica holds its leases and the windows have room. It is then
 //! **admitted**: sent to the log, and answered when it commits.
 //!
+//! In a group that needs both sites, a write may first have to wait for an answer from the other
+//! site: see `Replica::confirm_writes`.
+//!
 //! A read also waits for the leases. It then gets a **barrier**, the index of the last uncommitted
 //! entry that overlaps it, and is answered from the store once that entry has committed. Another
 //! member may already have acknowledged that entry, so answering sooner could return stale data.
 
 use std::collections::VecDeque;
 
-use super::fair_queue::FairQueue;
 use super::{OpenView, ViewQuery, has_expired};
-use crate::gateway::{Failure, Outcome};
+use crate::flow::tuning::{QUANTUM, UNCOMMITTED_MAX};
+use crate::flow::{self, Admission, FairQueue, Queued, Ticket};
 use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
 use crate::node::shared::{Caller, Cx};
-use crate::types::class::{BULK_PART, Class};
-use crate::types::extent::{Content, Extent, Piece};
+use crate::types::class::Class;
+use crate::types::extent::{Content, Extent, PART_MAX, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Entry, Index};
+use crate::types::outcome::{Failure, Outcome};
 use crate::types::scrub::Rescrub;
+use crate::types::stages::ReplicaTimes;
 use crate::types::store::{Answer, Query};
 use crate::types::time::{Instant, TICK};
-use crate::wire::message::{PART_MAX, Reply, Request};
-
-/// The most bytes that one replica may have admitted and not yet committed, for small and for bulk
-/// writes. It bounds the log tail that a view change must carry.
-const SHARD_WINDOW: [u64; 2] = [4 << 20, 6 << 20];
+use crate::wire::message::{Reply, Request};
 
 /// The most requests that may wait at a replica. The gateways' windows keep the number far lower.
 const QUEUE_MAX: usize = 1 << 16;
@@ -37,9 +38,27 @@ pub(super) struct Admitted {
     volume: VolumeId,
     cost: u64,
     class: Class,
-    at: Instant,
+    ticket: Ticket,
     /// Set when its entry is applied, if the log refuses it.
     refusal: Option<Failure>,
+    timestamps: Timestamps,
+}
+
+/// When a write reached each step at this replica.
+struct Timestamps {
+    arrived: Instant,
+    admitted: Instant,
+    /// When it got its index, and so was handed to the journal.
+    numbered: Instant,
+    synced: Option<Instant>,
+}
+
+impl Timestamps {
+    fn times(&self, committed: Instant) -> ReplicaTimes {
+        let synced = self.synced.unwrap_or(committed);
+        let peer = self.numbered.since(self.admitted) + committed.since(synced);
+        ReplicaTimes::new(self.admitted.since(self.arrived), synced.since(self.numbered), peer)
+    }
 }
 
 /// A gateway's entry that waits to be admitted.
@@ -47,17 +66,21 @@ struct QueuedWrite {
     caller: Caller,
     volume: VolumeId,
     entry: Entry,
+    arrived: Instant,
     expires: Instant,
 }
 
-impl Admitted {
-    /// Releases the write's share of the node's window, and tells the gateway to resend it.
-    pub(super) fn cancel(self, cx: &mut Cx) {
-        match self.class {
-            Class::Small => cx.shared.writes.small.cancel(self.cost),
-            Class::Bulk => cx.shared.writes.bulk.cancel(self.cost),
-        }
-        cx.reply(self.caller, Reply::Retry);
+impl Queued for QueuedWrite {
+    fn volume(&self) -> VolumeId {
+        self.volume
+    }
+
+    fn arrived(&self) -> Instant {
+        self.arrived
+    }
+
+    fn cost(&self) -> u64 {
+        flow::cost(self.entry.payload())
     }
 }
 
@@ -71,6 +94,10 @@ enum Read {
 /// The requests that wait at one replica. Arrays are indexed by [`Class`].
 #[derive(Default)]
 pub(super) struct Service {
+    /// Whether all the members are in this site, so that writes do not cross the link.
+    is_local: bool,
+    /// The writes that wait for an answer from the other site.
+    unconfirmed: VecDeque<QueuedWrite>,
     new_writes: [FairQueue<QueuedWrite>; 2],
     new_reads: Vec<Read>,
     /// The bytes of the admitted writes that are not yet answered.
@@ -82,8 +109,28 @@ pub(super) struct Service {
 }
 
 impl Service {
-    pub(super) fn await_commit(&mut self, index: Index, admitted: Admitted) {
+    pub(super) fn new(is_local: bool) -> Service {
+        Service { is_local, ..Service::default() }
+    }
+
+    fn admission<'a>(&self, cx: &'a mut Cx) -> &'a mut Admission {
+        &mut cx.shared.admissions[usize::from(self.is_local)]
+    }
+
+    pub(super) fn await_commit(&mut self, now: Instant, index: Index, mut admitted: Admitted) {
+        assert!(
+            self.numbered.back().is_none_or(|(last, _)| *last < index),
+            "writes wait for their answers in the order of the log"
+        );
+        admitted.timestamps.numbered = now;
         self.numbered.push_back((index, admitted));
+    }
+
+    /// Notes the time for the writes up to `durable` that have just become durable here.
+    pub(super) fn note_synced(&mut self, now: Instant, durable: Index) {
+        let first = self.numbered.partition_point(|(_, it)| it.timestamps.synced.is_some());
+        let synced = self.numbered.range_mut(first..).take_while(|(index, _)| *index <= durable);
+        synced.for_each(|(_, it)| it.timestamps.synced = Some(now));
     }
 
     pub(super) fn note_refusals(&mut self, refused: &[(Index, Failure)]) {
@@ -96,9 +143,11 @@ impl Service {
         }
     }
 
-    pub(super) fn reject_expired(&mut self, cx: &mut Cx, admitted: Admitted) {
+    /// Releases an admitted write's part of the window, and tells the gateway to resend it.
+    pub(super) fn cancel(&mut self, cx: &mut Cx, admitted: Admitted) {
         self.uncommitted[admitted.class] -= admitted.cost;
-        admitted.cancel(cx);
+        self.admission(cx).cancel(admitted.ticket);
+        cx.reply(admitted.caller, Reply::Retry);
     }
 
     pub(super) fn fetch(&mut self, cx: &Cx, from: NodeId, volume: VolumeId, extents: Vec<Extent>) {
@@ -106,13 +155,12 @@ impl Service {
         self.parked.push((barrier, Read::Fetch(from, volume, extents)));
     }
 
-    pub(super) fn close(self, cx: &mut Cx) {
-        self.numbered.into_iter().for_each(|(_, admitted)| admitted.cancel(cx));
-        for QueuedWrite { caller, .. } in
-            self.new_writes.into_iter().flat_map(FairQueue::into_items)
-        {
-            cx.reply(caller, Reply::Retry);
+    pub(super) fn close(mut self, cx: &mut Cx) {
+        while let Some((_, admitted)) = self.numbered.pop_front() {
+            self.cancel(cx, admitted);
         }
+        Class::BOTH.into_iter().for_each(|class| self.return_writes(cx, class, |_, _| true));
+        self.unconfirmed.iter().for_each(|write| cx.reply(write.caller, Reply::Retry));
         for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(_, read)| read))
         {
             if let Read::Data(caller, ..) | Read::Map(caller, ..) = read {
@@ -121,37 +169,26 @@ impl Service {
         }
     }
 
-    /// Pops the next volume's first unexpired write. Expired writes are answered with `Retry`, and
-    /// do not use up the volume's turn.
-    fn next_unexpired_write(&mut self, cx: &mut Cx, class: Class) -> Option<QueuedWrite> {
-        let queue = &mut self.new_writes[class];
-        let mut next = queue.pop()?;
-        while has_expired(cx, next.expires) {
-            cx.reply(next.caller, Reply::Retry);
-            next = queue.pop_again()?;
-        }
-        Some(next)
+    fn enqueue(&mut self, write: QueuedWrite) {
+        self.new_writes[Class::of(write.entry.payload())].push(write);
+    }
+
+    /// Tells gateways to resend the first writes of each volume, as far as `is_due` holds.
+    fn return_writes(&mut self, cx: &mut Cx, class: Class, is_due: fn(&Cx, Instant) -> bool) {
+        self.new_writes[class].drop_first(|write| {
+            is_due(cx, write.expires).then(|| cx.reply(write.caller, Reply::Retry)).is_some()
+        });
     }
 
     fn acknowledge(&mut self, cx: &mut Cx) {
-        let committed = cx.durable.log.committed().index;
-        let is_local = cx.durable.at_risk.is_exposed();
+        let (now, committed) = (cx.now, cx.durable.log.committed().index);
         while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
             self.uncommitted[done.class] -= done.cost;
-            match done.class {
-                Class::Small => {
-                    cx.shared.writes.small.complete(done.cost, cx.now.since(done.at));
-                    if !is_local {
-                        cx.shared.writes.bulk.observe(cx.now.since(done.at));
-                    }
-                }
-                Class::Bulk if is_local => cx.shared.writes.bulk.complete_local(cx.now, done.cost),
-                Class::Bulk => cx.shared.writes.bulk.complete(cx.now, done.cost, done.at),
-            }
+            self.admission(cx).commit(now, done.ticket);
             let reply = match done.refusal {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
                 Some(failure) => Reply::Failed(failure),
-                None => Reply::Done(Outcome::Written),
+                None => Reply::Written(done.timestamps.times(now)),
             };
             cx.reply(done.caller, reply);
         }
@@ -174,15 +211,19 @@ impl Service {
 impl OpenView {
     /// Queues a gateway's request, or rejects it if it is malformed or the queues are full.
     pub(in crate::node) fn accept(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
-        let Service { new_writes, new_reads, parked, .. } = &mut self.service;
-        if new_writes.iter().map(FairQueue::len).sum::<usize>() + new_reads.len() + parked.len()
+        let service = &mut self.service;
+        let writes = service.new_writes.iter().map(FairQueue::len).sum::<usize>();
+        if writes + service.unconfirmed.len() + service.new_reads.len() + service.parked.len()
             >= QUEUE_MAX
         {
             return cx.reply(caller, Reply::Retry);
         }
         let mut enqueue = |volume, entry: Entry, expires| {
-            let class = Class::of(entry.payload());
-            new_writes[class].push(volume, QueuedWrite { caller, volume, entry, expires });
+            let write = QueuedWrite { caller, volume, entry, arrived: cx.now, expires };
+            match self.confirms_writes {
+                true => service.unconfirmed.push_back(write),
+                false => service.enqueue(write),
+            }
         };
         match request {
             Request::Write { write, expires } if is_writable(&write.piece) => {
@@ -192,10 +233,24 @@ impl OpenView {
                 enqueue(update.volume, Entry::Session(update), expires);
             }
             Request::Read(volume, extent) if extent.len <= PART_MAX => {
-                new_reads.push(Read::Data(caller, volume, extent));
+                service.new_reads.push(Read::Data(caller, volume, extent));
             }
-            Request::Map(volume, extent) => new_reads.push(Read::Map(caller, volume, extent)),
+            Request::Map(volume, extent) => {
+                service.new_reads.push(Read::Map(caller, volume, extent))
+            }
             _ => cx.reply(caller, Reply::Failed(Failure::OutOfRange)),
+        }
+    }
+
+    pub(in crate::node) fn has_unconfirmed_writes(&self) -> bool {
+        !self.service.unconfirmed.is_empty()
+    }
+
+    /// Lets the writes go on that arrived at a time for which `is_confirmed` holds.
+    pub(in crate::node) fn confirm_writes(&mut self, is_confirmed: impl Fn(Instant) -> bool) {
+        let service = &mut self.service;
+        while let Some(write) = service.unconfirmed.pop_front_if(|it| is_confirmed(it.arrived)) {
+            service.enqueue(write);
         }
     }
 
@@ -207,12 +262,14 @@ impl OpenView {
         if may_serve {
             service.assign_barriers(cx);
             for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
-                cx.shared.writes.waiting[class].push(cx.group);
+                let group = cx.group;
+                service.admission(cx).enqueue(group, class);
             }
         }
         // A lease is renewed for all groups at once, without waking them, so this one must poll.
-        let wanted =
-            !service.new_writes.iter().all(FairQueue::is_empty) || !service.new_reads.is_empty();
+        let wanted = !service.new_writes.iter().all(FairQueue::is_empty)
+            || !service.unconfirmed.is_empty()
+            || !service.new_reads.is_empty();
         let has_changes_to_log = self.sequencer == cx.shared.id
             || !cx.durable.log.deleted_early().is_empty()
             || cx.durable.rescrub == Rescrub::Wanted;
@@ -247,46 +304,37 @@ impl OpenView {
         self.service.uncommitted.iter().sum()
     }
 
-    pub(in crate::node) fn has_no_small_write_in_flight(&self) -> bool {
-        self.service.uncommitted[Class::Small] == 0
-    }
-
-    /// Admits about [`BULK_PART`] bytes of writes of one class, and then lets other shards have a
-    /// turn. With `refuse_data`, writes that carry data fail for lack of space.
+    /// Admits a [`QUANTUM`] of writes of one class, and then lets other shards have a turn. With
+    /// `refuse_data`, writes that carry data fail for lack of space.
     pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class, refuse_data: bool) {
-        let mut admitted_bytes = 0;
-        while self.service.uncommitted[class] < SHARD_WINDOW[class]
-            && !self.service.new_writes[class].is_empty()
-        {
-            let room = match class {
-                Class::Small => {
-                    cx.shared.writes.small.has_room_for(self.has_no_small_write_in_flight())
-                }
-                Class::Bulk => cx.shared.writes.has_room_for_bulk(cx.now),
-            };
-            if admitted_bytes >= BULK_PART || !room {
-                return cx.shared.writes.waiting[class].push(cx.group);
+        assert!(self.established, "writes are admitted only once every member is in the view");
+        let (now, group, turn_ends) = (cx.now, cx.group, self.service.uncommitted[class] + QUANTUM);
+        self.service.return_writes(cx, class, has_expired);
+        while !self.service.new_writes[class].is_empty() {
+            let (held, admission) = (self.service.uncommitted[class], self.service.admission(cx));
+            let has_room = held < UNCOMMITTED_MAX[class] && admission.has_room(now, class, held);
+            if !has_room && held > 0 {
+                return;
+            } else if !has_room || held >= turn_ends {
+                return admission.enqueue(group, class);
             }
-            let Some(QueuedWrite { caller, volume, entry, expires }) =
-                self.service.next_unexpired_write(cx, class)
-            else {
-                continue;
-            };
-            if let Entry::Write(write) = &entry
+            let Some(write) = self.service.new_writes[class].pop(now, |_| true) else { return };
+            let cost = write.cost();
+            let QueuedWrite { caller, volume, entry, arrived, expires } = write;
+            if has_expired(cx, expires) {
+                cx.reply(caller, Reply::Retry);
+            } else if let Entry::Write(write) = &entry
                 && !cx.durable.log.will_hold(volume, write.piece.extent())
             {
                 cx.reply(caller, Reply::Failed(Failure::OutOfRange));
             } else if refuse_data && entry.payload() > 0 {
                 cx.reply(caller, Reply::Failed(Failure::NoSpace));
             } else {
-                let cost = crate::window::cost(entry.payload());
-                admitted_bytes += cost;
                 self.service.uncommitted[class] += cost;
-                match class {
-                    Class::Small => cx.shared.writes.small.take(cost),
-                    Class::Bulk => cx.shared.writes.bulk.take(cx.now, cost),
-                }
-                let admitted = Admitted { caller, volume, cost, class, at: cx.now, refusal: None };
+                let ticket = self.service.admission(cx).admit(now, class, cost, held + cost);
+                let timestamps = Timestamps { arrived, admitted: now, numbered: now, synced: None };
+                let admitted =
+                    Admitted { caller, volume, cost, class, ticket, refusal: None, timestamps };
                 self.submit(cx, admitted, entry, expires);
             }
         }

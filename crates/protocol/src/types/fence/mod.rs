@@ -7,7 +7,7 @@
 //!
 //! - `policy` is the part that the manager also keeps: revoked attachments and the access mode.
 //! - `sessions` is the table of connections to an exclusive volume.
-//! - `wanted` is what a copy has been told to put into its log.
+//! - `wanted` is what a replica has been told to put into its log.
 //! - This module holds the rule for takeovers, which joins the policy and the sessions.
 
 mod policy;
@@ -18,20 +18,22 @@ mod wanted;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::policy::{Access, AccessEpoch, AttachmentEpoch, FencePolicy, Revocations, Takeover};
+pub use self::policy::{
+    Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, HostHash, Revocations, Takeover,
+    TakeoverNumber,
+};
 pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
 use self::sessions::{Rank, SessionTable};
 pub(crate) use self::wanted::WantedFences;
-use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
 use crate::types::ids::GatewayId;
 use crate::types::log::{Origin, View};
+use crate::types::outcome::Failure;
 
 /// Says on what authority a write is made. It is fixed when the host connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencingToken {
-    /// None if the gateway serves volumes that are not attached.
-    pub attachment: Option<AttachmentEpoch>,
+    pub attachment: Attachment,
     pub connection: Connection,
 }
 
@@ -76,9 +78,6 @@ pub struct FenceStatus {
 pub(crate) struct Fences {
     policy: FencePolicy,
     sessions: SessionTable,
-    /// Added to a view's number in the numbers of takeovers. A promoted log raises it if it takes
-    /// over a takeover from a history that had gone through more views than it has.
-    view_offset: u32,
 }
 
 impl Fences {
@@ -95,7 +94,7 @@ impl Fences {
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
-    pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
+    pub(crate) fn follow(&mut self, wanted: &FencePolicy) {
         if wanted.unfence_requests > self.policy.unfence_requests {
             self.sessions.forget_fenced_and_lost();
         }
@@ -107,7 +106,6 @@ impl Fences {
             && !mutants::active(Mutant::ForgetLostTakeover)
         {
             self.sessions.fence_all_but(&takeover.spared);
-            self.view_offset = self.view_offset.max(takeover.view().saturating_sub(view.number));
         }
         self.policy.merge(wanted);
         if mutants::active(Mutant::ReviveAttachment) {
@@ -117,8 +115,10 @@ impl Fences {
 
     /// The verdict on a write.
     pub(crate) fn check(&self, origin: Origin, token: FencingToken) -> Result<(), Fenced> {
-        if token.attachment.is_some_and(|epoch| self.policy.revoked.contains(epoch))
+        let is_unattached = matches!(token.attachment, Attachment::Unattached { .. });
+        if self.policy.revoked.revokes(token.attachment)
             && !mutants::active(Mutant::IgnoreRevocation)
+            && !(is_unattached && mutants::active(Mutant::SpareUnattached))
         {
             return Err(Fenced::Detached);
         }
@@ -150,7 +150,6 @@ impl Fences {
         {
             return;
         }
-        let view = view.number.saturating_add(self.view_offset);
         let takeover = Takeover {
             number: Takeover::next_number(self.policy.takeover.as_ref(), view),
             gateway,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SessionId;
 use crate::types::ids::{GatewayId, newtype};
+use crate::types::log::View;
 
 newtype! {
     /// Names one attachment of a volume to a host. A later attachment has a greater epoch.
@@ -50,18 +51,58 @@ impl AccessEpoch {
     }
 }
 
-/// A set of revoked attachments. It is stored as a bound and the exceptions below it, so its size
-/// follows the number of live attachments, and it covers those that an old catalog has forgotten.
+newtype! {
+    /// A hash of the name of a host or a gateway. If two names collide, detaching one also fences
+    /// the other's connections that have no attachment.
+    HostHash(u32)
+}
+
+impl HostHash {
+    /// This is FNV-1a. Logs and catalogs store its results, so it must not change.
+    pub fn of(name: &str) -> HostHash {
+        let step = |hash: u32, byte: u8| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
+        HostHash(name.bytes().fold(0x811c_9dc5, step))
+    }
+}
+
+/// What entitled a connection to its volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attachment {
+    Attached(AttachmentEpoch),
+    /// Its gateway serves volumes that are not attached. `host` is from the client's certificate.
+    Unattached {
+        gateway: HostHash,
+        host: Option<HostHash>,
+    },
+}
+
+impl Default for Attachment {
+    fn default() -> Attachment {
+        Attachment::Unattached { gateway: HostHash::default(), host: None }
+    }
+}
+
+/// A set of revoked attachments. Their epochs are stored as a bound and the exceptions below it,
+/// which stays small, and covers those that an old catalog has forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocations {
     below: AttachmentEpoch,
     except: BTreeSet<AttachmentEpoch>,
+    /// The hosts that have ever been detached, and so may write only under an attachment.
+    hosts: BTreeSet<HostHash>,
 }
 
 impl Revocations {
     /// Revokes every epoch below `bound` but the `live` ones.
     pub fn below(bound: AttachmentEpoch, live: impl Iterator<Item = AttachmentEpoch>) -> Self {
-        Revocations { below: bound, except: live.filter(|epoch| *epoch < bound).collect() }
+        let except = live.filter(|epoch| *epoch < bound).collect();
+        Revocations { below: bound, except, hosts: BTreeSet::new() }
+    }
+
+    /// Also revokes the connections of `host` that have no attachment, now and in future.
+    pub fn and_unattached(mut self, host: HostHash) -> Self {
+        self.hosts.insert(host);
+        self
     }
 
     /// No epoch from this one on has been revoked.
@@ -73,20 +114,40 @@ impl Revocations {
         epoch < self.below && !self.except.contains(&epoch)
     }
 
+    pub fn revokes(&self, attachment: Attachment) -> bool {
+        match attachment {
+            Attachment::Attached(epoch) => self.contains(epoch),
+            Attachment::Unattached { gateway, host } => {
+                self.hosts.contains(&gateway) || host.is_some_and(|it| self.hosts.contains(&it))
+            }
+        }
+    }
+
     pub fn merge(&mut self, other: &Revocations) {
         let candidates = self.except.union(&other.except).copied();
         let live = candidates.filter(|epoch| !self.contains(*epoch) && !other.contains(*epoch));
-        *self = Revocations::below(self.below.max(other.below), live);
+        let hosts = &self.hosts | &other.hosts;
+        *self = Revocations { hosts, ..Revocations::below(self.below.max(other.below), live) };
     }
+}
+
+/// Orders a volume's takeovers, across promotions too, by the view in which each write was made.
+///
+/// A survivor goes on in a later view than the uncommitted tail of a replica that it left behind,
+/// which that replica commits if it is promoted. What is written after the promotion comes later
+/// than both, however many views the survivor went through.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TakeoverNumber {
+    promotions: u32,
+    view: u32,
+    /// Counts the takeovers within that view.
+    pub count: u64,
 }
 
 /// The latest write that fenced others. It says enough to repeat that in a log that missed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takeover {
-    /// Orders the volume's takeovers. The upper half is the view of the write, and the lower half
-    /// counts within that view. So a survivor's takeover comes after those in the uncommitted tail of a
-    /// copy that it left behind, which that copy commits if it is promoted.
-    pub number: u64,
+    pub number: TakeoverNumber,
     pub gateway: GatewayId,
     /// When it happened. Other gateways' sessionless connections from earlier epochs are fenced.
     pub access: AccessEpoch,
@@ -98,12 +159,10 @@ pub struct Takeover {
 
 impl Takeover {
     /// The number of the takeover that follows `last`, by a write in `view`.
-    pub(super) fn next_number(last: Option<&Takeover>, view: u32) -> u64 {
-        last.map_or(0, |last| last.number).max(u64::from(view) << u32::BITS).saturating_add(1)
-    }
-
-    pub(super) fn view(&self) -> u32 {
-        (self.number >> u32::BITS) as u32
+    pub(super) fn next_number(last: Option<&Takeover>, view: View) -> TakeoverNumber {
+        let start = TakeoverNumber { promotions: view.promotions, view: view.number, count: 0 };
+        let latest = last.map_or(start, |last| last.number.max(start));
+        TakeoverNumber { count: latest.count.saturating_add(1), ..latest }
     }
 }
 

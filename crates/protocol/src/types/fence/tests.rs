@@ -18,7 +18,7 @@ const DETACHED: Result<(), Failure> = Err(Failure::Fenced(Fenced::Detached));
 #[derive(Clone, Default)]
 struct Scene {
     log: Log,
-    boots: [u32; 3],
+    incarnations: [u32; 3],
     requests: u64,
 }
 
@@ -47,7 +47,13 @@ impl Scene {
     }
 
     fn change_views(&mut self, count: u32) {
-        let view = View { number: self.log.end().view.number + count, nonce: 0 };
+        let view = self.log.end().view;
+        self.log.enter(View { number: view.number + count, ..view }, &self.log.tail().clone());
+    }
+
+    fn promote(&mut self) {
+        let View { promotions, number, nonce } = self.log.end().view;
+        let view = View { promotions: promotions + 1, number: number + 1, nonce };
         self.log.enter(view, &self.log.tail().clone());
     }
 
@@ -70,10 +76,10 @@ impl Scene {
     }
 
     fn host(&self, gateway: usize, connection: Connection) -> Host {
-        let token = FencingToken { attachment: None, connection };
+        let token = FencingToken { attachment: Attachment::default(), connection };
         Host {
             gateway: GatewayId(gateway as u32),
-            incarnation: Incarnation(self.boots[gateway]),
+            incarnation: Incarnation(self.incarnations[gateway]),
             token,
         }
     }
@@ -123,7 +129,10 @@ fn a_revoked_epoch_stays_so_and_others_go_on() {
     let mut scene = Scene::new(Access::Shared);
     let shared = scene.sessionless(A);
     let under = |epoch| {
-        let token = FencingToken { attachment: Some(AttachmentEpoch(epoch)), ..shared.token };
+        let token = FencingToken {
+            attachment: Attachment::Attached(AttachmentEpoch(epoch)),
+            ..shared.token
+        };
         Host { token, ..shared }
     };
     let revoke = |bound, live: &[u64]| FencePolicy {
@@ -138,6 +147,11 @@ fn a_revoked_epoch_stays_so_and_others_go_on() {
     // From an old catalog, in which epoch 1 is still attached.
     scene.order(revoke(20, &[1, 2, 10]));
     assert_eq!([1, 2, 11].map(|epoch| scene.write(under(epoch))), [DETACHED, Ok(()), DETACHED]);
+}
+
+#[test]
+fn the_hash_of_a_host_is_pinned() {
+    assert_eq!(HostHash::of("foobar"), HostHash(0xbf9c_f968));
 }
 
 #[test]
@@ -165,7 +179,7 @@ fn a_writer_that_lost_its_connection_spares_the_destination_of_its_migration() {
         let mut scene = Scene::new(Access::Exclusive);
         let (source, destination) = (scene.writer(A), scene.open(B));
         match restarts {
-            true => scene.boots[A] += 1,
+            true => scene.incarnations[A] += 1,
             false => scene.close(source, Ending::Lost),
         }
         let again = scene.writer(A);
@@ -206,7 +220,7 @@ fn a_client_that_lost_a_fenced_session_is_fenced_until_the_operator_says() {
         let mut scene = Scene::new(Access::Exclusive);
         let old = scene.writer(A);
         match restarts {
-            true => scene.boots[A] += 1,
+            true => scene.incarnations[A] += 1,
             false => scene.close(old, Ending::Lost),
         }
         let new = scene.writer(B);
@@ -226,7 +240,7 @@ fn a_client_that_lost_a_fenced_session_is_fenced_until_the_operator_says() {
 fn a_reconnection_makes_a_client_no_newer() {
     let mut scene = Scene::new(Access::Exclusive);
     let (_old, new) = (scene.open(A), scene.open(B));
-    scene.boots[A] += 1;
+    scene.incarnations[A] += 1;
     let failed_handshake = scene.open(A);
     scene.close(failed_handshake, Ending::Unused);
     let again = scene.open(A);
@@ -245,7 +259,7 @@ fn of_the_connections_from_before_it_was_exclusive_the_first_to_write_carries_on
     assert_eq!([busy, idle, busy].map(|host| scene.write(host)), [Ok(()), REPLACED, Ok(())]);
     let newer = scene.writer(B);
     assert_eq!([busy, idle].map(|host| scene.write(host)), [REPLACED; 2]);
-    scene.boots[A] += 1;
+    scene.incarnations[A] += 1;
     assert_eq!(scene.try_open(A, None).1, RECONNECTED);
 
     scene.set(Access::Shared);
@@ -277,10 +291,26 @@ fn a_takeover_in_a_promoted_tail_does_not_hide_the_survivors() {
         survivor.change_views(views);
         survivor.write(new).unwrap();
         promoted.requests = survivor.requests;
-        promoted.change_views(1);
+        promoted.promote();
         promoted.order(survivor.policy());
         assert_eq!([old, new].map(|host| promoted.write(host)), [REPLACED, Ok(())]);
     }
+}
+
+/// The survivor has gone through more views, and its takeover reaches the promoted log late.
+#[test]
+fn a_takeover_from_before_a_promotion_does_not_undo_a_later_one() {
+    let mut promoted = Scene::new(Access::Shared);
+    let old = promoted.sessionless(A);
+    promoted.set(Access::Exclusive);
+    let mut survivor = promoted.clone();
+    survivor.change_views(5);
+    survivor.write(old).unwrap();
+    promoted.promote();
+    let new = promoted.writer(B);
+    assert_eq!(promoted.write(old), REPLACED);
+    promoted.order(survivor.policy());
+    assert_eq!([old, new].map(|host| promoted.write(host)), [REPLACED, Ok(())]);
 }
 
 #[test]
@@ -292,7 +322,7 @@ fn a_promoted_log_recognises_the_writer_that_only_the_survivor_knew() {
     promoted.order(survivor.policy());
     assert_eq!(promoted.write(old), REPLACED);
     promoted.writer(B);
-    promoted.boots[A] += 1;
+    promoted.incarnations[A] += 1;
     assert_eq!(promoted.try_open(A, None).1, RECONNECTED);
 }
 

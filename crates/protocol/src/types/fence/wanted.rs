@@ -1,7 +1,7 @@
-//! The policies of all the layouts that a copy has had, merged.
+//! The policies of all the layouts that a replica has had, merged.
 //!
-//! A copy that is out of sync has only its layouts to tell it of new fences. If it is promoted it
-//! needs them all, although its latest layout may come from an old catalog that knows of none.
+//! A replica that is out of sync has only its layouts to tell it of new fences. If it is promoted
+//! it needs them all, although its latest layout may come from an old catalog that knows of none.
 
 use std::collections::BTreeMap;
 

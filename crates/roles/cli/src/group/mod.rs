@@ -16,6 +16,7 @@ use twinsite_protocol::types::ids::Site;
 
 pub(crate) use self::options::Options;
 use crate::confirm::Confirmation;
+use crate::limit::{self, LimitArgs};
 use crate::output::{Format, sites, table};
 use crate::{resync, size};
 
@@ -61,6 +62,8 @@ enum Command {
         /// How long one pass of the background scrub takes, such as 7d. A new group has 14d.
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, group = "change")]
         scrub_period: Option<Duration>,
+        #[command(flatten)]
+        limits: LimitArgs,
     },
     /// Delete a group that has no volumes, or of which no node holds any data.
     Delete {
@@ -100,9 +103,16 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         }
         Command::List { state } => list(client, &state, format),
         Command::Show { name } => show::run(client, &name, format),
-        Command::Set { name, prefer, priority, scrub_period } => {
+        Command::Set { name, prefer, priority, scrub_period, limits } => {
             let scrub_period_seconds = scrub_period.map(|period| period.as_secs());
-            let request = SetGroup { prefer, priority, scrub_period_seconds, resync_paused: None };
+            let request = SetGroup {
+                prefer,
+                priority,
+                scrub_period_seconds,
+                resync_paused: None,
+                max_requests_per_second: limits.max_iops,
+                max_bytes_per_second: limits.max_bandwidth,
+            };
             set(client, &name, request, format)
         }
         Command::Diverged(args) => diverged::run(client, args, format),
@@ -129,10 +139,14 @@ fn set(client: &Client, name: &Name, request: SetGroup, format: Format) -> anyho
     let priority = request.priority.map(|priority| format!("has priority {priority}"));
     let scrub =
         request.scrub_period_seconds.map(|it| format!("is scrubbed every {}", show::span(it)));
-    let changes = Vec::from_iter(prefer.into_iter().chain(priority).chain(scrub)).join(" and ");
-    format.print(&client.set_group(name, request)?, |ordered| {
-        format!("Group {name} {changes}.{}", resync::unheard(ordered))
-    })
+    let receipt = client.set_group(name, request)?;
+    let limit = match request.max_requests_per_second.or(request.max_bytes_per_second) {
+        Some(_) => Some(format!("is {}", limit::show(client.group(name)?.limit))),
+        None => None,
+    };
+    let changes = [prefer, priority, scrub, limit].into_iter().flatten();
+    let changes = Vec::from_iter(changes).join(" and ");
+    format.print(&receipt, |ordered| format!("Group {name} {changes}.{}", resync::unheard(ordered)))
 }
 
 fn delete(

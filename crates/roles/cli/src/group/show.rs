@@ -91,8 +91,12 @@ fn policy(group: &GroupView) -> String {
         ResumeMode::Auto => "auto",
         ResumeMode::Manual => "manual",
     };
+    let limit = match group.limit.is_unlimited() {
+        true => String::new(),
+        false => format!("; {}", crate::limit::show(group.limit)),
+    };
     format!(
-        "prefer={} copies-per-site={} when-stale={when_stale} resume={resume} priority={}",
+        "prefer={} copies-per-site={} when-stale={when_stale} resume={resume} priority={}{limit}",
         group.prefer, group.options.copies_per_site, group.priority
     )
 }

@@ -47,6 +47,7 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
         warnings: Vec::new(),
         diverged_bytes: 0,
         priority: 0,
+        limit: Default::default(),
         resync_paused: false,
         scrub: Default::default(),
         prefer: Site::A,
@@ -89,7 +90,7 @@ fn a_split_of_every_group_is_summed_up_and_has_one_cause() {
         "site a alone for 8000 groups; site b alone for 4000 groups",
         "80000+ writes (31.2 MiB) only at site a",
         "40000+ writes (15.6 MiB) only at site b",
-        "1. Mend the link",
+        "1. Repair the link",
     ] {
         assert!(screen.contains(words), "no {words:?} in\n{screen}");
     }

@@ -48,11 +48,13 @@ impl Volumes {
     }
 
     /// Looks up a volume. One that is not `allowed` takes as long to refuse as one that does not
-    /// exist, so the delay does not reveal its existence.
+    /// exist, so the delay does not reveal its existence. The directory cannot change while `found`
+    /// runs.
     pub(super) async fn find(
         &self,
         name: &str,
         allowed: impl Fn(&Listing) -> bool,
+        found: impl FnOnce(&Listing),
     ) -> Option<Listing> {
         let mut directory = self.directory.clone();
         if Instant::now() < self.refresh_wait_until {
@@ -60,7 +62,7 @@ impl Volumes {
         }
         let listed =
             directory.wait_for(|directory| directory.volumes.get(name).is_some_and(&allowed));
-        timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned()
+        timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned().inspect(found)
     }
 
     /// Waits for the next change. Returns false if there will be none.
@@ -90,6 +92,8 @@ pub(super) mod tests {
                     revision: 1,
                     hosts: [].into(),
                     access: Default::default(),
+                    limit: Default::default(),
+                    group_limit: Default::default(),
                 },
             )
         };
@@ -105,13 +109,15 @@ pub(super) mod tests {
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 publisher.send_replace(directory_of(news));
             };
-            tokio::join!(volumes.find(name, |_| true), publish).0.map(|listing| listing.size)
+            tokio::join!(volumes.find(name, |_| true, |_| {}), publish)
+                .0
+                .map(|listing| listing.size)
         };
         assert_eq!(size_after("v", &[("v", 1, 1024)]).await, Some(1024));
         assert_eq!(size_after("w", &[("w", 2, 2048)]).await, Some(2048));
-        assert_eq!(volumes.find("v", |_| true).await, None);
+        assert_eq!(volumes.find("v", |_| true, |_| {}).await, None);
 
         let (_silent, cached) = watch::channel(directory_of(&[("v", 1, 512)]));
-        assert!(Volumes::new(cached).find("v", |_| true).await.is_some());
+        assert!(Volumes::new(cached).find("v", |_| true, |_| {}).await.is_some());
     }
 }

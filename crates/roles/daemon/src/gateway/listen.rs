@@ -11,7 +11,7 @@ use tokio::net::UnixListener;
 use twinsite_api::sync::Listing;
 use twinsite_identity::Credential;
 use twinsite_nbd::{Listener, Tls};
-use twinsite_protocol::types::fence::AttachmentEpoch;
+use twinsite_protocol::types::fence::{Attachment, HostHash};
 use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
 
 use crate::process;
@@ -31,17 +31,19 @@ impl ExportAcl {
 
     /// Whether a client may use the volume. `host` is the name in the client's certificate.
     pub(super) fn allows(&self, listing: &Listing, host: Option<&str>) -> bool {
-        self.serve_unattached || self.attachment(listing, host).is_some()
+        self.serve_unattached || matches!(self.attachment(listing, host), Attachment::Attached(_))
     }
 
     /// The attachment that a new connection writes under: its host's own, or else the gateway's.
-    pub(super) fn attachment(
-        &self,
-        listing: &Listing,
-        host: Option<&str>,
-    ) -> Option<AttachmentEpoch> {
+    pub(super) fn attachment(&self, listing: &Listing, host: Option<&str>) -> Attachment {
         let own = host.and_then(|host| listing.hosts.get(host));
-        own.or_else(|| listing.hosts.get(self.gateway.as_str())).copied()
+        match own.or_else(|| listing.hosts.get(self.gateway.as_str())) {
+            Some(epoch) => Attachment::Attached(*epoch),
+            None => Attachment::Unattached {
+                gateway: HostHash::of(&self.gateway),
+                host: host.map(HostHash::of),
+            },
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Collects a process's metrics.
 //!
-//! The metrics are plain counters on the state machine's thread, and are timed with the clock
-//! reading that each turn of the event loop takes anyway. A copy is published every [`POST_PERIOD`]
+//! The metrics are plain counters under the state machine's lock, and are timed with the clock
+//! reading that each turn takes anyway. A copy is published every [`POST_PERIOD`]
 //! for the manager and for Prometheus.
 
 mod scrape;
@@ -10,7 +10,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use twinsite_api::sync::{Connectivity, MetricsCell, ProcessMetrics};
+use twinsite_api::sync::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 use twinsite_identity::Role;
 use twinsite_net::Network;
 use twinsite_protocol::Machine;
@@ -26,7 +26,7 @@ const SYNCS_TIMED_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
-    pub vitals: ProcessMetrics,
+    pub metrics: ProcessMetrics,
     metrics_cell: MetricsCell,
     /// When the current turn began.
     now: Instant,
@@ -34,6 +34,25 @@ pub(crate) struct Monitor {
     sites: HashMap<NodeId, Site>,
     /// For each turn whose records are not yet durable, its last record and its start time.
     unsynced: VecDeque<(Lsn, Instant)>,
+}
+
+/// The statistics of a gateway's requests, which its NBD threads add to.
+#[derive(Default)]
+pub(crate) struct RequestMetrics {
+    reads: Requests,
+    writes: Requests,
+}
+
+impl RequestMetrics {
+    /// Records a finished request. `bytes` is `None` if it failed.
+    pub(crate) fn record(&mut self, writes: bool, took: Duration, bytes: Option<u64>) {
+        let requests = if writes { &mut self.writes } else { &mut self.reads };
+        requests.latency.record(took);
+        match bytes {
+            Some(bytes) => requests.bytes += bytes,
+            None => requests.errors += 1,
+        }
+    }
 }
 
 impl Monitor {
@@ -44,7 +63,7 @@ impl Monitor {
         metrics: Option<SocketAddr>,
     ) -> std::io::Result<Monitor> {
         let monitor = Monitor {
-            vitals: ProcessMetrics { site: role.site(), ..ProcessMetrics::default() },
+            metrics: ProcessMetrics { site: role.site(), ..ProcessMetrics::default() },
             sites: nodes.iter().map(|node| (node.id, node.site)).collect(),
             ..Monitor::default()
         };
@@ -69,10 +88,10 @@ impl Monitor {
         network: &mut Network<Message>,
     ) {
         self.now = now;
-        if now >= self.vitals.taken_at + POST_PERIOD {
-            self.survey(machine, network);
-            self.vitals.taken_at = now;
-            self.metrics_cell.post(&self.vitals);
+        if now >= self.metrics.taken_at + POST_PERIOD {
+            self.sample_peers(machine, network);
+            self.metrics.taken_at = now;
+            self.metrics_cell.post(&self.metrics);
         }
     }
 
@@ -88,27 +107,22 @@ impl Monitor {
     /// The records up to `lsn` were durable when this turn began.
     pub(crate) fn synced(&mut self, lsn: Lsn) {
         while let Some((_, turn)) = self.unsynced.pop_front_if(|(last, _)| *last <= lsn) {
-            self.vitals.syncs.record(self.now.since(turn));
+            self.metrics.syncs.record(self.now.since(turn));
         }
     }
 
-    /// Records a finished request. `bytes` is `None` if it failed.
-    pub(crate) fn answered(&mut self, writes: bool, arrived: Instant, bytes: Option<u64>) {
-        let requests = if writes { &mut self.vitals.writes } else { &mut self.vitals.reads };
-        requests.latency.record(self.now.since(arrived));
-        match bytes {
-            Some(bytes) => requests.bytes += bytes,
-            None => requests.errors += 1,
-        }
+    pub(crate) fn copy_requests(&mut self, requests: &RequestMetrics) {
+        self.metrics.reads.clone_from(&requests.reads);
+        self.metrics.writes.clone_from(&requests.writes);
     }
 
-    fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) {
-        let [at_a, at_b] = &mut self.vitals.nodes;
-        let mut places = [at_a, at_b, &mut self.vitals.witnesses].map(|reach| {
+    fn sample_peers(&mut self, machine: &impl Machine, network: &mut Network<Message>) {
+        let [at_a, at_b] = &mut self.metrics.nodes;
+        let mut places = [at_a, at_b, &mut self.metrics.witnesses].map(|reach| {
             *reach = Connectivity { sent_bytes: reach.sent_bytes, ..Connectivity::default() };
             (reach, Vec::new())
         });
-        network.survey(|peer, site, sent_bytes| {
+        network.sample_peers(|peer, site, sent_bytes| {
             let place = match peer {
                 Peer::Node(node) => {
                     self.sites.extend(site.map(|site| (node, site)));
@@ -148,6 +162,6 @@ mod tests {
         }
         let mut expected = Histogram::default();
         [900, 800].into_iter().for_each(|micros| expected.record(Duration::from_micros(micros)));
-        assert_eq!(monitor.vitals.syncs, expected);
+        assert_eq!(monitor.metrics.syncs, expected);
     }
 }

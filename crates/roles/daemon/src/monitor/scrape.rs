@@ -34,29 +34,31 @@ impl MetricsSource for Process {
     fn health(&self) -> Health {
         match self.metrics_cell.latest() {
             None => Health::Unready("it is starting"),
-            Some(vitals) if clock::now().since(vitals.taken_at) > STUCK_AFTER => Health::Stuck,
-            Some(vitals) if vitals.disk_stalled => Health::Unready("its disk is full or has hung"),
+            Some(metrics) if clock::now().since(metrics.taken_at) > STUCK_AFTER => Health::Stuck,
+            Some(metrics) if metrics.disk_stalled => {
+                Health::Unready("its disk is full or has hung")
+            }
             Some(_) => Health::Ready,
         }
     }
 
     fn describe(&self, page: &mut Page) {
-        let Some(vitals) = self.metrics_cell.latest() else { return };
-        peers(page, &vitals);
+        let Some(metrics) = self.metrics_cell.latest() else { return };
+        peers(page, &metrics);
         match self.me {
-            Peer::Node(_) => disk(page, &vitals),
-            Peer::Gateway(_) => requests(page, &vitals),
+            Peer::Node(_) => disk(page, &metrics),
+            Peer::Gateway(_) => requests(page, &metrics),
             Peer::Witness(_) => page
-                .counter("arbitrations", "Configurations that this witness has put in force.")
-                .set(&[], vitals.arbitrations as f64),
+                .counter("arbitrations", "Configurations that this witness has made active.")
+                .set(&[], metrics.arbitrations as f64),
         }
     }
 }
 
-fn peers(page: &mut Page, vitals: &ProcessMetrics) {
-    let from = vitals.site.map_or("witness".into(), |site| site.to_string());
-    let [at_a, at_b] = vitals.nodes;
-    for (to, reach) in [("a", at_a), ("b", at_b), ("witness", vitals.witnesses)] {
+fn peers(page: &mut Page, metrics: &ProcessMetrics) {
+    let from = metrics.site.map_or("witness".into(), |site| site.to_string());
+    let [at_a, at_b] = metrics.nodes;
+    for (to, reach) in [("a", at_a), ("b", at_b), ("witness", metrics.witnesses)] {
         let path = [("from", from.as_str()), ("to", to)];
         page.gauge("peers_up", "Nodes or witnesses there that answer heartbeats.")
             .set(&path, reach.up.into());
@@ -71,16 +73,16 @@ fn peers(page: &mut Page, vitals: &ProcessMetrics) {
     }
 }
 
-fn disk(page: &mut Page, vitals: &ProcessMetrics) {
+fn disk(page: &mut Page, metrics: &ProcessMetrics) {
     let help = "From handing a batch of records to the journal until it is durable.";
-    page.histogram("journal_sync_seconds", help, &[], &vitals.syncs);
+    page.histogram("journal_sync_seconds", help, &[], &metrics.syncs);
     page.gauge("disk_stalled", "Whether the node has withdrawn, as its disk is full or has hung.")
-        .set(&[], vitals.disk_stalled.into());
+        .set(&[], metrics.disk_stalled.into());
 }
 
-fn requests(page: &mut Page, vitals: &ProcessMetrics) {
-    let site = vitals.site.map(|site| site.to_string()).unwrap_or_default();
-    for (op, requests) in [("read", &vitals.reads), ("write", &vitals.writes)] {
+fn requests(page: &mut Page, metrics: &ProcessMetrics) {
+    let site = metrics.site.map(|site| site.to_string()).unwrap_or_default();
+    for (op, requests) in [("read", &metrics.reads), ("write", &metrics.writes)] {
         let labels = [("site", site.as_str()), ("op", op)];
         let help = "From reading a host's request until its answer is known, good or bad.";
         page.histogram("request_seconds", help, &labels, &requests.latency);
@@ -88,5 +90,10 @@ fn requests(page: &mut Page, vitals: &ProcessMetrics) {
             .set(&labels, requests.errors as f64);
         page.counter("request_bytes", "Data that hosts have read or written.")
             .set(&labels, requests.bytes as f64);
+    }
+    for (stage, histogram) in metrics.write_stages.named() {
+        let help = "Where the time of a sample of the successful writes went.";
+        let labels = [("site", site.as_str()), ("stage", stage)];
+        page.fine_histogram("write_stage_seconds", help, &labels, histogram);
     }
 }

@@ -2,40 +2,44 @@
 //!
 //! A write takes these steps:
 //!
-//! 1. [`drive`] passes a message from a gateway or another node to the state machine.
+//! 1. One of the [`Driver`]'s threads passes a message from a gateway or another node to the state
+//!    machine.
 //! 2. The state machine outputs a journal record. `NodeEnvironment` hands each turn's records to
-//!    the engine before it sends the turn's messages, so the disk write overlaps replication.
-//! 3. The engine's journal thread makes the records durable, and reports [`NodeInput::Synced`].
-//! 4. The state machine outputs a [`StoreOp`] that applies the write to the store in memory. A
-//!    later checkpoint writes it to the data files.
+//!    the engine before the turn's messages are sent, so the disk write overlaps replication.
+//! 3. The engine's journal thread makes the records durable, and submits [`NodeInput::Synced`].
+//! 4. The state machine outputs a [`StoreOp`] that applies the write to the store in memory. That
+//!    happens in a [`Stage`], outside the state machine's lock.
 //!
 //! The state machine decides when a write is committed and may be acknowledged.
 
 mod diverged;
 mod shutdown;
 mod space;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::mem::ManuallyDrop;
+use std::io;
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use anyhow::Context as _;
 use tokio::sync::mpsc;
 use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
-use twinsite_busy_poll::BusyPoll;
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Environment, Network, Options, Revocations, clock, drive};
+use twinsite_net::{Compression, Driver, Environment, Network, Options, Revocations, clock};
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{Lsn, NodeId, Peer};
-use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::status::{Changes, ReplicaStatus};
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::types::traffic::TrafficSample;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeSettings;
-use twinsite_storage::{DiskError, Engine, EngineOptions};
+use twinsite_stage::Stage;
+use twinsite_storage::{DiskError, Engine, EngineOptions, Usage};
 
 use self::diverged::DivergedHandle;
 use self::shutdown::{Shutdown, shutdown};
@@ -44,9 +48,14 @@ use crate::mailbox::{Mailbox, MailboxSender, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
-/// The most disk completions in one turn. A read result may hold a megabyte, and copying many of
-/// them would delay heartbeats.
-const COMPLETIONS_PER_TURN: usize = 64;
+/// What the engine delivers.
+type Completion = Result<NodeInput, DiskError>;
+
+/// The node's driver, once it has started. The engine's threads start before it.
+type DriverCell = Arc<OnceLock<Arc<Driver<Node, NodeEnvironment>>>>;
+
+/// What the state machine contributes to a report to the manager.
+type Report = (Changes<ReplicaStatus>, TrafficSample);
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let (handover, shutdown) = shutdown();
@@ -64,13 +73,14 @@ async fn serve(
     // The monitor starts first so that it answers during recovery. Its error is reported later,
     // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
-    // The channel is unbounded because the engine must not block. The node's outstanding requests
-    // limit its length.
-    let (deliver, completions) = mpsc::unbounded_channel();
+    let driver_cell = DriverCell::default();
+    let (deliver, disk_events) = route_completions(driver_cell.clone());
     let options = engine_options(&settings);
-    let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
+    let recover = move || Engine::open(options, deliver);
     let (engine, durable_state, last) = tokio::task::spawn_blocking(recover).await??;
-    let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
+    // The engine is never dropped, because that would wait for its threads, which a failing disk may
+    // block for ever.
+    let (engine, monitor) = (&*Box::leak(Box::new(engine)), monitor?);
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (removals, revocations) = removals::load(&settings.dir);
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
@@ -87,25 +97,52 @@ async fn serve(
     let network =
         start_network(&settings, credential, revocations).await?.with_address_book(address_book);
     tracing::info!(last_record = last.0, "the node is up");
-    let _manager = follow_manager(&manager, settings.id, sender, diverged_data.clone(), space);
+    let usage = engine.usage_reader();
+    let _manager =
+        follow_manager(&manager, settings.id, sender, diverged_data.clone(), space, usage);
     let node = Node::new(node_options(&settings), durable_state, last, clock::now());
-    let (records, ops, synced) = (Vec::new(), Vec::new(), last);
-    let busy_poll = process::busy_poll(settings.poll);
     let environment = NodeEnvironment {
+        dir: settings.dir.clone(),
         engine,
-        records,
-        ops,
+        records: Vec::new(),
+        ops: Vec::new(),
+        store: start_store_stage(engine, driver_cell.clone())?,
         monitor,
-        synced,
         written,
-        completions,
+        disk_events,
         diverged_data,
         mailbox,
         shutdown,
-        busy_poll,
     };
-    let failed = drive(node, network, environment).await;
-    failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
+    let driver = Driver::new(node, network, environment)?;
+    driver_cell.get_or_init(|| driver).clone().run(process::busy_poll(settings.poll)).await
+}
+
+/// Returns the engine's callback, and the receiver of the rare events that the control thread handles.
+fn route_completions(
+    driver: DriverCell,
+) -> (impl Fn(Completion), mpsc::UnboundedReceiver<Completion>) {
+    // The channel is unbounded because the engine must not block. It carries only changes of state.
+    let (sender, disk_events) = mpsc::unbounded_channel();
+    let deliver = move |completion| match completion {
+        // Until it has started the node asks for nothing, and knows that its records are durable.
+        Ok(input @ (NodeInput::Synced(_) | NodeInput::Answer(..))) => {
+            driver.get().inspect(|driver| driver.submit(vec![input]));
+        }
+        event => drop(sender.send(event)),
+    };
+    (deliver, disk_events)
+}
+
+/// The journal bounds this stage's jobs, because its space is freed only by a checkpoint that has
+/// passed through here.
+fn start_store_stage(engine: &'static Engine, driver: DriverCell) -> io::Result<Stage<StoreOp>> {
+    Stage::start("store", move |ops| {
+        let answers = engine.perform(ops.drain(..));
+        if !answers.is_empty() {
+            driver.wait().submit(answers);
+        }
+    })
 }
 
 fn engine_options(settings: &NodeSettings) -> EngineOptions {
@@ -138,6 +175,7 @@ async fn start_network(
         cuts_file: settings.cuts_file.clone(),
         compression: compression(settings),
         revocations,
+        data_threads: process::threads(settings.threads).div_ceil(2),
     })?)
 }
 
@@ -157,14 +195,17 @@ fn compression(settings: &NodeSettings) -> Compression {
 fn follow_manager(
     manager: &Contact,
     id: NodeId,
-    sender: MailboxSender<NodeInput, Update<ReplicaStatus>>,
+    sender: MailboxSender<NodeInput, Report>,
     diverged_data: DivergedHandle,
     space: Space,
+    usage: impl Fn() -> Usage + Send + 'static,
 ) -> SyncThread {
     let (asker, kept) = (sender.clone(), diverged_data.clone());
     let status = move || {
+        let (copies, sample) = asker.status()?;
         Some(NodeStatus {
-            copies: asker.status()?,
+            traffic: traffic::with_sizes(sample, &copies.changed, &usage()),
+            copies: Update::Since(copies),
             diverged: kept.status(),
             disk: space.last_seen(),
         })
@@ -183,48 +224,50 @@ fn follow_manager(
 
 /// Connects the node's state machine to the storage engine, the manager and the metrics.
 struct NodeEnvironment {
-    /// Never dropped, because that would wait for its threads, which a failing disk may block for
-    /// ever.
-    engine: ManuallyDrop<Engine>,
+    dir: PathBuf,
+    engine: &'static Engine,
     /// The journal records of this turn. They are handed over together so that they share one sync.
     records: Vec<(Lsn, Record)>,
     ops: Vec<StoreOp>,
-    completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
+    store: Stage<StoreOp>,
+    disk_events: mpsc::UnboundedReceiver<Completion>,
     monitor: Monitor,
-    synced: Lsn,
     written: WriteCounter,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
-    busy_poll: BusyPoll,
-    mailbox: Mailbox<NodeInput, Update<ReplicaStatus>>,
+    mailbox: Mailbox<NodeInput, Report>,
 }
 
 impl Environment<Node> for NodeEnvironment {
-    type Error = DiskError;
+    type Error = anyhow::Error;
 
     fn poll_inputs(
         &mut self,
         node: &mut Node,
         cx: &mut Context<'_>,
         inputs: &mut Vec<NodeInput>,
-    ) -> Result<(), DiskError> {
-        for _ in 0..COMPLETIONS_PER_TURN {
-            let Poll::Ready(Some(completion)) = self.completions.poll_recv(cx) else { break };
-            match completion {
-                Ok(NodeInput::Synced(lsn)) => self.synced = lsn,
-                Ok(NodeInput::DiskStalled(stalled)) => self.monitor.vitals.disk_stalled = stalled,
-                _ => {}
-            }
-            inputs.push(completion?);
+    ) -> anyhow::Result<()> {
+        if let Poll::Ready(Some(event)) = self.disk_events.poll_recv(cx) {
+            let failed = || format!("the disk under {} has failed", self.dir.display());
+            inputs.push(event.with_context(failed)?);
         }
         self.shutdown.poll(node, inputs);
-        self.mailbox.poll(cx, inputs, || Update::Since(node.take_changes(clock::now())));
+        self.mailbox.poll(cx, inputs, || {
+            (node.take_changes(clock::now()), node.take_traffic(clock::now()))
+        });
         Ok(())
     }
 
     fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {
         self.monitor.begin_turn(now, node, network);
-        self.monitor.synced(self.synced);
+    }
+
+    fn observe(&mut self, input: &NodeInput) {
+        match *input {
+            NodeInput::Synced(lsn) => self.monitor.synced(lsn),
+            NodeInput::DiskStalled(stalled) => self.monitor.metrics.disk_stalled = stalled,
+            _ => {}
+        }
     }
 
     fn output(&mut self, output: NodeOutput) {
@@ -235,7 +278,7 @@ impl Environment<Node> for NodeEnvironment {
                 self.written.add(record.write().map_or(0, |write| write.payload().max(BLOCK)));
                 self.records.push((lsn, record));
             }
-            NodeOutput::GiveUp(id, diverged) => self.diverged_data.save(id, diverged),
+            NodeOutput::SaveDiverged(id, diverged) => self.diverged_data.save(id, diverged),
             NodeOutput::GroupDeleted(group) => self.diverged_data.discard(group),
             NodeOutput::Refused(group, refusal) => {
                 tracing::error!(group = group.0, "refused an order of the manager: {refusal}");
@@ -244,18 +287,10 @@ impl Environment<Node> for NodeEnvironment {
         }
     }
 
-    fn before_sending(&mut self) {
-        if !self.records.is_empty() {
-            self.busy_poll.worked();
-        }
+    fn end_turn(&mut self) -> impl FnOnce() + use<> {
         self.engine.append(self.records.drain(..));
-    }
-
-    fn end_turn(&mut self) {
-        self.engine.perform(self.ops.drain(..));
-    }
-
-    fn should_busy_poll(&mut self) -> bool {
-        self.busy_poll.should_poll()
+        let (store, count) = (self.store.clone(), self.ops.len());
+        store.push(self.ops.drain(..), count);
+        move || store.run()
     }
 }

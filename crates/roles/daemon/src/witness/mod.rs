@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use anyhow::Context as _;
 use twinsite_api::sync::{self, Contact, Update, WitnessOrder, WitnessSync};
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Environment, Network, Options, clock, drive};
+use twinsite_net::{Compression, Driver, Environment, Network, Options, clock};
 use twinsite_protocol::types::ids::WitnessId;
 use twinsite_protocol::types::status::GroupStatus;
 use twinsite_protocol::types::time::Instant;
@@ -48,6 +48,7 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
         cuts_file: None,
         compression: Compression::Off,
         revocations,
+        data_threads: 0,
     })?;
     tracing::info!(group_records = known.len(), "the witness is up");
 
@@ -55,8 +56,8 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let saver = Saver::start(move |batch| group_records.save(batch))?;
     let manager = follow_manager(&manager, settings.id, sender);
     let environment = WitnessEnvironment { saver, mailbox, manager, monitor };
-    drive(Witness::new(settings.id, rand::random(), known, clock::now()), network, environment)
-        .await
+    let witness = Witness::new(settings.id, rand::random(), known, clock::now());
+    Driver::new(witness, network, environment)?.run(process::busy_poll(None)).await
 }
 
 fn follow_manager(
@@ -113,7 +114,7 @@ impl Environment<Witness> for WitnessEnvironment {
                 self.saver.queue(id, group, group_record)
             }
             WitnessOutput::Arbitration(arbitration) => {
-                self.monitor.vitals.arbitrations += 1;
+                self.monitor.metrics.arbitrations += 1;
                 self.manager.arbitration(arbitration);
             }
             WitnessOutput::Promotion(group, result) => {
@@ -123,7 +124,8 @@ impl Environment<Witness> for WitnessEnvironment {
         }
     }
 
-    fn end_turn(&mut self) {
+    fn end_turn(&mut self) -> impl FnOnce() + use<> {
         self.saver.commit();
+        || {}
     }
 }

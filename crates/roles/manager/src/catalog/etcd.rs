@@ -21,7 +21,7 @@ use twinsite_etcd::{Client, Op};
 use super::{Catalog, CatalogError, Edit, Record};
 
 /// The etcd key that names the leading manager. It is deleted when that manager's lease expires.
-pub(crate) const LEADER_KEY: &str = "twinsite/office";
+pub(crate) const LEADER_KEY: &str = "twinsite/leader";
 const HEAD: &str = "twinsite/head";
 const FORMAT: u32 = 1;
 const CHUNK_BYTES: usize = 512 << 10;

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_identity::group_id_of;
-use twinsite_protocol::types::fence::{Access, AttachmentEpoch, FencePolicy, Revocations};
+use twinsite_protocol::flow::IoLimit;
+use twinsite_protocol::types::fence::{
+    Access, AttachmentEpoch, FencePolicy, HostHash, Revocations,
+};
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 
@@ -54,6 +57,9 @@ pub(crate) struct Group {
     /// How long one pass of the scrub should take. `None` means the default.
     #[serde(default)]
     pub scrub_period_seconds: Option<u64>,
+    /// The limit on all the group's volumes together. Only gateways need it.
+    #[serde(default, skip_serializing_if = "IoLimit::is_unlimited")]
+    pub limit: IoLimit,
 }
 
 /// The wanted state of a volume, and how much of it the shard has committed.
@@ -82,6 +88,9 @@ pub(crate) struct Volume {
     /// The hosts whose detachment is part of the pending change to `fence`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub detaching: BTreeSet<Name>,
+    /// The volume's own limit. Only gateways need it.
+    #[serde(default, skip_serializing_if = "IoLimit::is_unlimited")]
+    pub limit: IoLimit,
 }
 
 /// The record of a deleted group. Nodes are ordered to delete a group only if it has a tombstone,
@@ -117,6 +126,7 @@ impl Group {
             verify: 0,
             scrub_period_seconds: None,
             priority: 0,
+            limit: IoLimit::default(),
             resync_paused: false,
         }
     }
@@ -177,6 +187,7 @@ impl Group {
             fence: FencePolicy::default(),
             fence_pending: false,
             detaching: BTreeSet::new(),
+            limit: IoLimit::default(),
         });
         self.volumes.last_mut().expect("it has just been added")
     }
@@ -260,12 +271,13 @@ impl Volume {
     }
 
     /// Detaches `host` by revoking every epoch so far except those of the other hosts. This also
-    /// revokes any epoch that a lost catalog gave to `host`. Returns false if `host` is neither
-    /// attached nor being detached.
+    /// revokes any epoch that a lost catalog gave to `host`, and its connections that have no
+    /// attachment. Returns false if `host` is neither attached nor being detached.
     pub(crate) fn detach(&mut self, host: &Name) -> bool {
         let bound = self.next_epoch();
         if self.hosts.remove(host).is_some() {
-            self.fence.revoked.merge(&Revocations::below(bound, self.hosts.values().copied()));
+            let epochs = Revocations::below(bound, self.hosts.values().copied());
+            self.fence.revoked.merge(&epochs.and_unattached(HostHash::of(host.as_str())));
             self.fence_pending = true;
             self.detaching.insert(host.clone());
         }

@@ -31,7 +31,9 @@ pub(crate) struct LastKnown {
 /// A problem that one copy has reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Finding {
-    Unvouched,
+    /// Stored catalogs and their backups use the older name.
+    #[serde(rename = "Unvouched")]
+    SelfVouched,
     /// This variant and the next two count the blocks that a scrub found in that state.
     Lost(u64),
     Different(u64),
@@ -43,7 +45,7 @@ impl Finding {
     pub(crate) fn of(copy: &ReplicaStatus) -> impl Iterator<Item = Finding> + use<> {
         let scrub = copy.scrub.and_then(|scrub| scrub.last_pass).unwrap_or_default();
         let findings = [
-            copy.unvouched.then_some(Finding::Unvouched),
+            copy.self_vouched.then_some(Finding::SelfVouched),
             (scrub.blocks_lost > 0).then_some(Finding::Lost(scrub.blocks_lost)),
             (scrub.blocks_different > 0).then_some(Finding::Different(scrub.blocks_different)),
             (scrub.blocks_unrepaired > 0).then_some(Finding::Unrepaired(scrub.blocks_unrepaired)),

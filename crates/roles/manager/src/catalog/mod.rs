@@ -15,7 +15,7 @@ pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
 pub(crate) use last_known::{Finding, LastKnown};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
-use twinsite_api::admin::{Event, ResyncControl};
+use twinsite_api::admin::{Event, LoadBalancing, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId};
 
 /// A transactional store of [`Record`]s.
@@ -42,6 +42,7 @@ pub(crate) enum Record {
     Event(u64, Event),
     ResyncControl(ResyncControl),
     Node(Node),
+    LoadBalancing(LoadBalancing),
 }
 
 /// The identity of a [`Record`]. Putting a record replaces the one with the same key.
@@ -53,6 +54,7 @@ pub(crate) enum Key {
     Event(u64),
     ResyncControl,
     Node(NodeId),
+    LoadBalancing,
 }
 
 /// One change to the catalog.
@@ -71,6 +73,7 @@ impl Record {
             Record::Event(number, _) => Key::Event(*number),
             Record::ResyncControl(_) => Key::ResyncControl,
             Record::Node(node) => Key::Node(node.id),
+            Record::LoadBalancing(_) => Key::LoadBalancing,
         }
     }
 }
@@ -83,6 +86,7 @@ impl std::fmt::Display for Key {
             Key::Event(number) => write!(f, "event/{number:016x}"),
             Key::ResyncControl => f.write_str("resync"),
             Key::Node(node) => write!(f, "node/{:08x}", node.0),
+            Key::LoadBalancing => f.write_str("load-balancing"),
         }
     }
 }

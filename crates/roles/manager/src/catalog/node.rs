@@ -14,7 +14,8 @@ pub(crate) struct Node {
     pub site: Site,
     pub rack: Option<String>,
     pub host: Option<String>,
-    pub duty: AdminState,
+    #[serde(rename = "duty")]
+    pub admin_state: AdminState,
     /// This number rises whenever the node is removed or added again. It is 0 if the node was never
     /// removed.
     #[serde(default)]
@@ -23,12 +24,12 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn removal(&self) -> Option<Removal> {
-        let (revision, removed) = (self.removal_revision, self.duty == AdminState::Removed);
+        let (revision, removed) = (self.removal_revision, self.admin_state == AdminState::Removed);
         (removed || revision > 0).then_some(Removal { revision, removed })
     }
 
     pub(crate) fn with_removal(self, Removal { revision, removed }: Removal) -> Node {
-        let duty = if removed { AdminState::Removed } else { AdminState::InService };
-        Node { duty, removal_revision: revision, ..self }
+        let admin_state = if removed { AdminState::Removed } else { AdminState::InService };
+        Node { admin_state, removal_revision: revision, ..self }
     }
 }

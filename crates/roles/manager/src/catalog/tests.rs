@@ -58,14 +58,14 @@ impl Drop for Member {
 }
 
 fn put(id: u32, name: &str) -> Edit {
-    let (id, name, duty) = (NodeId(id), name.to_owned(), AdminState::InService);
+    let (id, name, admin_state) = (NodeId(id), name.to_owned(), AdminState::InService);
     Edit::Put(Record::Node(Node {
         id,
         name,
         site: Site::A,
         rack: None,
         host: None,
-        duty,
+        admin_state,
         removal_revision: 0,
     }))
 }

@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    diverged, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
+    diverged, groups, hosts, import, inspect, nodes, recovery, resync, traffic, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -38,7 +38,7 @@ pub(super) fn routes(manager: &Manager) -> Router<Manager> {
 pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
     described_routes! {
         get_with "/status" status: "How every group is doing, and who is reporting",
-        get_with "/vitals" vitals: "What each process has measured of its disk and its peers",
+        get_with "/process-metrics" process_metrics: "What each process has measured of its disk and its peers",
         get_with "/certificates" certificates: "When the certificates that are in use end",
         get_with "/events" events: "The history, oldest first",
         post_with "/wait/in-sync" wait_in_sync: "Wait until every copy of every group is current",
@@ -59,7 +59,10 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         delete_with "/nodes/{node}" remove_node: "Remove a node that is empty or lost, and refuse its credential",
         post_with "/nodes/{node}/drain" drain_node: "Begin to move all copies off a node",
         post_with "/nodes/{node}/undrain" undrain_node: "Let a drained node take copies again",
-        post_with "/rebalance" rebalance: "Begin to even out the nodes' loads",
+        post_with "/rebalance" rebalance: "Begin to even out the data that the nodes hold",
+        get_with "/load-balancing" load_balancing: "Whether copies move off hot nodes",
+        post_with "/load-balancing" set_load_balancing: "Turn load balancing on or off, or set its threshold",
+        get_with "/top-volumes" top_volumes: "The traffic of the volumes that are in use, busiest first",
         get_with "/resync" resyncs: "How every resync is going",
         post_with "/resync" control_resync: "Pause, resume or cap all resyncs",
         get_with "/volumes" volumes: "List the volumes",
@@ -109,7 +112,7 @@ async fn certificates(State(manager): State<Manager>) -> Json<Vec<CertificateVie
     Json(inspect::certificates(&manager.state(), manager.credential()))
 }
 
-async fn vitals(State(manager): State<Manager>) -> Json<Vec<MetricsView>> {
+async fn process_metrics(State(manager): State<Manager>) -> Json<Vec<MetricsView>> {
     Json(inspect::metrics(&manager.state()))
 }
 
@@ -193,6 +196,21 @@ async fn rebalance(Acting(manager): Acting) -> Json<Nodes> {
     Json(nodes::rebalance(&manager))
 }
 
+async fn load_balancing(State(manager): State<Manager>) -> Json<LoadBalancing> {
+    Json(manager.state().load_balancing)
+}
+
+async fn set_load_balancing(
+    Acting(manager): Acting,
+    body: Body<SetLoadBalancing>,
+) -> Answer<LoadBalancing> {
+    run_detached(traffic::set_load_balancing(manager, body?.0)).await
+}
+
+async fn top_volumes(State(manager): State<Manager>) -> Json<TopVolumes> {
+    Json(traffic::top_volumes(&manager.state()))
+}
+
 async fn resyncs(State(manager): State<Manager>) -> Json<Resyncs> {
     Json(resync::overview(&manager.state()))
 }
@@ -245,7 +263,7 @@ async fn set_volume(
     name: NamePath,
     body: Body<SetVolume>,
 ) -> Answer<VolumeView> {
-    run_detached(hosts::set(manager, name?.0, body?.access)).await
+    run_detached(hosts::set(manager, name?.0, body?.0)).await
 }
 
 async fn unfence(Acting(manager): Acting, name: NamePath) -> Answer<VolumeView> {

@@ -25,11 +25,11 @@ pub(super) fn routes(leadership: Leadership, pick: Pick) -> Router {
 
 pub(super) fn own_routes() -> ApiRouter<Leadership> {
     described_routes! {
-        get_with "/standing" standing: "Whether this manager is the one to ask",
+        get_with "/leader-state" leader_state: "Whether this manager is the one to ask",
     }
 }
 
-async fn standing(State(leadership): State<Leadership>) -> Json<LeaderState> {
+async fn leader_state(State(leadership): State<Leadership>) -> Json<LeaderState> {
     Json(leadership.leader_state())
 }
 

@@ -102,7 +102,7 @@ fn heard(metrics: &[MetricsView], site: Site) -> impl Iterator<Item = &MetricsVi
 
 fn node(node: &NodeView, metrics: &[MetricsView]) -> Process {
     let is_stalled = |it: &MetricsView| it.disk_stalled && it.name == node.name;
-    let condition = match node.presence {
+    let condition = match node.liveness {
         Liveness::Away | Liveness::Lost => Condition::Silent,
         Liveness::Up if metrics.iter().any(is_stalled) => Condition::DiskStalled,
         Liveness::Up => Condition::Up,

@@ -52,7 +52,7 @@ fn witness_path(StatusSnapshot { map, status, .. }: &StatusSnapshot) -> Option<A
     status.roles.witnesses.iter().any(|witness| witness.reachable).then(|| {
         Advice::non_urgent(
             format!("Site {} cannot reach the witness", cut_off.site),
-            "It could not carry on alone. Mend that path before any maintenance.",
+            "It could not carry on alone. Repair that path before any maintenance.",
         )
     })
 }

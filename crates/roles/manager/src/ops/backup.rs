@@ -112,7 +112,10 @@ fn check(records: &[Record]) -> Result<(), String> {
                 return Err(format!("the removal of node {} is out of range", node.name));
             }
             Record::Node(node) => drop(node.name.parse::<Name>().map_err(|why| why.to_string())?),
-            Record::ResyncControl(_) | Record::Tombstone(_) | Record::Event(..) => {}
+            Record::ResyncControl(_)
+            | Record::LoadBalancing(_)
+            | Record::Tombstone(_)
+            | Record::Event(..) => {}
         }
     }
     Ok(())
@@ -126,7 +129,8 @@ fn can_rise(counter: u64) -> bool {
 
 fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
     let FencePolicy { revoked, access, unfence_requests, takeover } = &volume.fence;
-    let takeover = takeover.iter().flat_map(|it| [it.number, it.access.0, it.sessionless_floor.0]);
+    let takeover =
+        takeover.iter().flat_map(|it| [it.number.count, it.access.0, it.sessionless_floor.0]);
     let attachments = volume.hosts.values().map(|epoch| epoch.0);
     [revoked.bound().0, access.0, *unfence_requests].into_iter().chain(takeover).chain(attachments)
 }
@@ -189,6 +193,7 @@ fn plan(
                 let control = ResyncControl { paused: false, ..control };
                 edits.push(Edit::Put(Record::ResyncControl(control)));
             }
+            record @ Record::LoadBalancing(_) => edits.push(Edit::Put(record)),
             Record::Node(saved) => edits.push(Edit::Put(Record::Node(node(state, saved)?))),
         }
     }
@@ -233,11 +238,11 @@ fn node(state: &State, saved: Node) -> Result<Node, Error> {
             )));
         }
     }
-    let stays_removed = saved.duty == AdminState::Removed
+    let stays_removed = saved.admin_state == AdminState::Removed
         && !state.reports.is_a_member(saved.id)
         && !state.reports.knows_of_return(saved.id, saved.removal_revision);
     Ok(Node {
-        duty: if stays_removed { AdminState::Removed } else { AdminState::InService },
+        admin_state: if stays_removed { AdminState::Removed } else { AdminState::InService },
         ..saved
     })
 }

@@ -9,7 +9,8 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
 use crate::rules::placement::Placer;
-use crate::rules::placement::shape::VolumeTotals;
+use crate::rules::placement::load::Loads;
+use crate::rules::placement::shape::{VolumeTotals, shards_needed};
 use crate::rules::{relocation, revisions};
 use crate::state::State;
 
@@ -33,9 +34,10 @@ pub(super) async fn add_shards_for(
 }
 
 fn plan(state: &State, more: &[(Name, VolumeTotals)]) -> (Vec<Edit>, Vec<(GroupId, Name, u16)>) {
-    let mut placer = None;
+    let (mut placer, loads) = (None, state.loads());
     let grown = more.iter().filter_map(|(name, more)| {
-        let group = grow(state, state.wanted.founded_group(name).ok()?, *more, &mut placer)?;
+        let group =
+            grow(state, state.wanted.founded_group(name).ok()?, *more, &loads, &mut placer)?;
         let summary = (group.id, name.clone(), group.shards_placed());
         Some((Edit::from(group), summary))
     });
@@ -46,10 +48,12 @@ fn grow(
     state: &State,
     group: &Group,
     more: VolumeTotals,
+    loads: &Loads,
     placer: &mut Option<Placer>,
 ) -> Option<Group> {
     let (totals, copies) = (VolumeTotals::of(group).and(more), group.options.copies_per_site);
-    let (had, wanted) = (group.shards_placed(), totals.shards(copies, state.open_nodes()));
+    let (had, wanted) =
+        (group.shards_placed(), shards_needed(group, totals, loads, state.open_nodes()));
     // A shard can be added only while both sites are current.
     let is_mirrored = state.config(group.id).is_some_and(|config| config.exposed.is_empty());
     if wanted <= had || !is_mirrored || !GroupHealth::of(state, group).serves() {

@@ -1,11 +1,10 @@
 //! The commands that control which hosts may use a volume: attach, detach, set and unfence.
 //!
-//! An attachment concerns only gateways, so it works even while the group is unavailable. The other
-//! commands change the volume's fence policy, and return once its shard has committed the change.
+//! Attachments and limits concern only gateways, so they work even while the group is unavailable.
+//! The other commands change the volume's fence policy, and return once its shard has committed it.
 
 use twinsite_api::Name;
-use twinsite_api::admin::VolumeView;
-use twinsite_protocol::types::fence::Access;
+use twinsite_api::admin::{SetVolume, VolumeView};
 
 use super::volumes::{await_commit, await_gateways};
 use super::{await_service, inspect, record};
@@ -44,7 +43,23 @@ pub(crate) async fn detach(manager: Manager, name: Name, host: Name) -> Result<V
     })
 }
 
-pub(crate) async fn set(manager: Manager, name: Name, access: Access) -> Result<VolumeView, Error> {
+pub(crate) async fn set(
+    manager: Manager,
+    name: Name,
+    request: SetVolume,
+) -> Result<VolumeView, Error> {
+    let SetVolume { access, max_requests_per_second: requests, max_bytes_per_second: bytes } =
+        request;
+    if let Some(words) = limit_change(requests, bytes) {
+        let set = move |volume: &mut Volume| {
+            volume.limit.set(requests, bytes);
+            Ok(())
+        };
+        let _fast_reports = manager.request_fast_reports();
+        change(&manager, &name, set, format!("volume {name}: {words}")).await?;
+        await_gateways(&manager).await;
+    }
+    let Some(access) = access else { return inspect::volume(&manager.state(), &name) };
     let group = manager.state().wanted.volume(&name)?.0.name.clone();
     await_service(&manager, &group).await?;
     let set = move |volume: &mut Volume| {
@@ -52,6 +67,15 @@ pub(crate) async fn set(manager: Manager, name: Name, access: Access) -> Result<
         Ok(())
     };
     commit(&manager, &name, set, format!("volume {name} set to {access} access")).await
+}
+
+/// Describes a change of limits for the log of events, if there is one.
+pub(super) fn limit_change(requests: Option<u64>, bytes: Option<u64>) -> Option<String> {
+    let words = [(requests, "requests"), (bytes, "bytes")].map(|(rate, unit)| match rate? {
+        0 => Some(format!("limit on {unit} removed")),
+        rate => Some(format!("limit set to {rate} {unit} a second")),
+    });
+    words.into_iter().flatten().reduce(|first, second| format!("{first}, and {second}"))
 }
 
 pub(crate) async fn unfence(manager: Manager, name: Name) -> Result<VolumeView, Error> {

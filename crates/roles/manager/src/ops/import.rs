@@ -13,7 +13,7 @@ use super::{await_service, growth, record, volumes};
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
+use crate::rules::placement::shape::{VolumeTotals, shard_for_new_volume};
 use crate::rules::revisions;
 use crate::state::State;
 
@@ -77,6 +77,7 @@ fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Erro
 
 fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
     let mut groups: HashMap<GroupId, Group> = HashMap::new();
+    let loads = state.loads();
     for row in rows {
         // Another command may have taken the name while the groups were being created.
         volumes::check_new(state, &row.volume, row.size_bytes)?;
@@ -85,7 +86,11 @@ fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), 
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(revisions::next(state, group)?),
         };
-        revised.add_volume(row.volume.clone(), lightest_shard(revised), row.size_bytes);
+        revised.add_volume(
+            row.volume.clone(),
+            shard_for_new_volume(revised, &loads),
+            row.size_bytes,
+        );
     }
     Ok(groups.into_iter().map(|(id, group)| (Edit::from(group), id)).unzip())
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::{
     AdminState, CertificateView, ConnectivityView, Event, GroupView, Loss, MetricsView, RoleKind,
-    RoleView, Roles, Status, VolumeView,
+    RoleView, Roles, StageView, Status, VolumeView,
 };
 use twinsite_api::sync::Connectivity;
 use twinsite_identity::{Credential, Identity, Role};
+use twinsite_metrics::Histogram;
 use twinsite_protocol::types::fence::FenceStatus;
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::time::{LEASE, with_drift};
@@ -76,7 +77,7 @@ pub(crate) fn certificates(state: &State, own: &Credential) -> Vec<CertificateVi
         .map(|error| error.to_string()),
     };
     let is_removed =
-        |peer| matches!(peer, Peer::Node(id) if state.fleet.duty(id) == AdminState::Removed);
+        |peer| matches!(peer, Peer::Node(id) if state.fleet.admin_state(id) == AdminState::Removed);
     let others = state.reports.certificates.iter().filter(|(peer, _)| !is_removed(**peer));
     let others = others.map(|(_, it)| view(&it.holder, it.expires));
     others.chain([view(own.identity(), own.expires())]).collect()
@@ -87,6 +88,10 @@ pub(crate) fn metrics(state: &State) -> Vec<MetricsView> {
         up: connectivity.up,
         down: connectivity.down,
         round_trip_seconds: connectivity.round_trip.map(|it| it.as_secs_f64()),
+    };
+    let stage = |(stage, times): (&str, Histogram)| {
+        let [p50, p99] = [0.5, 0.99].map(|share| Some(times.quantile(share)?.as_secs_f64()));
+        Some(StageView { stage: stage.to_owned(), p50_seconds: p50?, p99_seconds: p99? })
     };
     let view = |(peer, process): (Peer, &Measured)| {
         let role = match peer {
@@ -106,6 +111,7 @@ pub(crate) fn metrics(state: &State) -> Vec<MetricsView> {
             sync_p50_seconds: syncs.quantile(0.5).map(|it| it.as_secs_f64()),
             sync_p99_seconds: syncs.quantile(0.99).map(|it| it.as_secs_f64()),
             disk_stalled: metrics.disk_stalled,
+            write_stages: process.recent_write_stages().filter_map(stage).collect(),
         }
     };
     state.metrics.processes().map(view).collect()
@@ -201,6 +207,7 @@ fn volume_view(
         size_bytes: volume.spec.size,
         hosts: volume.hosts.keys().cloned().collect(),
         access: volume.fence.access.access(),
+        limit: volume.limit,
         writer: volume.fence.writer().map(name),
         fenced: fenced.collect(),
         pending: volume.is_pending(),

@@ -1,9 +1,9 @@
-//! The background task that moves copies off nodes that are lost, draining or overloaded.
+//! The background task that moves copies off nodes that are lost, draining, overfull or hot.
 
 use std::time::Duration;
 
-use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
+use twinsite_api::{Name, words};
 
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
@@ -23,6 +23,7 @@ pub(crate) async fn run(manager: Manager, repair_after: Duration) {
     loop {
         manager.state().detect_lost_nodes(repair_after);
         let began = manager.now();
+        manager.state().review_traffic();
         match manager.edit(|state| Ok(plan(state))).await {
             Ok(planned) if planned.moves.is_empty() && !planned.is_balanced => {}
             Ok(planned) => manager.update(|state| record_moves(state, planned)),
@@ -43,7 +44,11 @@ struct MovePlan {
 
 fn plan(state: &State) -> (Vec<Edit>, MovePlan) {
     let (mut edits, mut moves) = (Vec::new(), Vec::new());
-    for (group, steps) in relocation::moves(state) {
+    let mut planned = relocation::moves(state);
+    if planned.is_empty() {
+        planned = relocation::moves_for_load(state);
+    }
+    for (group, steps) in planned {
         moves.extend(steps.into_iter().map(|step| (group.name.clone(), step)));
         edits.push(Edit::from(group));
     }
@@ -60,6 +65,11 @@ fn record_moves(state: &mut State, planned: MovePlan) {
             MoveReason::Drain => "is leaving service",
             MoveReason::NoRoom => "has no room for it",
             MoveReason::Balance => "is a worse place for it",
+            MoveReason::Hot { node_load, copy_load, destination_load, used_bytes } => &format!(
+                "is hot: its load is {node_load}, of which the copy makes {copy_load}, and that of \
+                 {to} is {destination_load}; the copy has about {} of data",
+                words::size(used_bytes)
+            ),
         };
         let message = format!("a copy of shard {shard} moves to {to}, because {from} {why}");
         state.record_as(EventKind::Placement, Some(&group), message);

@@ -24,7 +24,7 @@ struct Holding {
 }
 
 pub(crate) fn list(state: &State) -> Nodes {
-    let holdings = holdings(state);
+    let (holdings, loads) = (holdings(state), state.loads());
     let view = |node: &Node| {
         let holding = holdings.get(&node.id).copied().unwrap_or_default();
         let disk = state.reports.disk(node.id);
@@ -34,16 +34,19 @@ pub(crate) fn list(state: &State) -> Nodes {
             site: node.site,
             rack: node.rack.clone(),
             host: node.host.clone(),
-            duty: node.duty,
-            presence: presence(state, node.id),
+            admin_state: node.admin_state,
+            liveness: liveness(state, node.id),
             copies: holding.copies,
             leaving_copies: holding.leaving,
             provisioned_bytes: holding.provisioned_bytes,
             capacity_bytes: disk.map(|disk| disk.capacity_bytes),
             free_bytes: disk.map(|disk| disk.free_bytes),
+            load: loads.of_node(node.id).map(|load| load.round() as u64),
+            hot: state.hot_nodes.hot_for(state.now, node.id).is_some(),
         }
     };
-    let shown = |node: &&Node| node.duty != AdminState::Removed || holdings.contains_key(&node.id);
+    let shown =
+        |node: &&Node| node.admin_state != AdminState::Removed || holdings.contains_key(&node.id);
     Nodes {
         nodes: state.fleet.nodes().iter().filter(shown).map(view).collect(),
         rebalancing: state.rebalancing,
@@ -69,7 +72,7 @@ fn holdings(state: &State) -> HashMap<NodeId, Holding> {
     holdings
 }
 
-fn presence(state: &State, node: NodeId) -> Liveness {
+fn liveness(state: &State, node: NodeId) -> Liveness {
     if state.reports.hears(node, state.now) {
         Liveness::Up
     } else if state.failure_detector.is_lost(node) {
@@ -83,18 +86,22 @@ fn presence(state: &State, node: NodeId) -> Liveness {
 /// removed. Its site can change only while it has no placement.
 pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Error> {
     let AddNode { name, id, site, rack, host } = request;
-    let (duty, removal_revision) = (AdminState::InService, 0);
-    let node = Node { id, name: name.to_string(), site, rack, host, duty, removal_revision };
+    let (admin_state, removal_revision) = (AdminState::InService, 0);
+    let node = Node { id, name: name.to_string(), site, rack, host, admin_state, removal_revision };
     change(&manager, format!("{name} added to site {site}"), move |state| {
         let alike = state.fleet.nodes().iter().filter(|it| it.id == id || it.name == node.name);
-        let mut duty = AdminState::InService;
+        let mut admin_state = AdminState::InService;
         for known in alike {
             let misplaces_a_copy = known.site != site && holdings(state).contains_key(&id);
             if (known.id, &known.name) != (id, &node.name) || misplaces_a_copy {
                 let (name, id, site) = (known.name.clone(), known.id.0, known.site);
                 return Err(Error::NodeExists { name, id, site });
             }
-            duty = if known.duty == AdminState::Draining { known.duty } else { duty };
+            admin_state = if known.admin_state == AdminState::Draining {
+                known.admin_state
+            } else {
+                admin_state
+            };
         }
         state.check_site(&node)?;
         let removal_revision = match state.removals.get(id) {
@@ -102,7 +109,7 @@ pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Err
             Some(removal) => removal.revision,
             None => 0,
         };
-        Ok(Node { duty, removal_revision, ..node })
+        Ok(Node { admin_state, removal_revision, ..node })
     })
     .await
 }
@@ -120,7 +127,7 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
                 return Err(Error::NowhereToGo { node: name, group, site, needed });
             }
         }
-        Ok(Node { duty: AdminState::Draining, ..node })
+        Ok(Node { admin_state: AdminState::Draining, ..node })
     })
     .await
 }
@@ -129,7 +136,7 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
 pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error> {
     let planned = name.clone();
     let plan = move |state: &State| {
-        let node = Node { duty: AdminState::InService, ..find(state, &planned)? };
+        let node = Node { admin_state: AdminState::InService, ..find(state, &planned)? };
         let groups = state.wanted.groups();
         let cancelled = groups.filter_map(|group| relocation::cancel_move(state, group, node.id));
         let mut edits: Vec<_> = cancelled.map(Edit::from).collect();

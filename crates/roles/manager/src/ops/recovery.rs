@@ -51,9 +51,9 @@ pub(crate) async fn promote(
         manager.update(|state| state.record_as(EventKind::Warning, Some(&name), message));
     }
 
-    let granted = manager.now();
+    let promoted_at = manager.now();
     let serves = |state: &State| {
-        let health = GroupHealth::gathered_after(state, state.wanted.get(id)?, granted);
+        let health = GroupHealth::gathered_after(state, state.wanted.get(id)?, promoted_at);
         health.serves_at(site).then(|| health.view())
     };
     manager.wait_until(manager.command_timeout(), serves).await.ok_or_else(|| {
@@ -61,8 +61,8 @@ pub(crate) async fn promote(
     })
 }
 
-/// Asks the witnesses for the promotion until one grants it or the refusal is final. Returns the
-/// data loss, as it was known just before the grant.
+/// Asks the witnesses for the promotion until one carries it out or the refusal is final. Returns the
+/// data loss, as it was known just before the promotion.
 ///
 /// `accept_older_image` and `give_up_lost_volumes` take effect only after [`REFUSAL_GRACE`], so
 /// that every witness has had time to hear of better images.

@@ -6,6 +6,8 @@ use twinsite_api::admin::{
 };
 use twinsite_protocol::types::ids::NodeId;
 
+use super::hosts::limit_change;
+use super::volumes::await_gateways;
 use super::{await_members, reason, record};
 use crate::catalog::{Edit, Record, SCRUB_SECONDS};
 use crate::error::Error;
@@ -71,6 +73,7 @@ pub(crate) async fn set_group(
         group.priority = request.priority.unwrap_or(group.priority);
         group.resync_paused = request.resync_paused.unwrap_or(group.resync_paused);
         group.scrub_period_seconds = request.scrub_period_seconds.or(group.scrub_period_seconds);
+        group.limit.set(request.max_requests_per_second, request.max_bytes_per_second);
         let nodes = group.holders().map(|placement| placement.node).collect();
         Ok((vec![group.into()], nodes))
     };
@@ -78,10 +81,17 @@ pub(crate) async fn set_group(
     let priority = request.priority.map(|priority| format!("priority set to {priority}"));
     let prefer = request.prefer.map(|site| format!("preference set to site {site}"));
     let scrub = request.scrub_period_seconds.map(|it| format!("scrub period set to {it} s"));
-    for message in
-        [prefer, priority, scrub, request.resync_paused.map(pause_message)].into_iter().flatten()
+    let limit = limit_change(request.max_requests_per_second, request.max_bytes_per_second);
+    let has_new_limit = limit.is_some();
+    for message in [prefer, priority, scrub, limit, request.resync_paused.map(pause_message)]
+        .into_iter()
+        .flatten()
     {
         record(&manager, Some(&name), message);
+    }
+    if has_new_limit {
+        let _fast_reports = manager.request_fast_reports();
+        await_gateways(&manager).await;
     }
     if request.prefer.is_some() {
         await_preference(&manager, name).await?;
@@ -93,10 +103,10 @@ pub(crate) async fn set_group(
 /// that follows the command.
 async fn await_preference(manager: &Manager, name: Name) -> Result<(), Error> {
     let _fast_reports = manager.request_fast_reports();
-    let in_force = |state: &State| {
+    let is_applied = |state: &State| {
         GroupHealth::of(state, state.wanted.find(&name)?).has_wanted_preference().then_some(())
     };
-    let done = manager.wait_until(manager.command_timeout(), in_force).await;
+    let done = manager.wait_until(manager.command_timeout(), is_applied).await;
     done.ok_or_else(|| Error::PreferencePending { reason: reason(manager, &name), group: name })
 }
 

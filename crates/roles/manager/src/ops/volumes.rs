@@ -9,7 +9,7 @@ use super::{await_service, growth, inspect, reason, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
+use crate::rules::placement::shape::{VolumeTotals, shard_for_new_volume};
 use crate::rules::revisions;
 use crate::state::State;
 
@@ -19,7 +19,8 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
     let plan = move |state: &State| {
         check_new(state, &volume, size_bytes)?;
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
-        group.add_volume(volume.clone(), lightest_shard(&group), size_bytes).set_access(access);
+        let shard = shard_for_new_volume(&group, &state.loads());
+        group.add_volume(volume.clone(), shard, size_bytes).set_access(access);
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;

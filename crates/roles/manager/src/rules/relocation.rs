@@ -14,6 +14,7 @@ use twinsite_protocol::types::layout::Placement;
 
 use super::health::GroupHealth;
 use super::placement::moves::{Move, MoveReason};
+use super::placement::relief::Candidate;
 use super::placement::{NodeInfo, Placer};
 use super::revisions;
 use crate::catalog::Group;
@@ -33,11 +34,12 @@ pub(crate) fn placer(state: &State) -> Placer {
             rack: node.rack.as_deref(),
             host: node.host.as_deref(),
             capacity_bytes: disk.capacity_bytes,
+            free_bytes: disk.free_bytes,
             short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
             open: state.is_open(node.id),
         }
     });
-    let mut placer = Placer::new(infos.collect());
+    let mut placer = Placer::new(infos.collect(), state.loads());
     for group in state.wanted.groups() {
         let config = state.config(group.id);
         let has_been_in =
@@ -121,12 +123,50 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         let Some(step) = step else { continue };
         let (group, steps) =
             moved.entry(original.id).or_insert((revisions::raised(original), Vec::new()));
-        group.replace_placement(step.from, step.to);
-        let config = state.config(group.id).expect("only a group with members has moves");
-        group.vacating = vacating(&group.placements, &group.vacating, config);
+        begin_move(state, group, step);
         steps.push(step);
     }
     moved.into_values().collect()
+}
+
+/// Like [`moves`], for the moves that relieve hot nodes. They wait for rebalancing, and for resyncs
+/// that bring copies back in sync.
+pub(crate) fn moves_for_load(state: &State) -> Vec<(Group, Vec<Move>)> {
+    let is_catching_up = |id: &_| state.wanted.get(*id).is_some_and(|group| !group.is_moving());
+    if !state.load_balancing.enabled
+        || state.hot_nodes.is_empty()
+        || state.rebalancing
+        || state.resync_control.paused
+        || state.meters.keys().any(is_catching_up)
+    {
+        return Vec::new();
+    }
+    let mut candidates = Vec::new();
+    for group in state.wanted.groups().filter(|group| !group.is_moving() && !group.resync_paused) {
+        for &placement in &group.placements {
+            let Some(hot_for) = state.hot_nodes.hot_for(state.now, placement.node) else {
+                continue;
+            };
+            if GroupHealth::of(state, group).is_fully_in_sync()
+                && revisions::is_current(state, group)
+            {
+                let former = state.reports.former(group).collect();
+                candidates.push(Candidate { group, placement, hot_for, former });
+            }
+        }
+    }
+    let revise = |(id, step)| {
+        let mut group = revisions::raised(state.wanted.get(id)?);
+        begin_move(state, &mut group, step);
+        Some((group, vec![step]))
+    };
+    placer(state).relieve(candidates).into_iter().filter_map(revise).collect()
+}
+
+fn begin_move(state: &State, group: &mut Group, step: Move) {
+    group.replace_placement(step.from, step.to);
+    let config = state.config(group.id).expect("only a group with members has moves");
+    group.vacating = vacating(&group.placements, &group.vacating, config);
 }
 
 /// Returns the group's next revision, in which `node` gets back the placement that it is vacating.
@@ -149,7 +189,7 @@ pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<
 /// still has a copy, so it is a better choice than any other, and may be the only one.
 fn predecessor(state: &State, group: &Group, placement: Placement) -> Option<NodeId> {
     let config = state.config(group.id).filter(|config| !config.has(placement.node))?;
-    let may_return = |node: &NodeId| match state.fleet.duty(*node) {
+    let may_return = |node: &NodeId| match state.fleet.admin_state(*node) {
         AdminState::InService => true,
         // Getting its site back in sync comes before the drain, which then starts again.
         AdminState::Draining => is_site_out(config, placement),
@@ -201,7 +241,8 @@ fn same_shard_and_site(one: &Placement, other: &Placement) -> bool {
 fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
     let mut move_candidates = Vec::new();
     let is_leaving = |node| {
-        state.fleet.duty(node) != AdminState::InService || state.failure_detector.is_lost(node)
+        state.fleet.admin_state(node) != AdminState::InService
+            || state.failure_detector.is_lost(node)
     };
     let any_is_leaving = state.fleet.nodes().iter().any(|node| is_leaving(node.id));
     let may_move = |group: &&Group| {
@@ -249,7 +290,7 @@ fn forced_move_reason(
     let awaits_its_site = is_site_out(config, placement)
         && health.is_up_with_working_disk(node)
         && !blocks_its_site(config, health, placement);
-    (state.fleet.duty(node) != AdminState::InService && !awaits_its_site)
+    (state.fleet.admin_state(node) != AdminState::InService && !awaits_its_site)
         .then_some(MoveReason::Drain)
 }
 

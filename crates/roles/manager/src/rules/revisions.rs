@@ -106,9 +106,9 @@ pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
     let first_shard = group.placements.iter().filter(|placement| placement.shard == ShardIndex(0));
     group.options.copies_per_site = u8::try_from(first_shard.count() / 2).ok()?;
     let config = state.config(group.id)?;
-    let in_force =
+    let active =
         group.placements.iter().map(|placement| placement.shard).filter(|it| config.has_shard(*it));
-    let last_shard = in_force.max()?;
+    let last_shard = active.max()?;
     group.options.shards = last_shard.0.checked_add(1)?;
     for volume in &mut group.volumes {
         volume.mark_unconfirmed();

@@ -6,7 +6,7 @@ use crate::catalog::Finding;
 
 pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
     match finding {
-        Finding::Unvouched => format!(
+        Finding::SelfVouched => format!(
             "possible loss: {node} restarted while its site ran alone, and the witness had no \
              position to check its disk against; if that disk was rolled back, writes are missing"
         ),

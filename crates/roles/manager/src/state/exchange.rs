@@ -76,7 +76,7 @@ impl Role for Nodes {
         if !report_cache.admit(state.run, call.run, &report) {
             return Ok(CallOutcome::nothing(true));
         }
-        let NodeReport { mut copies, mut diverged, disk } = report.body;
+        let NodeReport { mut copies, mut diverged, disk, traffic } = report.body;
         // Accept a status only if it carries the group's key, which a node learns by being given a
         // placement. This proof works even if the catalog predates the placement or has lost the
         // group.
@@ -88,6 +88,7 @@ impl Role for Nodes {
         changed.extend(state.reports.merge_diverged(call.id, report.full, diverged));
         state.reports.applied.insert(call.id, state.version_of(call.applied));
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
+        state.hear_traffic(call.id, traffic.sample, traffic.used_bytes);
         for group in &changed {
             state.follow_copy(call.id, *group, was_away);
         }
@@ -269,7 +270,7 @@ fn explain(rule: Rule) -> &'static str {
         Rule::Rearranged => "copies that had been replaced were retired, or the preference changed",
         Rule::NewShard => "a shard was added",
         Rule::Reissue => "a change did not go through, so the members stay as they were",
-        Rule::Inherited => "the members had adopted this under an earlier term",
+        Rule::Inherited => "the members had accepted this under an earlier term",
         Rule::NoWitness => "it failed while some member could reach no witness",
         Rule::Promotion => "the operator promoted it",
     }

@@ -19,7 +19,7 @@ impl Fleet {
             site,
             rack,
             host,
-            duty: AdminState::InService,
+            admin_state: AdminState::InService,
             removal_revision: 0,
         };
         Fleet(nodes.into_iter().map(listed).collect())
@@ -32,19 +32,21 @@ impl Fleet {
 
     /// The nodes that have not been removed.
     pub(crate) fn present(&self) -> impl Iterator<Item = &Node> {
-        self.0.iter().filter(|node| node.duty != AdminState::Removed)
+        self.0.iter().filter(|node| node.admin_state != AdminState::Removed)
     }
 
     pub(crate) fn in_service(&self, site: Site) -> impl Iterator<Item = &Node> {
-        self.0.iter().filter(move |node| node.site == site && node.duty == AdminState::InService)
+        self.0
+            .iter()
+            .filter(move |node| node.site == site && node.admin_state == AdminState::InService)
     }
 
     pub(crate) fn get(&self, id: NodeId) -> Option<&Node> {
         self.position(id).ok().map(|index| &self.0[index])
     }
 
-    pub(crate) fn duty(&self, id: NodeId) -> AdminState {
-        self.get(id).map_or(AdminState::InService, |node| node.duty)
+    pub(crate) fn admin_state(&self, id: NodeId) -> AdminState {
+        self.get(id).map_or(AdminState::InService, |node| node.admin_state)
     }
 
     pub(crate) fn name(&self, id: NodeId) -> String {

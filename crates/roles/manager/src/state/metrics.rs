@@ -13,7 +13,7 @@ use super::{Moment, REPORT_TTL};
 use crate::clock;
 
 const POINT_PERIOD: Duration = Duration::from_secs(1);
-const SYNC_WINDOW: Duration = Duration::from_secs(60);
+const RECENT_WINDOW: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Measurements {
@@ -29,9 +29,8 @@ pub(crate) struct Measured {
     plotted: ProcessMetrics,
     run: RunId,
     heard_at: Moment,
-    /// The histogram of journal syncs at the start of the previous window, and at the start of the
-    /// current one.
-    earlier_syncs: [Histogram; 2],
+    /// The metrics at the start of the previous window, and at the start of the current one.
+    earlier: [ProcessMetrics; 2],
     window_began: Moment,
 }
 
@@ -56,8 +55,8 @@ impl Measurements {
 
 impl Measured {
     fn new(now: Moment, run: RunId, latest: ProcessMetrics) -> Measured {
-        let (plotted, earlier_syncs) = (latest.clone(), Default::default());
-        Measured { latest, plotted, run, heard_at: now, earlier_syncs, window_began: now }
+        let (plotted, earlier) = (latest.clone(), Default::default());
+        Measured { latest, plotted, run, heard_at: now, earlier, window_began: now }
     }
 
     /// Takes a new sample. One that arrives out of order, or that a stuck process repeats, is
@@ -66,9 +65,9 @@ impl Measured {
         if metrics.taken_at <= self.latest.taken_at {
             return;
         }
-        if now - self.window_began >= SYNC_WINDOW {
-            self.earlier_syncs.swap(0, 1);
-            self.earlier_syncs[1] = self.latest.syncs.clone();
+        if now - self.window_began >= RECENT_WINDOW {
+            self.earlier.swap(0, 1);
+            self.earlier[1] = self.latest.clone();
             self.window_began = now;
         }
         (self.latest, self.heard_at) = (metrics, now);
@@ -81,7 +80,13 @@ impl Measured {
     /// The journal syncs of the last one or two windows or, if there were none, all since the
     /// process started.
     pub(crate) fn recent_syncs(&self) -> Histogram {
-        let recent = self.latest.syncs.since(&self.earlier_syncs[0]);
+        let recent = self.latest.syncs.since(&self.earlier[0].syncs);
         if recent.count() > 0 { recent } else { self.latest.syncs.clone() }
+    }
+
+    /// The times of writes by stage in the last one or two windows.
+    pub(crate) fn recent_write_stages(&self) -> impl Iterator<Item = (&'static str, Histogram)> {
+        let pairs = self.latest.write_stages.named().zip(self.earlier[0].write_stages.named());
+        pairs.map(|((stage, latest), (_, earlier))| (stage, latest.since(earlier)))
     }
 }

@@ -14,6 +14,7 @@ mod reconfig_debounce;
 mod report_cache;
 mod reports;
 mod resync;
+mod traffic;
 mod traffic_history;
 mod wanted;
 
@@ -28,7 +29,7 @@ pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
-use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
+use twinsite_api::admin::{CatalogState, Event, EventKind, LoadBalancing, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
@@ -39,6 +40,7 @@ use twinsite_settings::NodeEntry;
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::clock;
 use crate::rules::health::GroupHealth;
+use crate::rules::placement::load::HotNodes;
 
 /// The catalog's contents, the latest reports, the pending orders, and what is derived from them.
 pub(crate) struct State {
@@ -66,6 +68,9 @@ pub(crate) struct State {
     pub metrics: metrics::Measurements,
     /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
+    pub traffic: traffic::Traffic,
+    pub hot_nodes: HotNodes,
+    pub load_balancing: LoadBalancing,
 }
 
 impl State {
@@ -88,6 +93,9 @@ impl State {
             reconfig_debounce: Default::default(),
             metrics: Default::default(),
             rebalancing: false,
+            traffic: Default::default(),
+            hot_nodes: HotNodes::default(),
+            load_balancing: LoadBalancing::default(),
         };
         for record in records {
             match record {
@@ -122,6 +130,7 @@ impl State {
             }
             Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
+            Edit::Put(Record::LoadBalancing(settings)) => self.load_balancing = settings,
             Edit::Put(Record::Node(node)) => {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
                 self.fleet.put(node);
@@ -131,6 +140,7 @@ impl State {
             // settings.
             Edit::Remove(Key::Node(_)) => {}
             Edit::Remove(Key::ResyncControl) => self.set_resync_control(ResyncControl::default()),
+            Edit::Remove(Key::LoadBalancing) => self.load_balancing = LoadBalancing::default(),
             Edit::Remove(Key::Group(group)) => self.forget(group),
             Edit::Remove(Key::LastKnown(group)) => {
                 self.saved_last_known_states.swap_remove(&group);

@@ -66,6 +66,8 @@ impl Orders {
                 revision: group.revision,
                 hosts: volume.hosts.clone(),
                 access: volume.fence.access,
+                limit: volume.limit,
+                group_limit: group.limit,
             };
             self.gateways.set(id, GatewayOrder::Publish(volume.name.clone(), listing));
         }

@@ -30,7 +30,7 @@ impl State {
     /// all its disks were lost, or if it comes from a backup and had been deleted since.
     pub(crate) fn is_held_nowhere(&self, group: &Group) -> bool {
         let is_present =
-            |node| self.fleet.get(node).is_some_and(|it| it.duty != AdminState::Removed);
+            |node| self.fleet.get(node).is_some_and(|it| it.admin_state != AdminState::Removed);
         let is_empty =
             |copy: &ReplicaStatus| copy.state == ReplicaState::Out && copy.volumes.is_empty();
         let (mut copies, mut kept) =
@@ -39,7 +39,7 @@ impl State {
         let mut members = self.config(group.id).into_iter().flat_map(|config| &config.members);
         let is_known = |node| {
             self.reports.hears(node, self.now)
-                || self.fleet.duty(node) == AdminState::Removed
+                || self.fleet.admin_state(node) == AdminState::Removed
                 || group.holders().any(|placement| placement.node == node)
         };
         group.founded
@@ -62,7 +62,7 @@ impl State {
     /// Whether a node may be given placements. It must be reporting, so that the copies that it
     /// still holds are known.
     pub(crate) fn is_open(&self, node: NodeId) -> bool {
-        self.fleet.duty(node) == AdminState::InService && self.reports.hears(node, self.now)
+        self.fleet.admin_state(node) == AdminState::InService && self.reports.hears(node, self.now)
     }
 
     /// The number of nodes that may be given placements, in the site that has fewer.

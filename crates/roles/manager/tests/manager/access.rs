@@ -52,12 +52,12 @@ fn nobody_reports_or_takes_orders_as_another() {
 fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     let mut lab = Deployment::new(2);
     lab.create_group("g", GroupOptions::default()).unwrap();
-    let in_force = lab.world().only_group().config.clone();
-    let unplanned = (0..4).map(NodeId).find(|node| !in_force.has(*node)).unwrap();
-    let mut forged = lab.world().node_status(in_force.members[0].node).remove(0);
+    let active_config = lab.world().only_group().config.clone();
+    let unplanned = (0..4).map(NodeId).find(|node| !active_config.has(*node)).unwrap();
+    let mut forged = lab.world().node_status(active_config.members[0].node).remove(0);
     let (group, key) = (forged.group, GroupKey::default());
     forged.placement.node = unplanned;
-    let mut config = in_force.clone();
+    let mut config = active_config.clone();
     config.id.timeline.promotions = u32::MAX;
     config.members = [forged.placement].into_iter().collect();
     let forged = ReplicaStatus { key, config: Some(config), ..forged };
@@ -68,7 +68,7 @@ fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     let (before, (apply_orders, orders)) = (lab.group(), mpsc::channel());
     let status = move || {
         let (copies, diverged) = (vec![forged.clone()].into(), vec![diverged.clone()]);
-        Some(NodeStatus { copies, diverged, disk: Some(disk) })
+        Some(NodeStatus { copies, diverged, disk: Some(disk), traffic: Default::default() })
     };
     let contact = lab.contact(Role::Node(Site::BOTH[unplanned.0 as usize % 2], unplanned));
     let _liar = sync::node(&contact, unplanned, status, move |it| drop(apply_orders.send(it)));

@@ -236,6 +236,8 @@ fn check_that_nothing_is_undone(go_back: impl FnOnce(&mut Deployment, &[u8], &Va
     (config.prefer, config.id.epoch) = (Site::B, config.id.epoch + 1);
     lab.world().only_group().config = config.clone();
     let change = SetGroup {
+        max_requests_per_second: Some(500),
+        max_bytes_per_second: None,
         prefer: Some(Site::B),
         priority: Some(3),
         resync_paused: Some(true),
@@ -338,8 +340,8 @@ fn a_valid_backup_that_is_wrong_orders_nothing() {
     assert_eq!(layout(&lab).settings(), before.settings());
     assert_eq!(lab.world().only_group().volumes[&before.volumes[0].id], MIB);
     assert!(!lab.client.status().unwrap().resync.paused);
-    let duties = lab.client.nodes().unwrap().nodes.into_iter().map(|node| node.duty);
-    assert_eq!(Vec::from_iter(duties), [AdminState::InService; 2]);
+    let admin_states = lab.client.nodes().unwrap().nodes.into_iter().map(|node| node.admin_state);
+    assert_eq!(Vec::from_iter(admin_states), [AdminState::InService; 2]);
 }
 
 #[test]

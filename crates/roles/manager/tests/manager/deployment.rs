@@ -120,7 +120,12 @@ impl Deployment {
         let (seen, told) = (self.world.clone(), self.world.clone());
         let status = move || {
             let copies = seen.lock().unwrap().node_status(id).into();
-            Some(NodeStatus { copies, diverged: Vec::new(), disk: None })
+            Some(NodeStatus {
+                copies,
+                diverged: Vec::new(),
+                disk: None,
+                traffic: Default::default(),
+            })
         };
         let contact = self.contact(Role::Node(Site::BOTH[id.0 as usize % 2], id));
         let thread = sync::node(&contact, id, status, move |orders| {

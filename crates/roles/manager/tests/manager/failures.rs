@@ -106,7 +106,7 @@ fn no_witness_is_asked_to_promote_while_the_survivor_is_heard_to_serve() {
 }
 
 #[test]
-fn promotion_is_the_witness_s_to_grant_or_refuse() {
+fn promotion_is_the_witness_s_to_allow_or_refuse() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
     lab.world().only_group().at_risk = writes(3);

@@ -27,7 +27,7 @@ fn detach_succeeds_only_once_the_shard_has_committed_it() {
     let epoch = epoch_of(&lab, "h").unwrap();
     lab.world().commits_stall = true;
     for _repeated in 0..2 {
-        assert_refused(lab.client.detach(&volume, &host), "recorded, but is not yet in force");
+        assert_refused(lab.client.detach(&volume, &host), "recorded, but is not yet in effect");
     }
     assert_refused(lab.client.detach(&volume, &name("other")), "not attached");
     assert_eq!(epoch_of(&lab, "h"), None);
@@ -47,7 +47,9 @@ fn an_old_catalog_takes_back_no_fence_and_attaches_with_a_live_epoch() {
     let old = std::fs::read(lab.catalog_file()).unwrap();
     lab.restart_manager(COMMAND_TIMEOUT);
     lab.client.detach(&volume, &host).unwrap();
-    lab.client.set_volume(&volume, &SetVolume { access: Access::Exclusive }).unwrap();
+    lab.client
+        .set_volume(&volume, &SetVolume { access: Some(Access::Exclusive), ..SetVolume::default() })
+        .unwrap();
 
     lab.manager = None;
     std::fs::write(lab.catalog_file(), old).unwrap();

@@ -68,7 +68,7 @@ fn bad_news_is_shown_while_it_lasts_and_recorded_once() {
     let found = VerifyStatus { blocks_lost: 2, blocks_different: 1, ..VerifyStatus::default() };
     {
         let world = &mut *lab.world();
-        (world.scrub, world.unvouched) = (Some(found), true);
+        (world.scrub, world.self_vouched) = (Some(found), true);
     }
     eventually(3, || lab.group().warnings.len());
     let GroupView { warnings, copies, .. } = lab.group();

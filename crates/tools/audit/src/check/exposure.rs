@@ -1,22 +1,26 @@
-//! `status` owns up to the writes that only one site holds (P2).
+//! Checks that `status` reports the writes that only one site holds (P2).
+//!
+//! Each reported count must lie between a lower and an upper bound, both computed from what the
+//! clients saw.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use super::GroupRecord;
+use super::GroupHistory;
 use crate::history::{Sample, State, Time};
 
-/// How old the figures in `status` may be.
+/// The greatest age that the figures in `status` may have.
 const REPORTING_LAG: Duration = Duration::from_secs(5);
 
-/// A survivor under load that acknowledges nothing for this long may have been dead.
+/// A surviving site under load that acknowledges nothing for this long may have been dead.
 const SILENCE: Duration = Duration::from_secs(2);
 
 /// Describes the first wrong report made while new writes reached only one site.
-pub(super) fn misreport(record: &GroupRecord, during: &Range<Time>) -> Option<String> {
+pub(super) fn misreport(record: &GroupHistory, during: &Range<Time>) -> Option<String> {
     let writes = record.ops_within(during).filter(|op| op.is_acknowledged_write());
     let acknowledged: Vec<_> = writes.map(|op| op.end).collect();
-    // A node that was already down when the exposure began is no survivor.
+    // A node that was already down when the exposure began is not the survivor, so its outage
+    // excuses nothing.
     let outages = record.history.node_outages.iter().map(|outage| &outage.during);
     let outages: Vec<_> = outages.filter(|outage| during.contains(&outage.start)).collect();
     let mut samples = record.samples_within(during).peekable();
@@ -37,18 +41,21 @@ pub(super) fn misreport(record: &GroupRecord, during: &Range<Time>) -> Option<St
     })
 }
 
-/// How many of the writes acknowledged at these times a report must include.
+/// Returns the least number of writes that a report requested at `asked` must count. `acknowledged`
+/// has the times at which the exposed writes were acknowledged.
 fn least(acknowledged: &[Time], outages: &[&Range<Time>], asked: Time) -> u64 {
     let old_by = |time: Time| acknowledged.partition_point(|&end| end + REPORTING_LAG < time);
-    // A survivor that dies takes its last few seconds' count with it, but never the fact of exposure.
-    // It owes that count again once it has been back for as long as any figure may be old.
+    // When a survivor dies, the count of its last few seconds is unknown, but the exposure must
+    // still be reported. The full count is required again once the survivor has been back for
+    // `REPORTING_LAG`.
     let recent = outages.iter().filter(|it| asked.saturating_sub(REPORTING_LAG) < it.end);
     let stopped = recent.map(|outage| outage.start).fold(asked, Time::min);
     // If writes went on, the node that was stopped was not the survivor.
     old_by(stopped.max(last_heard_from(acknowledged, asked))).max(old_by(asked).min(1)) as u64
 }
 
-/// The survivor's last sign of life, not counting a return too recent for `status` to know of.
+/// Returns the time of the survivor's last acknowledgement. If it has returned from a silence too
+/// recently for `status` to know, this is its last acknowledgement before that silence.
 fn last_heard_from(acknowledged: &[Time], asked: Time) -> Time {
     let so_far = &acknowledged[..acknowledged.partition_point(|&end| end <= asked)];
     let recent_return =
@@ -57,8 +64,9 @@ fn last_heard_from(acknowledged: &[Time], asked: Time) -> Time {
     before_silence.or(so_far.last().copied()).unwrap_or_default()
 }
 
-/// The report is a lower bound, so it cannot exceed the writes sent since the group was in sync.
-fn most(record: &GroupRecord, asked: &Range<Time>) -> u64 {
+/// Returns the greatest number of writes that a report may count. The report is a lower bound, so
+/// it cannot exceed the writes sent since the group was last in sync.
+fn most(record: &GroupHistory, asked: &Range<Time>) -> u64 {
     let earlier = record.samples.iter().filter(|sample| sample.during.end < asked.start);
     let in_sync = earlier.filter(|sample| sample.state == State::InSync).map(|s| s.during.start);
     let since = in_sync.max().unwrap_or_default().saturating_sub(REPORTING_LAG);

@@ -1,17 +1,18 @@
-//! Whole copies: each holds every acknowledged write (P1), is closed under write order (P4), and
-//! equals the other site's.
+//! Checks whole images. Each must hold every acknowledged write (P1), must hold every write that
+//! preceded a write it holds (P4), and must equal the other site's image.
 //!
-//! The first two ask the same question with different horizons: is any write missing that was
-//! acknowledged before the image was read, or before the newest write in the image was issued?
+//! The first two checks both look for a missing write that was acknowledged before some time. For
+//! P1 that time is when the image was read, and for P4 it is when the newest write in the image was
+//! issued.
 
 use std::collections::HashMap;
 
-use super::{GroupRecord, Promise, Violation};
+use super::{GroupHistory, Promise, Violation};
 use crate::history::{Image, Op, Time, Value, Values, VolumeId};
 
 type Writes<'h> = HashMap<Value, &'h Op>;
 
-pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
+pub(super) fn check(record: &GroupHistory) -> Vec<Violation> {
     let stamped = record.ops.iter().filter_map(|&op| Some((op.written()?, op)));
     let writes: Writes = stamped.filter(|(value, _)| *value != Value::Zeros).collect();
     let mut found = Vec::new();
@@ -34,14 +35,14 @@ pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
 }
 
 /// Describes a write acknowledged before `horizon` whose sector in `image` holds something older.
-fn missing(record: &GroupRecord, writes: &Writes, image: &Image, horizon: Time) -> Option<String> {
+fn missing(record: &GroupHistory, writes: &Writes, image: &Image, horizon: Time) -> Option<String> {
     record.group.volumes.iter().zip(&image.volumes).find_map(|(&volume, values)| {
         let values: Vec<_> = values.iter().collect();
         let written_by = written_by(record, writes, volume, &values, image.quiet_since);
-        let mut owed = record.ops_on(volume).filter(|op| {
+        let mut required = record.ops_on(volume).filter(|op| {
             op.is_acknowledged_write() && op.end < horizon && !record.diverged(op, horizon)
         });
-        owed.find_map(|op| {
+        required.find_map(|op| {
             let sector = op.sectors.clone().find(|&at| written_by[at as usize] < op.start)?;
             let held = values[sector as usize];
             Some(format!("{op}: {} sector {sector} holds {held:?}", record.name(volume)))
@@ -49,15 +50,16 @@ fn missing(record: &GroupRecord, writes: &Writes, image: &Image, horizon: Time) 
     })
 }
 
-/// For each sector, a time after which any write that was issued would have replaced its value.
+/// Returns, for each sector, the time by which its value had been written. Any write issued later
+/// should have replaced that value.
 fn written_by(
-    record: &GroupRecord,
+    record: &GroupHistory,
     writes: &Writes,
     volume: VolumeId,
     values: &[Value],
     read_at: Time,
 ) -> Vec<Time> {
-    // When a failed write may land is the business of the linearizability check.
+    // A failed write may land at any time here. The linearizability check limits when it may.
     let settled = |op: &Op| if op.succeeded() { op.end } else { Time::MAX };
     let mut times: Vec<_> =
         values.iter().map(|value| writes.get(value).map_or(Time::ZERO, |op| settled(op))).collect();
@@ -71,7 +73,7 @@ fn written_by(
     times
 }
 
-fn difference(record: &GroupRecord, one: &Image, other: &Image) -> Option<Violation> {
+fn difference(record: &GroupHistory, one: &Image, other: &Image) -> Option<Violation> {
     let mut volumes = record.group.volumes.iter().zip(one.volumes.iter().zip(&other.volumes));
     volumes.find_map(|(&volume, (ours, theirs))| {
         let (sector, (x, y)) =

@@ -1,28 +1,32 @@
-//! Linearizability of each sector (P3), and the rule for failed writes.
+//! Checks that each sector is linearizable (P3), and the rules for failed and fenced writes.
 //!
-//! Values are unique, so no search is needed. In any valid order, a write and the reads that saw
-//! it are adjacent: call that the value's *reign*. A reign had begun by the time the first of its
-//! requests ended, and was not over when the last of them started. One reign must precede another
-//! if it had begun before the other could be over, and the history is linearizable exactly when no
-//! two must each precede the other (Gibbons and Korach, "Testing shared memories", 1997).
+//! Values are unique, so no search is needed. In any valid order, a write and the reads that saw it
+//! are adjacent, and together they form the value's *span*. A span had begun by the time that the
+//! first of its requests ended, and was not over when the last of them started. One span must
+//! precede another if it had begun before the other could be over. The history is linearizable
+//! exactly when no two spans must each precede the other (Gibbons and Korach, "Testing shared
+//! memories", 1997).
 //!
 //! Zeros are not unique. A read of zeros passes if some write of zeros explains it, taking each
 //! read alone. That raises no false alarm, but can miss two such reads that contradict each other.
 //!
-//! A failed write that nobody saw is ignored. One that was seen may have landed after its error,
-//! but not after a write issued later than the error. A broken connection counts as an error only
-//! towards later writes through the same gateway, as the other cannot know of it.
+//! A failed write that no read saw is ignored. One that was seen may have landed after its error,
+//! but not after a write that was issued later than the error. A broken connection counts as an
+//! error only for later writes through the same gateway, because the other gateway cannot know of
+//! it.
 //!
-//! A fence (P10) is a deadline: a guest's writes have taken effect by then, or never do. A history
-//! that has an order only if the deadlines are ignored holds a fenced write that landed.
+//! A fence (P10) is a deadline: each write of the fenced guest has taken effect by then, or never
+//! does. If a history is linearizable only when the deadlines are ignored, a fenced write has
+//! landed.
 
 use std::collections::HashMap;
 
-use super::{GroupRecord, Promise, Violation};
+use super::{GroupHistory, Promise, Violation};
 use crate::history::{Action, Op, Outcome, Time, Value, VolumeId};
 
-pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
-    // A promotion rewrites the past, so each timeline is judged with what was still true at its end.
+pub(super) fn check(record: &GroupHistory) -> Vec<Violation> {
+    // A promotion discards writes, so each timeline is checked separately, with only the requests
+    // that still counted at its end.
     let timeline_ends = record.accepted_losses.iter().map(|loss| loss.end).chain([Time::MAX]);
     let timelines =
         timeline_ends.flat_map(|end| record.group.volumes.iter().map(move |&id| (id, end)));
@@ -33,7 +37,7 @@ pub(super) fn check(record: &GroupRecord) -> Vec<Violation> {
     timelines.filter_map(check).collect()
 }
 
-fn check_fences(record: &GroupRecord, volume: VolumeId, timeline_end: Time) -> Option<Violation> {
+fn check_fences(record: &GroupHistory, volume: VolumeId, timeline_end: Time) -> Option<Violation> {
     if record.history.fences.is_empty() {
         return None;
     }
@@ -49,7 +53,7 @@ fn check_fences(record: &GroupRecord, volume: VolumeId, timeline_end: Time) -> O
 }
 
 fn check_volume(
-    record: &GroupRecord,
+    record: &GroupHistory,
     volume: VolumeId,
     timeline_end: Time,
     deadline: impl Fn(&Op) -> Time,
@@ -92,14 +96,15 @@ struct Sector<'h> {
 struct Write<'h> {
     op: &'h Op,
     value: Value,
-    /// Whether it must have happened.
+    /// Whether the write must have taken effect: it was acknowledged, and no promotion discarded
+    /// it.
     stands: bool,
     /// If it happens at all, it has done so by this time.
     deadline: Time,
 }
 
 #[derive(Clone, Copy)]
-struct Reign<'h> {
+struct ValueSpan<'h> {
     write: &'h Op,
     /// The request that ended first, unless nothing shows that the write happened.
     first: Option<&'h Op>,
@@ -108,16 +113,16 @@ struct Reign<'h> {
     deadline: Time,
 }
 
-impl<'h> Reign<'h> {
+impl<'h> ValueSpan<'h> {
     fn of(write: Write<'h>) -> Self {
         let Write { op, stands, deadline, .. } = write;
-        Reign { write: op, first: stands.then_some(op), last: op, deadline }
+        ValueSpan { write: op, first: stands.then_some(op), last: op, deadline }
     }
 
     fn seen_by(self, read: &'h Op) -> Self {
         let first = self.first.filter(|first| first.end < read.end).or(Some(read));
         let last = if read.start > self.last.start { read } else { self.last };
-        Reign { first, last, ..self }
+        ValueSpan { first, last, ..self }
     }
 
     fn begun_by(&self) -> Time {
@@ -140,14 +145,14 @@ impl<'h> Reign<'h> {
 
 impl<'h> Sector<'h> {
     fn check(&self) -> Result<(), Violation> {
-        let timeline = Timeline::new(self.reigns()?);
-        for (index, reign) in timeline.reigns.iter().enumerate() {
-            timeline.admit(reign, index)?;
+        let timeline = Timeline::new(self.spans()?);
+        for (index, span) in timeline.spans.iter().enumerate() {
+            timeline.admit(span, index)?;
         }
         let zeroings: Vec<_> = self.writes.iter().filter(|w| w.value == Value::Zeros).collect();
         for &(read, _) in self.reads.iter().filter(|(_, value)| *value == Value::Zeros) {
-            // The first reign to begin ends the zeros that the volume started with.
-            let Some(overwrite) = timeline.reigns.first().filter(|r| r.begun_by() < read.start)
+            // The volume's initial zeros are valid until the first span has begun.
+            let Some(overwrite) = timeline.spans.first().filter(|r| r.begun_by() < read.start)
             else {
                 continue;
             };
@@ -161,83 +166,85 @@ impl<'h> Sector<'h> {
         Ok(())
     }
 
-    /// The reigns of all writes known to have happened.
-    fn reigns(&self) -> Result<Vec<Reign<'h>>, Violation> {
-        let mut reigns: Vec<_> = self.writes.iter().copied().map(Reign::of).collect();
+    /// Returns the spans of all the writes that are known to have taken effect.
+    fn spans(&self) -> Result<Vec<ValueSpan<'h>>, Violation> {
+        let mut spans: Vec<_> = self.writes.iter().copied().map(ValueSpan::of).collect();
         let by_value: HashMap<_, _> = self.writes.iter().map(|w| w.value).zip(0usize..).collect();
         for &(read, value) in self.reads.iter().filter(|(_, value)| *value != Value::Zeros) {
-            let source = by_value.get(&value).filter(|&&at| reigns[at].write.start <= read.end);
+            let source = by_value.get(&value).filter(|&&at| spans[at].write.start <= read.end);
             let Some(&at) = source else {
                 let evidence = format!("{read} saw {value:?}, which nobody had written there");
                 return Err(Violation::of(Promise::NoWrongAnswer, evidence));
             };
-            reigns[at] = reigns[at].seen_by(read);
+            spans[at] = spans[at].seen_by(read);
         }
-        reigns.retain(|reign| reign.first.is_some());
-        Ok(reigns)
+        spans.retain(|span| span.first.is_some());
+        Ok(spans)
     }
 }
 
-/// Reigns in the order they are known to have begun.
+/// One sector's spans, sorted by the time by which each is known to have begun.
 struct Timeline<'h> {
-    reigns: Vec<Reign<'h>>,
-    /// For each prefix of `reigns`, the index of the one that lasted longest.
+    spans: Vec<ValueSpan<'h>>,
+    /// For each prefix of `spans`, the index of the one that lasted longest.
     longest: Vec<usize>,
 }
 
 impl<'h> Timeline<'h> {
-    fn new(mut reigns: Vec<Reign<'h>>) -> Self {
-        reigns.sort_by_key(Reign::begun_by);
+    fn new(mut spans: Vec<ValueSpan<'h>>) -> Self {
+        spans.sort_by_key(ValueSpan::begun_by);
         let mut best = 0;
-        let longest = (0..reigns.len()).map(|index| {
-            if reigns[index].lasted_until() > reigns[best].lasted_until() {
+        let longest = (0..spans.len()).map(|index| {
+            if spans[index].lasted_until() > spans[best].lasted_until() {
                 best = index;
             }
             best
         });
-        Timeline { longest: longest.collect(), reigns }
+        Timeline { longest: longest.collect(), spans }
     }
 
-    /// Of the first `among` reigns, those begun before `time`: the one that lasted longest.
-    fn latest_before(&self, time: Time, among: usize) -> Option<&Reign<'h>> {
-        let begun = self.reigns.partition_point(|reign| reign.begun_by() < time).min(among);
-        Some(&self.reigns[self.longest[begun.checked_sub(1)?]])
+    /// Returns the span that lasted longest, of those among the first `among` that began before
+    /// `time`.
+    fn latest_before(&self, time: Time, among: usize) -> Option<&ValueSpan<'h>> {
+        let begun = self.spans.partition_point(|span| span.begun_by() < time).min(among);
+        Some(&self.spans[self.longest[begun.checked_sub(1)?]])
     }
 
-    /// Checks that `reign` can be ordered with each of the first `among` reigns.
-    fn admit(&self, reign: &Reign, among: usize) -> Result<(), Violation> {
-        let (promise, rival) = match (self.rival(reign, among), self.overtaker(reign)) {
+    /// Checks that `span` can be ordered with each of the first `among` spans.
+    fn admit(&self, span: &ValueSpan, among: usize) -> Result<(), Violation> {
+        let (promise, rival) = match (self.rival(span, among), self.overtaker(span)) {
             (Some(rival), _) => (Promise::FreshReads, rival),
             (None, Some(rival)) => (Promise::FailedWriteStaysBehind, rival),
             (None, None) => return Ok(()),
         };
-        let evidence = format!("no order fits {} and {}", rival.describe(), reign.describe());
+        let evidence = format!("no order fits {} and {}", rival.describe(), span.describe());
         Err(Violation::of(promise, evidence))
     }
 
     fn explains_zeros(&self, write: Write, read: &Op) -> bool {
-        let reign = Reign::of(write).seen_by(read);
-        // The write's own entry in the timeline is no rival: it lasted only until the write
-        // started, which is before this reign had begun.
-        self.rival(&reign, usize::MAX).is_none() && self.overtaker(&reign).is_none()
+        let span = ValueSpan::of(write).seen_by(read);
+        // The write's own entry in the timeline cannot conflict with this span. It lasted only
+        // until the write started, which is before this span had begun.
+        self.rival(&span, usize::MAX).is_none() && self.overtaker(&span).is_none()
     }
 
-    /// A reign that must come both before and after this one.
-    fn rival(&self, reign: &Reign, among: usize) -> Option<&Reign<'h>> {
-        let earlier = self.latest_before(reign.lasted_until(), among)?;
-        (reign.begun_by() < earlier.lasted_until()).then_some(earlier)
+    /// Returns a span that must come both before and after this one, if there is one.
+    fn rival(&self, span: &ValueSpan, among: usize) -> Option<&ValueSpan<'h>> {
+        let earlier = self.latest_before(span.lasted_until(), among)?;
+        (span.begun_by() < earlier.lasted_until()).then_some(earlier)
     }
 
-    /// A write issued after this one failed, which this one nevertheless outlasted.
-    fn overtaker(&self, reign: &Reign) -> Option<&Reign<'h>> {
-        let failed = reign.write;
+    /// If this span's write failed, returns a write that was issued after the failure and that the
+    /// failed write overwrote.
+    fn overtaker(&self, span: &ValueSpan) -> Option<&ValueSpan<'h>> {
+        let failed = span.write;
         let only_at = match failed.outcome {
             Outcome::Done => return None,
             Outcome::Error(_) => None,
             Outcome::Disconnected(_) => Some(failed.site),
         };
-        let later = &self.reigns[self.reigns.partition_point(|r| r.begun_by() <= failed.end)..];
-        later.iter().take_while(|other| other.begun_by() < reign.lasted_until()).find(|other| {
+        let later = &self.spans[self.spans.partition_point(|r| r.begun_by() <= failed.end)..];
+        later.iter().take_while(|other| other.begun_by() < span.lasted_until()).find(|other| {
             other.write.start > failed.end && only_at.is_none_or(|site| site == other.write.site)
         })
     }

@@ -1,6 +1,6 @@
-//! Judges a [`History`] against the promises. Every check is a pure function of the record.
+//! Checks a [`History`] against the promises. Every check is a pure function of the history.
 
-mod duties;
+mod expectations;
 mod exposure;
 mod images;
 mod linearizable;
@@ -12,7 +12,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::history::{Duty, Group, History, Image, Op, Sample, Time, VolumeId};
+use crate::history::{Expectation, Group, History, Image, Op, Sample, Time, VolumeId};
 
 /// No request may wait longer, and no arbitration may stall writes longer (P6).
 pub const PROMISED_STALL: Duration = Duration::from_secs(10);
@@ -73,9 +73,10 @@ impl Violation {
 
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
-    /// A few examples for each group, not every consequence of one mistake.
+    /// The violations that were found. Each check gives a few examples, not every consequence of a
+    /// bug.
     pub violations: Vec<Violation>,
-    /// The longest that any volume went without an acknowledged write while it owed service.
+    /// The longest time for which any volume acknowledged no write while it was expected to serve.
     pub longest_stall: Duration,
     pub requests: usize,
     pub failed_requests: usize,
@@ -105,11 +106,16 @@ pub fn check(history: &History) -> Verdict {
         failed_requests: history.ops.iter().filter(|op| !op.succeeded()).count(),
         ..Verdict::default()
     };
-    for record in GroupRecord::split(history) {
+    for record in GroupHistory::split(history) {
         let mut found = linearizable::check(&record);
         found.extend(images::check(&record));
         found.extend(timing::check_answers(&record));
-        found.extend(record.duties.iter().filter_map(|duty| duties::check(&record, duty)));
+        found.extend(
+            record
+                .expectations
+                .iter()
+                .filter_map(|expectation| expectations::check(&record, expectation)),
+        );
         for Violation { promise, evidence } in found {
             let evidence = format!("group {}: {evidence}", record.group.name);
             verdict.violations.push(Violation { promise, evidence });
@@ -120,27 +126,28 @@ pub fn check(history: &History) -> Verdict {
     verdict
 }
 
-/// One group's share of a history. No promise spans groups.
-struct GroupRecord<'h> {
+/// The part of a history that concerns one group. No promise spans groups, so each is checked
+/// alone.
+struct GroupHistory<'h> {
     history: &'h History,
     group: &'h Group,
-    /// In the order they ended.
+    /// The group's requests, in the order in which they ended.
     ops: Vec<&'h Op>,
     images: Vec<&'h Image>,
     samples: Vec<&'h Sample>,
-    duties: Vec<&'h Duty>,
+    expectations: Vec<&'h Expectation>,
     accepted_losses: Vec<&'h Range<Time>>,
 }
 
-impl<'h> GroupRecord<'h> {
+impl<'h> GroupHistory<'h> {
     fn split(history: &'h History) -> Vec<Self> {
-        let empty = |group| GroupRecord {
+        let empty = |group| GroupHistory {
             history,
             group,
             ops: Vec::new(),
             images: Vec::new(),
             samples: Vec::new(),
-            duties: Vec::new(),
+            expectations: Vec::new(),
             accepted_losses: Vec::new(),
         };
         let mut records: Vec<_> = history.groups.iter().map(empty).collect();
@@ -149,7 +156,10 @@ impl<'h> GroupRecord<'h> {
         }
         history.images.iter().for_each(|image| records[image.group.0].images.push(image));
         history.samples.iter().for_each(|sample| records[sample.group.0].samples.push(sample));
-        history.duties.iter().for_each(|duty| records[duty.group.0].duties.push(duty));
+        history
+            .expectations
+            .iter()
+            .for_each(|expectation| records[expectation.group.0].expectations.push(expectation));
         for loss in &history.accepted_losses {
             records[loss.group.0].accepted_losses.push(&loss.during);
         }

@@ -1,4 +1,5 @@
-//! Hand-made histories: for every check, one that it must reject beside one that it must accept.
+//! Tests of the checks, on hand-made histories. Each check has a history that it must reject and a
+//! similar one that it must accept.
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -12,17 +13,17 @@ use crate::history::*;
 const GROUP: GroupId = GroupId(0);
 const EIO: Outcome = Outcome::Error(5);
 
-/// One group of one-sector volumes. Times are in seconds.
-struct Story(History);
+/// Builds the history of one group of one-sector volumes. Times are in seconds.
+struct HistoryBuilder(History);
 
-fn story() -> Story {
-    story_of(&["v"])
+fn builder() -> HistoryBuilder {
+    builder_with(&["v"])
 }
 
-fn story_of(volumes: &[&str]) -> Story {
+fn builder_with(volumes: &[&str]) -> HistoryBuilder {
     let mut history = History::default();
     history.add_group("g".into(), volumes.iter().map(|&name| name.into()).collect(), 1);
-    Story(history)
+    HistoryBuilder(history)
 }
 
 fn data(id: u64) -> Value {
@@ -33,7 +34,7 @@ fn secs(span: Range<u64>) -> Range<Time> {
     Time::from_secs(span.start)..Time::from_secs(span.end)
 }
 
-impl Story {
+impl HistoryBuilder {
     fn op(mut self, site: Site, action: Action, span: Range<u64>) -> Self {
         let Range { start, end } = secs(span);
         let (volume, outcome) = (VolumeId(0), Outcome::Done);
@@ -93,8 +94,8 @@ impl Story {
         self
     }
 
-    fn owing(mut self, rule: Rule, span: Range<u64>) -> Self {
-        self.0.duties.push(Duty { group: GROUP, during: secs(span), rule });
+    fn expecting(mut self, rule: Rule, span: Range<u64>) -> Self {
+        self.0.expectations.push(Expectation { group: GROUP, during: secs(span), rule });
         self
     }
 
@@ -108,7 +109,7 @@ impl Story {
         self
     }
 
-    fn giving_up(mut self, span: Range<u64>) -> Self {
+    fn accepting_loss(mut self, span: Range<u64>) -> Self {
         self.0.accepted_losses.push(AcceptedLoss { group: GROUP, during: secs(span) });
         self
     }
@@ -129,7 +130,7 @@ impl Story {
 
 #[test]
 fn a_stale_read() {
-    let written = || story().write(A, data(1), 1..2).write(A, data(2), 3..5);
+    let written = || builder().write(A, data(1), 1..2).write(A, data(2), 3..5);
     written().read(B, data(1), 4..7).passes();
     written().read(B, data(1), 6..7).breaks(&[FreshReads]);
     written().read(B, Zeros, 6..7).breaks(&[FreshReads]);
@@ -140,8 +141,8 @@ fn a_write_that_was_held_up_and_lands_after_its_fence() {
     for old in [data(1), Zeros] {
         for outcome in [Outcome::Done, EIO, Outcome::Disconnected(Time::ZERO)] {
             let held = |since| {
-                let story = story().outage(A, 2..9).write(B, data(3), 0..1);
-                story.write(A, old, 2..9).ending(outcome).fenced_at(since).write(B, data(2), 5..6)
+                let builder = builder().outage(A, 2..9).write(B, data(3), 0..1);
+                builder.write(A, old, 2..9).ending(outcome).fenced_at(since).write(B, data(2), 5..6)
             };
             held(7).read(B, old, 10..11).passes();
             held(4).read(B, data(2), 10..11).passes();
@@ -152,14 +153,14 @@ fn a_write_that_was_held_up_and_lands_after_its_fence() {
 
 #[test]
 fn a_fenced_write_that_appears_late_on_a_sector_that_nobody_else_writes() {
-    let held = || story().write(A, data(1), 1..9).fenced_at(3);
+    let held = || builder().write(A, data(1), 1..9).fenced_at(3);
     held().read(B, Zeros, 2..4).read(B, data(1), 10..11).passes();
     held().read(B, Zeros, 4..5).read(B, data(1), 10..11).breaks(&[FencedMeansFenced]);
 }
 
 #[test]
 fn a_write_that_is_sent_after_its_fence() {
-    let late = || story().write(B, data(2), 0..1).write(A, data(1), 4..5).fenced_at(3);
+    let late = || builder().write(B, data(2), 0..1).write(A, data(1), 4..5).fenced_at(3);
     late().ending(EIO).read(B, data(2), 6..7).passes();
     late().breaks(&[FencedMeansFenced]);
     late().ending(EIO).read(B, data(1), 6..7).breaks(&[FencedMeansFenced]);
@@ -167,27 +168,27 @@ fn a_write_that_is_sent_after_its_fence() {
 
 #[test]
 fn sites_that_order_two_writes_differently() {
-    let race = || story().write(A, data(1), 1..3).write(B, data(2), 1..3).read(A, data(1), 4..5);
+    let race = || builder().write(A, data(1), 1..3).write(B, data(2), 1..3).read(A, data(1), 4..5);
     race().read(B, data(1), 4..5).passes();
     race().read(B, data(2), 4..5).breaks(&[FreshReads]);
 }
 
 #[test]
 fn a_value_that_is_seen_and_then_vanishes() {
-    let seen = || story().write(A, data(1), 1..9).read(A, data(1), 2..4);
+    let seen = || builder().write(A, data(1), 1..9).read(A, data(1), 2..4);
     seen().read(B, Zeros, 3..6).passes();
     seen().read(B, Zeros, 5..6).breaks(&[FreshReads]);
 }
 
 #[test]
 fn bytes_that_nobody_wrote() {
-    story().read(A, Garbage, 1..2).breaks(&[NoWrongAnswer]);
-    story().read(A, data(1), 1..2).write(A, data(1), 3..4).breaks(&[NoWrongAnswer]);
+    builder().read(A, Garbage, 1..2).breaks(&[NoWrongAnswer]);
+    builder().read(A, data(1), 1..2).write(A, data(1), 3..4).breaks(&[NoWrongAnswer]);
 }
 
 #[test]
 fn zeros_count_as_writes() {
-    let zeroed = || story().write(A, data(1), 1..2).write(A, Zeros, 3..4);
+    let zeroed = || builder().write(A, data(1), 1..2).write(A, Zeros, 3..4);
     zeroed().read(B, Zeros, 5..6).passes();
     zeroed().read(B, data(1), 5..6).breaks(&[FreshReads]);
     zeroed().write(A, data(2), 5..6).read(B, Zeros, 7..8).breaks(&[FreshReads]);
@@ -196,7 +197,7 @@ fn zeros_count_as_writes() {
 #[test]
 fn a_failed_write_may_land_late_but_not_on_a_later_write() {
     for value in [data(2), Zeros] {
-        let failed = || story().write(A, data(1), 1..2).write(A, value, 3..4).ending(EIO);
+        let failed = || builder().write(A, data(1), 1..2).write(A, value, 3..4).ending(EIO);
         failed().read(A, data(1), 5..6).passes();
         failed().read(A, data(1), 5..6).read(A, value, 7..8).passes();
         let promise = if value == Zeros { FreshReads } else { FailedWriteStaysBehind };
@@ -207,14 +208,14 @@ fn a_failed_write_may_land_late_but_not_on_a_later_write() {
 #[test]
 fn a_write_lost_with_its_gateway_stays_behind_that_gateways_later_writes() {
     let lost = Outcome::Disconnected(Time::ZERO);
-    let crashed = || story().outage(A, 1..3).write(A, data(1), 1..2).ending(lost);
+    let crashed = || builder().outage(A, 1..3).write(A, data(1), 1..2).ending(lost);
     crashed().write(B, data(2), 4..5).read(A, data(1), 6..7).passes();
     crashed().write(A, data(2), 4..5).read(A, data(1), 6..7).breaks(&[FailedWriteStaysBehind]);
 }
 
 #[test]
 fn an_image_that_lost_a_write() {
-    let written = || story().write(A, data(1), 1..2).write(A, data(2), 3..4);
+    let written = || builder().write(A, data(1), 1..2).write(A, data(2), 3..4);
     written().image(B, &[data(2)], 5).passes();
     written().image(B, &[data(1)], 5).breaks(&[Durable]);
     written().image(B, &[Zeros], 5).breaks(&[Durable]);
@@ -222,16 +223,16 @@ fn an_image_that_lost_a_write() {
 
 #[test]
 fn copies_that_differ() {
-    let race = story().write(A, data(1), 1..3).write(B, data(2), 1..3);
+    let race = builder().write(A, data(1), 1..3).write(B, data(2), 1..3);
     race.image(A, &[data(1)], 4).image(B, &[data(2)], 4).breaks(&[IdenticalCopies]);
 }
 
 #[test]
 fn promotion_may_lose_a_suffix_of_the_exposed_writes_and_nothing_else() {
     let promoted = || {
-        let before_split = story_of(&["log", "table"]).write(A, data(1), 1..2);
+        let before_split = builder_with(&["log", "table"]).write(A, data(1), 1..2);
         let exposed = before_split.write(A, data(2), 4..5).write(A, data(3), 6..7);
-        exposed.on_second_volume().giving_up(3..10)
+        exposed.on_second_volume().accepting_loss(3..10)
     };
     promoted().image(B, &[data(1), Zeros], 11).read(B, data(1), 11..12).passes();
     promoted().image(B, &[data(2), Zeros], 11).passes();
@@ -242,7 +243,7 @@ fn promotion_may_lose_a_suffix_of_the_exposed_writes_and_nothing_else() {
 
 #[test]
 fn two_winners() {
-    let won = || story_of(&["v", "w"]).owing(Rule::OneWinner, 1..9).write(A, data(1), 2..3);
+    let won = || builder_with(&["v", "w"]).expecting(Rule::OneWinner, 1..9).write(A, data(1), 2..3);
     won().write(B, data(2), 4..5).ending(EIO).passes();
     won().write(B, data(2), 4..5).on_second_volume().breaks(&[OneWinner]);
     won().read(B, Zeros, 4..5).on_second_volume().breaks(&[OneWinner]);
@@ -250,33 +251,33 @@ fn two_winners() {
 
 #[test]
 fn a_site_that_should_refuse() {
-    story().owing(Rule::Isolated(A), 1..5).write(A, data(1), 4..6).passes();
-    story().owing(Rule::Isolated(A), 1..5).write(A, data(1), 2..3).breaks(&[Isolation]);
-    story().owing(Rule::Fenced(B), 1..5).read(A, Zeros, 2..3).passes();
-    story().owing(Rule::Fenced(B), 1..5).read(B, Zeros, 2..3).breaks(&[StaleSiteIsFenced]);
+    builder().expecting(Rule::Isolated(A), 1..5).write(A, data(1), 4..6).passes();
+    builder().expecting(Rule::Isolated(A), 1..5).write(A, data(1), 2..3).breaks(&[Isolation]);
+    builder().expecting(Rule::Fenced(B), 1..5).read(A, Zeros, 2..3).passes();
+    builder().expecting(Rule::Fenced(B), 1..5).read(B, Zeros, 2..3).breaks(&[StaleSiteIsFenced]);
 }
 
 #[test]
 fn a_long_stall() {
-    let wrote = || story().write(A, data(1), 1..2).write(B, data(2), 8..9);
-    assert_eq!(check(&wrote().owing(Rule::Serves(None), 0..13).0).longest_stall.as_secs(), 7);
-    wrote().owing(Rule::Serves(None), 0..13).passes();
-    wrote().owing(Rule::Serves(Some(A)), 0..13).breaks(&[ShortStall]);
+    let wrote = || builder().write(A, data(1), 1..2).write(B, data(2), 8..9);
+    assert_eq!(check(&wrote().expecting(Rule::Serves(None), 0..13).0).longest_stall.as_secs(), 7);
+    wrote().expecting(Rule::Serves(None), 0..13).passes();
+    wrote().expecting(Rule::Serves(Some(A)), 0..13).breaks(&[ShortStall]);
 }
 
 #[test]
 fn a_late_or_missing_answer() {
     let dropped = Outcome::Disconnected(Time::ZERO);
-    story().write(A, data(1), 1..12).ending(EIO).breaks(&[EveryRequestAnswered]);
-    story().write(A, data(1), 1..2).ending(dropped).breaks(&[EveryRequestAnswered]);
-    story().write(A, data(1), 1..12).outage(B, 2..9).breaks(&[EveryRequestAnswered]);
-    story().write(A, data(1), 1..12).outage(A, 2..9).passes();
+    builder().write(A, data(1), 1..12).ending(EIO).breaks(&[EveryRequestAnswered]);
+    builder().write(A, data(1), 1..2).ending(dropped).breaks(&[EveryRequestAnswered]);
+    builder().write(A, data(1), 1..12).outage(B, 2..9).breaks(&[EveryRequestAnswered]);
+    builder().write(A, data(1), 1..12).outage(A, 2..9).passes();
 }
 
 #[test]
 fn hidden_or_invented_exposure() {
     let alone = || {
-        let early = story().owing(Rule::Exposed, 1..30).write(A, data(1), 1..2);
+        let early = builder().expecting(Rule::Exposed, 1..30).write(A, data(1), 1..2);
         early.write(A, data(2), 2..3).write(A, data(3), 9..10)
     };
     let lost = alone().node_outage(A, 10..30);
@@ -295,8 +296,8 @@ fn hidden_or_invented_exposure() {
 #[test]
 fn a_live_survivors_count_is_at_most_five_seconds_old() {
     let busy = || {
-        let exposed = story().owing(Rule::Exposed, 0..30);
-        (1..10).fold(exposed, |story, second| story.write(A, data(second), second..second + 1))
+        let exposed = builder().expecting(Rule::Exposed, 0..30);
+        (1..10).fold(exposed, |builder, second| builder.write(A, data(second), second..second + 1))
     };
     busy().status(State::SingleSite, Some(3), 10).passes();
     busy().status(State::SingleSite, Some(2), 10).breaks(&[ExposureReported]);
@@ -304,15 +305,15 @@ fn a_live_survivors_count_is_at_most_five_seconds_old() {
 
 #[test]
 fn stopping_the_other_site_does_not_excuse_a_survivor() {
-    let alone = story().owing(Rule::Exposed, 0..30).node_outage(B, 3..30);
-    let busy = (1..20).fold(alone, |story, at| story.write(A, data(at), at..at + 1));
+    let alone = builder().expecting(Rule::Exposed, 0..30).node_outage(B, 3..30);
+    let busy = (1..20).fold(alone, |builder, at| builder.write(A, data(at), at..at + 1));
     busy.status(State::SingleSite, Some(1), 20).breaks(&[ExposureReported]);
 }
 
 #[test]
 fn a_survivor_owes_its_last_seconds_count_only_once_it_is_back() {
     let restarted = || {
-        let early = story().owing(Rule::Exposed, 0..30).write(A, data(1), 1..2);
+        let early = builder().expecting(Rule::Exposed, 0..30).write(A, data(1), 1..2);
         early.write(A, data(2), 9..10).node_outage(A, 10..19).write(A, data(3), 19..20)
     };
     restarted().status(State::Unavailable, Some(1), 18).passes();
@@ -322,29 +323,36 @@ fn a_survivor_owes_its_last_seconds_count_only_once_it_is_back() {
 
 #[test]
 fn a_disturbance() {
-    story().owing(Rule::NoErrors, 0..9).write(A, data(1), 1..2).ending(EIO).breaks(&[Undisturbed]);
-    story().owing(Rule::NoSplit, 0..9).status(State::InSync, None, 1).passes();
-    story().owing(Rule::NoSplit, 0..9).status(State::Resyncing, None, 1).breaks(&[Undisturbed]);
-    story().owing(Rule::NoSplit, 0..9).breaks(&[Undisturbed]);
+    builder()
+        .expecting(Rule::NoErrors, 0..9)
+        .write(A, data(1), 1..2)
+        .ending(EIO)
+        .breaks(&[Undisturbed]);
+    builder().expecting(Rule::NoSplit, 0..9).status(State::InSync, None, 1).passes();
+    builder()
+        .expecting(Rule::NoSplit, 0..9)
+        .status(State::Resyncing, None, 1)
+        .breaks(&[Undisturbed]);
+    builder().expecting(Rule::NoSplit, 0..9).breaks(&[Undisturbed]);
 }
 
 #[test]
 fn a_write_that_did_not_wait_for_a_disk() {
-    story().owing(Rule::Waits, 1..4).write(A, data(1), 2..5).passes();
-    story().owing(Rule::Waits, 1..4).write(A, data(1), 2..3).breaks(&[Durable]);
+    builder().expecting(Rule::Waits, 1..4).write(A, data(1), 2..5).passes();
+    builder().expecting(Rule::Waits, 1..4).write(A, data(1), 2..3).breaks(&[Durable]);
 }
 
 #[test]
-fn a_write_stays_owed_in_the_sequel() {
-    let first = story().write(A, data(1), 1..2).write(A, data(2), 3..4).image(A, &[data(2)], 5);
-    let sequel = || Story(first.0.sequel());
-    sequel().read(B, data(2), 6..7).image(B, &[data(2)], 8).passes();
-    sequel().read(B, data(1), 6..7).breaks(&[NoWrongAnswer]);
-    sequel().read(B, Zeros, 6..7).breaks(&[FreshReads]);
-    sequel().image(B, &[Zeros], 8).breaks(&[Durable]);
+fn a_write_is_still_required_in_the_next_round() {
+    let first = builder().write(A, data(1), 1..2).write(A, data(2), 3..4).image(A, &[data(2)], 5);
+    let carry_over = || HistoryBuilder(first.0.carry_over());
+    carry_over().read(B, data(2), 6..7).image(B, &[data(2)], 8).passes();
+    carry_over().read(B, data(1), 6..7).breaks(&[NoWrongAnswer]);
+    carry_over().read(B, Zeros, 6..7).breaks(&[FreshReads]);
+    carry_over().image(B, &[Zeros], 8).breaks(&[Durable]);
 }
 
-/// Tries every order.
+/// Decides linearizability by trying every order.
 fn linearizable_by_search(ops: &[Op], current: Value) -> bool {
     ops.is_empty()
         || ops.iter().enumerate().any(|(index, op)| {
@@ -365,18 +373,18 @@ fn agrees_with_exhaustive_search() {
     for round in 0..40_000 {
         let with_zeros = round % 2 == 0;
         let values = [Zeros, data(1), data(2), if with_zeros { Zeros } else { data(3) }];
-        let mut story = story();
+        let mut builder = builder();
         for index in 1..7 {
             let start = rng.random_range(1..10);
             let span = start..start + rng.random_range(0..6);
-            story = match values.get(index) {
-                Some(&value) => story.write(A, value, span),
-                None => story.read(A, values[rng.random_range(0..4)], span),
+            builder = match values.get(index) {
+                Some(&value) => builder.write(A, value, span),
+                None => builder.read(A, values[rng.random_range(0..4)], span),
             };
         }
-        let truth = linearizable_by_search(&story.0.ops, Zeros);
-        let passed = check(&story.0).violations.is_empty();
-        assert!(passed == truth || (passed && with_zeros), "{:#?}", story.0.ops);
+        let truth = linearizable_by_search(&builder.0.ops, Zeros);
+        let passed = check(&builder.0).violations.is_empty();
+        assert!(passed == truth || (passed && with_zeros), "{:#?}", builder.0.ops);
         accepted += usize::from(passed);
     }
     assert!((4_000..36_000).contains(&accepted), "{accepted} accepted: too one-sided to tell");

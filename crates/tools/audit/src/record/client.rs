@@ -1,4 +1,4 @@
-//! A connection to one volume that writes down everything it does.
+//! A client of one volume, which adds each of its requests to the history.
 
 use std::io;
 use std::ops::Range;
@@ -16,7 +16,8 @@ pub enum Request {
     Trim,
 }
 
-/// Keeps its connection through errors, as a virtual machine would, and reopens a broken one.
+/// A recording client. It keeps its connection after an error, as a virtual machine would, and
+/// reopens a broken one.
 pub struct Client<'r> {
     recorder: &'r Recorder,
     site: Site,
@@ -66,7 +67,7 @@ impl<'r> Client<'r> {
     }
 
     /// Returns what a read saw (nothing, for a write), or `None` on any failure.
-    pub fn ask(&mut self, request: Request, sectors: Range<u64>) -> Option<Values> {
+    pub fn call(&mut self, request: Request, sectors: Range<u64>) -> Option<Values> {
         self.send(request, sectors).ok()?.collect()
     }
 
@@ -79,7 +80,7 @@ impl<'r> Client<'r> {
 
     /// Sends them all before taking any answer, as a guest with a deep queue does, so they must be
     /// small enough for the sockets to hold. Returns whether all succeeded.
-    pub fn ask_at_once(&mut self, requests: Vec<(Request, Range<u64>)>) -> bool {
+    pub fn call_pipelined(&mut self, requests: Vec<(Request, Range<u64>)>) -> bool {
         if self.connect().is_err() {
             return false;
         }
@@ -97,7 +98,9 @@ impl<'r> Client<'r> {
             Request::Write => {
                 let id = self.recorder.next_write();
                 for sector in sectors.clone() {
-                    payload.extend_from_slice(&self.recorder.place(self.volume, sector).encode(id));
+                    payload.extend_from_slice(
+                        &self.recorder.sector_address(self.volume, sector).encode(id),
+                    );
                 }
                 (Command::Write, Some(Value::Data(id)))
             }
@@ -133,7 +136,9 @@ impl<'r> Client<'r> {
         let end = recorder.now();
         let seen = (outcome == Outcome::Done).then(|| {
             let returned = sectors.clone().zip(data.chunks(SECTOR));
-            returned.map(|(sector, bytes)| recorder.place(volume, sector).decode(bytes)).collect()
+            returned
+                .map(|(sector, bytes)| recorder.sector_address(volume, sector).decode(bytes))
+                .collect()
         });
         let action = match written {
             Some(value) => Action::Write(value),
@@ -145,7 +150,7 @@ impl<'r> Client<'r> {
 }
 
 impl InFlight<'_, '_> {
-    /// Waits for the answer. Returns as [`Client::ask`] does.
+    /// Waits for the answer, and returns the same as [`Client::call`].
     pub fn collect(self) -> Option<Values> {
         self.client.collect(vec![self.request]).remove(0)
     }

@@ -13,7 +13,8 @@ use rand::{Rng, SeedableRng};
 use super::{Client, Recorder, Request, eventually};
 use crate::history::{GuestId, Op, Site, Time, VolumeId};
 
-/// So few that all guests keep writing and reading the same ones.
+/// The number of sectors that guests use. It is small, so that all guests keep writing and reading
+/// the same ones.
 const SECTORS: u64 = 256;
 const QUEUE_DEPTH: usize = 8;
 const THINK_TIME: Duration = Duration::from_millis(10);
@@ -51,7 +52,7 @@ impl Guest {
             while !stopped.load(Ordering::Relaxed) {
                 has_connected |= client.connect().is_ok();
                 let requests = (0..QUEUE_DEPTH).map(|_| any_request(&mut rng)).collect();
-                let succeeded = client.is_connected() && client.ask_at_once(requests);
+                let succeeded = client.is_connected() && client.call_pipelined(requests);
                 if has_connected && !client.is_connected() && reconnects == Reconnects::No {
                     return;
                 }

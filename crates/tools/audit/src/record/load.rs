@@ -27,12 +27,13 @@ pub enum Pattern {
     Hot,
     /// 512 B to 1 MiB at any alignment, zeros included.
     Mixed,
-    /// A database's habit: each write follows the last one's acknowledgement, on the next volume.
+    /// Like a database, it sends each write after the last one's acknowledgement, to the next
+    /// volume.
     Chain,
     /// 4 MiB writes with no pause, anywhere in the volume.
     Flood,
-    /// 4 KiB to 256 KiB with no pause, anywhere in the volume, so that most of it lies untouched
-    /// for longer than a journal remembers.
+    /// 4 KiB to 256 KiB with no pause, anywhere in the volume, so that most data has left the
+    /// journal before it is used again.
     Scatter,
     /// Likewise, but from 512 B, with trims, and so slowly that a lost write is not soon replaced.
     Roam,
@@ -102,7 +103,7 @@ impl Worker {
             };
             let sectors = recorder.volume(volumes[index]).sectors;
             let depth = if let Pattern::Burst = self.pattern { BURST_DEPTH } else { 1 };
-            if !clients[index].ask_at_once((0..depth).map(|_| self.choose(sectors)).collect()) {
+            if !clients[index].call_pipelined((0..depth).map(|_| self.choose(sectors)).collect()) {
                 thread::sleep(BACK_OFF);
                 continue;
             }

@@ -1,4 +1,5 @@
-//! Makes a [`History`]. Needs two NBD addresses and some volumes, and knows nothing of labs.
+//! Records a [`History`]. It needs only two NBD addresses and some volumes, and knows nothing of
+//! labs.
 
 mod client;
 mod guest;
@@ -19,8 +20,8 @@ use anyhow::{Result, bail};
 pub use self::client::{Client, InFlight, Request};
 pub use self::guest::{Guest, Reconnects};
 pub use self::load::{BUSY_SECTORS, Load, Pattern};
-use self::sector::Place;
 pub use self::sector::SECTOR;
+use self::sector::SectorAddress;
 use crate::history::{
     Group, GroupId, History, Image, Op, Run, Site, Time, Values, Volume, VolumeId, WriteId,
 };
@@ -28,22 +29,25 @@ use crate::history::{
 /// Sectors in a mebibyte.
 pub const MIB: u64 = 2048;
 
-/// How long to wait for something that is owed but has no deadline. Only a hang should reach it.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+/// How long to wait for something that must happen but has no deadline. Only a hang should reach
+/// it.
+pub const HANG_TIMEOUT: Duration = Duration::from_secs(90);
 
-/// Polls until `probe` succeeds. After [`PATIENCE`], fails with the probe's last complaint.
+/// Polls until `probe` succeeds. After [`HANG_TIMEOUT`], fails with the probe's last error.
 pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Result<T>) -> Result<T> {
     let began = Instant::now();
     loop {
         match probe() {
             Ok(found) => return Ok(found),
-            Err(why) if began.elapsed() > PATIENCE => bail!("gave up waiting for {what}: {why:#}"),
+            Err(why) if began.elapsed() > HANG_TIMEOUT => {
+                bail!("gave up waiting for {what}: {why:#}")
+            }
             Err(_) => thread::sleep(Duration::from_millis(100)),
         }
     }
 }
 
-/// The clock and the notebook that all clients of a run share.
+/// The clock and the history that all clients of a run share.
 pub struct Recorder {
     run: u64,
     began: Instant,
@@ -61,7 +65,8 @@ impl Recorder {
     /// sites a and b.
     pub fn new(mut history: History, gateways: [SocketAddr; 2]) -> Recorder {
         let run = *history.run.get_or_insert(Run { id: rand::random(), began: SystemTime::now() });
-        // A wall clock that was set back must not put what follows before what went before.
+        // If the wall clock was set back, new requests must still get later times than the recorded
+        // ones.
         let last = history.ops.iter().map(|op| op.end).max().unwrap_or_default();
         Recorder {
             run: run.id,
@@ -106,7 +111,7 @@ impl Recorder {
 
     /// The bytes that begin whatever this run writes to a sector, for finding it in a file.
     pub fn fingerprint(&self, volume: VolumeId, sector: u64) -> Vec<u8> {
-        self.place(volume, sector).header().to_vec()
+        self.sector_address(volume, sector).header().to_vec()
     }
 
     /// Covers `sectors` a mebibyte at a time, repeating each request until it succeeds.
@@ -159,8 +164,13 @@ impl Recorder {
         lock(&self.gateways)[site as usize]
     }
 
-    fn place(&self, volume: VolumeId, sector: u64) -> Place {
-        Place { run: self.run, volume, sector, compressible: self.volume(volume).compressible }
+    fn sector_address(&self, volume: VolumeId, sector: u64) -> SectorAddress {
+        SectorAddress {
+            run: self.run,
+            volume,
+            sector,
+            compressible: self.volume(volume).compressible,
+        }
     }
 
     fn next_write(&self) -> WriteId {

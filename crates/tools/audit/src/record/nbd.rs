@@ -1,4 +1,4 @@
-//! Just enough of an NBD client: fixed newstyle, `NBD_OPT_GO` and simple replies.
+//! A minimal NBD client, with fixed newstyle negotiation, `NBD_OPT_GO` and simple replies.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -18,8 +18,8 @@ const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
 /// Well past the 10 s promise, so that a late answer is told apart from none.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
-/// A machine that loses power closes nothing. Without probes, a client would sit out
-/// [`GIVE_UP_AFTER`], and the faults that follow would meet no load.
+/// The interval of TCP keepalives. A machine that loses power closes no connection, so without them
+/// a client would wait for [`GIVE_UP_AFTER`], and the next faults would meet no load.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -75,7 +75,8 @@ impl Connection {
         }
     }
 
-    /// Never sets FUA and never flushes: every acknowledged write is promised durable without.
+    /// Sends a request. It never sets FUA or flushes, since every acknowledged write must be
+    /// durable without them.
     pub(super) fn send(
         &mut self,
         cookie: u64,
@@ -119,6 +120,6 @@ impl Connection {
     }
 }
 
-fn expect(condition: bool, complaint: &str) -> io::Result<()> {
-    if condition { Ok(()) } else { Err(io::Error::new(io::ErrorKind::InvalidData, complaint)) }
+fn expect(condition: bool, error: &str) -> io::Result<()> {
+    if condition { Ok(()) } else { Err(io::Error::new(io::ErrorKind::InvalidData, error)) }
 }

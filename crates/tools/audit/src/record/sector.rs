@@ -1,4 +1,5 @@
-//! Sectors that say which write they came from, and betray any change or misplacement.
+//! The contents of the audit's sectors. Each identifies its write and its address, so that any
+//! corruption or misplacement is detected.
 
 use crate::history::{Value, VolumeId, WriteId};
 
@@ -7,7 +8,7 @@ pub const SECTOR: usize = 512;
 
 /// A sector's address, unique across runs too.
 #[derive(Clone, Copy)]
-pub(super) struct Place {
+pub(super) struct SectorAddress {
     pub(super) run: u64,
     pub(super) volume: VolumeId,
     pub(super) sector: u64,
@@ -16,7 +17,7 @@ pub(super) struct Place {
 
 const HEADER: usize = 24;
 
-impl Place {
+impl SectorAddress {
     /// How every sector written here begins.
     pub(super) fn header(self) -> [u8; HEADER] {
         let words = [self.run, self.volume.0 as u64, self.sector].map(u64::to_le_bytes);
@@ -59,7 +60,8 @@ fn scramble(state: u64) -> u64 {
 mod tests {
     use super::*;
 
-    const HERE: Place = Place { run: 7, volume: VolumeId(1), sector: 2, compressible: false };
+    const HERE: SectorAddress =
+        SectorAddress { run: 7, volume: VolumeId(1), sector: 2, compressible: false };
 
     #[test]
     fn a_sector_names_its_write() {
@@ -79,9 +81,11 @@ mod tests {
     #[test]
     fn a_misplaced_sector_is_garbage() {
         let volume = VolumeId(0);
-        for there in
-            [Place { run: 8, ..HERE }, Place { volume, ..HERE }, Place { sector: 3, ..HERE }]
-        {
+        for there in [
+            SectorAddress { run: 8, ..HERE },
+            SectorAddress { volume, ..HERE },
+            SectorAddress { sector: 3, ..HERE },
+        ] {
             assert_eq!(HERE.decode(&there.encode(WriteId(9))), Value::Garbage);
         }
     }

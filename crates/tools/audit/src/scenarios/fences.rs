@@ -1,6 +1,6 @@
-//! Guests that are restarted at the other site while their writes are held up (P10).
+//! Scenarios with guests that are restarted at the other site while their writes are delayed (P10).
 //!
-//! One group is taken from the ordinary load. Its first volume is exclusive, and its second is
+//! One group is taken out of the ordinary load. Its first volume is exclusive, and its second is
 //! detached from each site that its guest leaves. No guest is ever stopped, so those that have been
 //! fenced keep sending writes, zeros and trims through all the faults that follow.
 
@@ -8,66 +8,67 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 
 use super::{LINK, NODES};
+use crate::harness::{Fault, Harness, PAST_ANY_LEASE};
 use crate::history::{Fence, GroupId, GuestId, Site, State, VolumeId};
 use crate::record::{Guest, Reconnects, eventually};
-use crate::stage::{Fault, PAST_ANY_LEASE, Stage};
 
-pub(super) fn fenced_writers(stage: &mut Stage) -> Result<()> {
-    let mut guests = Guests::start(stage, Site::A)?;
-    // Each strikes the site at which the guests then run.
+pub(super) fn fenced_writers(harness: &mut Harness) -> Result<()> {
+    let mut guests = Guests::start(harness, Site::A)?;
+    // Each of these faults affects the site at which the guests are running at that time.
     for fault in [LINK, Fault::Pause("b-gateway-0"), Fault::Pause("a"), Fault::Pause(NODES[1])] {
-        stage.inject(fault)?;
-        guests.move_to_other_site(stage)?;
-        stage.undo(fault)?;
-        guests.carry_on(stage)?;
+        harness.inject(fault)?;
+        guests.move_to_other_site(harness)?;
+        harness.undo(fault)?;
+        guests.carry_on(harness)?;
     }
 
-    // Site a learns of this move only by resync, and then has to enforce it alone.
+    // Site a is out during this move, so it learns of the fences only by resync. It must then
+    // enforce them without site b.
     let nodes_of = |site: Site| -> Result<Vec<String>> {
-        let nodes = stage.lab.named("node")?.into_iter();
+        let nodes = harness.lab.named("node")?.into_iter();
         Ok(nodes.filter(|name| name.starts_with(site.name())).collect())
     };
     let (at_a, at_b) = (nodes_of(Site::A)?, nodes_of(Site::B)?);
-    at_a.iter().try_for_each(|node| stage.inject(Fault::Kill(node)).map(drop))?;
-    guests.move_to_other_site(stage)?;
+    at_a.iter().try_for_each(|node| harness.inject(Fault::Kill(node)).map(drop))?;
+    guests.move_to_other_site(harness)?;
     for node in &at_a {
-        stage.wipe(node)?;
-        stage.undo(Fault::Kill(node))?;
+        harness.wipe(node)?;
+        harness.undo(Fault::Kill(node))?;
     }
-    guests.carry_on(stage)?;
-    at_b.iter().try_for_each(|node| stage.inject(Fault::PowerLoss(node)).map(drop))?;
+    guests.carry_on(harness)?;
+    at_b.iter().try_for_each(|node| harness.inject(Fault::PowerLoss(node)).map(drop))?;
     guests.await_service()?;
-    at_b.iter().try_for_each(|node| stage.undo(Fault::PowerLoss(node)).map(drop))?;
-    guests.carry_on(stage)?;
+    at_b.iter().try_for_each(|node| harness.undo(Fault::PowerLoss(node)).map(drop))?;
+    guests.carry_on(harness)?;
 
-    stage.inject(Fault::Kill("a-gateway-0"))?;
-    stage.undo(Fault::Kill("a-gateway-0"))?;
-    guests.await_reconnections(stage)
+    harness.inject(Fault::Kill("a-gateway-0"))?;
+    harness.undo(Fault::Kill("a-gateway-0"))?;
+    guests.await_reconnections(harness)
 }
 
 /// The guests move to the survivor after the split, and back when the other site is promoted.
-pub(super) fn fences_outlive_promotion(stage: &mut Stage) -> Result<()> {
-    let mut guests = Guests::start(stage, Site::A)?;
-    stage.inject(LINK)?;
-    guests.move_to_other_site(stage)?;
-    guests.await_takeover_listed(stage)?;
-    stage.stop_load();
-    stage.inject(Fault::Kill("b"))?;
-    let name = stage.recorder.group(guests.group).name.clone();
-    stage.await_status("the survivor to be missed", |group| {
+pub(super) fn fences_outlive_promotion(harness: &mut Harness) -> Result<()> {
+    let mut guests = Guests::start(harness, Site::A)?;
+    harness.inject(LINK)?;
+    guests.move_to_other_site(harness)?;
+    guests.await_takeover_listed(harness)?;
+    harness.stop_load();
+    harness.inject(Fault::Kill("b"))?;
+    let name = harness.recorder.group(guests.group).name.clone();
+    harness.await_status("the survivor to be missed", |group| {
         group.name != name || group.state == State::Unavailable
     })?;
-    let loaded = std::mem::replace(&mut stage.groups, vec![guests.group]);
-    stage.promote_what_is_unavailable(Site::A)?;
-    stage.groups = loaded;
+    let loaded = std::mem::replace(&mut harness.groups, vec![guests.group]);
+    harness.promote_what_is_unavailable(Site::A)?;
+    harness.groups = loaded;
     guests.fenced.iter().try_for_each(|(guest, _)| guest.await_read().map(drop))?;
-    stage.hold(PAST_ANY_LEASE);
+    harness.hold(PAST_ANY_LEASE);
 
-    guests.move_to_other_site(stage)?;
-    stage.undo(LINK)?;
-    stage.undo(Fault::Kill("b"))?;
-    stage.start_load();
-    guests.await_reconnections(stage)
+    guests.move_to_other_site(harness)?;
+    harness.undo(LINK)?;
+    harness.undo(Fault::Kill("b"))?;
+    harness.start_load();
+    guests.await_reconnections(harness)
 }
 
 struct Guests {
@@ -75,47 +76,49 @@ struct Guests {
     exclusive: VolumeId,
     attached: VolumeId,
     site: Site,
-    /// Those that may write, on the exclusive volume and on the attached one.
+    /// The guests that may write: one on the exclusive volume, and one on the attached volume.
     current: [Guest; 2],
     fenced: Vec<(Guest, Reconnects)>,
 }
 
 impl Guests {
-    /// Takes the last group, which prefers site b and forwards.
-    fn start(stage: &mut Stage, site: Site) -> Result<Guests> {
-        stage.stop_load();
-        let group = stage.groups.pop().expect("the plan has groups");
-        stage.start_load();
-        let volumes = &stage.recorder.group(group).volumes;
+    /// Takes the last group out of the ordinary load, and starts its guests at `site`. That group
+    /// prefers site b, and forwards the requests of a stale site.
+    fn start(harness: &mut Harness, site: Site) -> Result<Guests> {
+        harness.stop_load();
+        let group = harness.groups.pop().expect("the plan has groups");
+        harness.start_load();
+        let volumes = &harness.recorder.group(group).volumes;
         let (exclusive, attached) = (volumes[0], volumes[1]);
-        let name = &stage.recorder.volume(exclusive).name;
-        stage.lab.admin(&["volume", "set", name, "--access", "exclusive"])?;
-        let current = start_pair(stage, site, [exclusive, attached], 0)?;
+        let name = &harness.recorder.volume(exclusive).name;
+        harness.lab.admin(&["volume", "set", name, "--access", "exclusive"])?;
+        let current = start_pair(harness, site, [exclusive, attached], 0)?;
         let guests = Guests { group, exclusive, attached, site, current, fenced: Vec::new() };
         guests.await_writes()?;
         Ok(guests)
     }
 
-    fn move_to_other_site(&mut self, stage: &Stage) -> Result<()> {
+    fn move_to_other_site(&mut self, harness: &Harness) -> Result<()> {
         let fence = |guest: &Guest, since| {
-            stage.note(&format!("{:?} is fenced since {since:.3?}", guest.id));
-            stage.recorder.history().fences.push(Fence { guest: guest.id, since });
+            harness.note(&format!("{:?} is fenced since {since:.3?}", guest.id));
+            harness.recorder.history().fences.push(Fence { guest: guest.id, since });
         };
-        stage.lab.admin(&[
+        harness.lab.admin(&[
             "volume",
             "detach",
-            &stage.recorder.volume(self.attached).name,
+            &harness.recorder.volume(self.attached).name,
             "--host",
             &gateway(self.site),
         ])?;
-        fence(&self.current[1], stage.now());
+        fence(&self.current[1], harness.now());
         self.site = self.site.other();
         let volumes = [self.exclusive, self.attached];
-        let new = start_pair(stage, self.site, volumes, self.fenced.len() + 2)?;
+        let new = start_pair(harness, self.site, volumes, self.fenced.len() + 2)?;
         fence(&self.current[0], new[0].await_write()?);
         let old = std::mem::replace(&mut self.current, new);
         self.fenced.extend(old.into_iter().zip(RECONNECTS));
-        // The old writes are let go only once there are newer ones for them to land on.
+        // The fault that delays the old writes is undone only once there are newer writes that they
+        // could overwrite.
         self.await_writes()
     }
 
@@ -129,24 +132,26 @@ impl Guests {
         self.await_writes()
     }
 
-    fn carry_on(&self, stage: &Stage) -> Result<()> {
-        stage.converges()?;
+    fn carry_on(&self, harness: &Harness) -> Result<()> {
+        harness.converges()?;
         self.await_service()
     }
 
-    /// After the gateway of some fenced guests has been restarted.
-    fn await_reconnections(mut self, stage: &Stage) -> Result<()> {
+    /// Waits until the fenced guests that reconnect have tried to write again. It is called after
+    /// their gateway has been restarted.
+    fn await_reconnections(mut self, harness: &Harness) -> Result<()> {
         self.fenced.retain(|(_, reconnects)| *reconnects == Reconnects::Yes);
-        self.carry_on(stage)?;
-        stage.hold(PAST_ANY_LEASE);
+        self.carry_on(harness)?;
+        harness.hold(PAST_ANY_LEASE);
         self.await_service()
     }
 
-    /// A takeover outlives a promotion only if the manager has heard of it.
-    fn await_takeover_listed(&self, stage: &Stage) -> Result<()> {
-        let name = &stage.recorder.volume(self.exclusive).name;
+    /// Waits until the manager lists the takeover of the exclusive volume, since only then does the
+    /// takeover survive a promotion.
+    fn await_takeover_listed(&self, harness: &Harness) -> Result<()> {
+        let name = &harness.recorder.volume(self.exclusive).name;
         await_listed(
-            stage,
+            harness,
             &["volume", "list"],
             "volumes",
             name,
@@ -155,26 +160,26 @@ impl Guests {
     }
 }
 
-/// A lab's gateways serve volumes that are not attached, so a detached guest must not reconnect.
+/// A gateway is attached again when a guest moves back to it, so a detached guest must not reconnect.
 const RECONNECTS: [Reconnects; 2] = [Reconnects::Yes, Reconnects::No];
 
 fn start_pair(
-    stage: &Stage,
+    harness: &Harness,
     site: Site,
     volumes: [VolumeId; 2],
     first: usize,
 ) -> Result<[Guest; 2]> {
     // `volume attach` waits only for the gateways that the manager hears.
-    await_listed(stage, &["status"], "gateways", &gateway(site), ("reachable", true.into()))?;
-    let attached = &stage.recorder.volume(volumes[1]).name;
-    stage.lab.admin(&["volume", "attach", attached, "--host", &gateway(site)])?;
+    await_listed(harness, &["status"], "gateways", &gateway(site), ("reachable", true.into()))?;
+    let attached = &harness.recorder.volume(volumes[1]).name;
+    harness.lab.admin(&["volume", "attach", attached, "--host", &gateway(site)])?;
     Ok([0, 1].map(|n| {
         Guest::start(
-            &stage.recorder,
+            &harness.recorder,
             GuestId(first + n),
             (site, volumes[n]),
             RECONNECTS[n],
-            stage.seed,
+            harness.seed,
         )
     }))
 }
@@ -185,7 +190,7 @@ fn gateway(site: Site) -> String {
 
 /// Waits until the entry called `name`, in the `list` that `command` reports, has a field's value.
 fn await_listed(
-    stage: &Stage,
+    harness: &Harness,
     command: &[&str],
     list: &str,
     name: &str,
@@ -193,7 +198,7 @@ fn await_listed(
 ) -> Result<()> {
     eventually(&format!("{name} to have {field} {value}"), || {
         let report: Value =
-            serde_json::from_str(&stage.lab.admin(&[command, &["--json"]].concat())?)?;
+            serde_json::from_str(&harness.lab.admin(&[command, &["--json"]].concat())?)?;
         let mut entries = report[list].as_array().into_iter().flatten();
         let entry = entries.find(|entry| entry["name"] == name);
         ensure!(entry.is_some_and(|entry| entry[field] == value), "it is {entry:?}");

@@ -18,7 +18,7 @@ mod witness;
 use anyhow::Result;
 
 pub use self::runner::{Options, Report};
-use crate::stage::{Fault, Plan, Stage};
+use crate::harness::{Fault, Harness, Plan};
 
 const LINK: Fault = Fault::Cut("a", "b");
 const NODES: [&str; 2] = ["a-node-0", "b-node-0"];
@@ -36,14 +36,16 @@ const TWO_SHARDS: Plan = Plan { group_options: &["--shards", "2"], ..TWO_COPIES 
 #[derive(Clone, Copy)]
 pub struct Scenario {
     pub name: &'static str,
-    script: fn(&mut Stage) -> Result<()>,
+    script: fn(&mut Harness) -> Result<()>,
     plan: Plan,
-    /// Whether the 2 s target applies, as it does to cuts and lost sites.
+    /// Whether stalls must stay under the 2 s target, as they must after a cut or the loss of a
+    /// site.
     timed: bool,
-    /// Whether it needs the machine to itself.
+    /// Whether the scenario needs the machine to itself.
     heavy: bool,
-    /// Whether it destroys data for good, so that the copies cannot be compared at the end.
-    ruinous: bool,
+    /// Whether the scenario destroys data for good, so that the copies cannot be compared at the
+    /// end.
+    destroys_data: bool,
 }
 
 impl Scenario {
@@ -51,8 +53,15 @@ impl Scenario {
         ALL.iter().find(|scenario| scenario.name == name)
     }
 
-    const fn new(name: &'static str, script: fn(&mut Stage) -> Result<()>) -> Scenario {
-        Scenario { name, script, plan: Plan::USUAL, timed: false, heavy: false, ruinous: false }
+    const fn new(name: &'static str, script: fn(&mut Harness) -> Result<()>) -> Scenario {
+        Scenario {
+            name,
+            script,
+            plan: Plan::USUAL,
+            timed: false,
+            heavy: false,
+            destroys_data: false,
+        }
     }
 
     const fn on(self, plan: Plan) -> Scenario {
@@ -67,8 +76,8 @@ impl Scenario {
         Scenario { heavy: true, ..self }
     }
 
-    const fn ruinous(self) -> Scenario {
-        Scenario { ruinous: true, ..self }
+    const fn destroys_data(self) -> Scenario {
+        Scenario { destroys_data: true, ..self }
     }
 }
 
@@ -78,8 +87,8 @@ macro_rules! scenario {
     };
 }
 
-const fn stampede(name: &'static str, crowd: usize) -> Scenario {
-    Scenario::new(name, scale::stampede).on(Plan { crowd, ..Plan::USUAL }).timed().heavy()
+const fn stampede(name: &'static str, idle_groups: usize) -> Scenario {
+    Scenario::new(name, scale::stampede).on(Plan { idle_groups, ..Plan::USUAL }).timed().heavy()
 }
 
 pub const ALL: &[Scenario] = &[
@@ -124,18 +133,18 @@ pub const ALL: &[Scenario] = &[
     scenario!(disks::failed_sync),
     scenario!(rot::bit_rot_in_recent_writes),
     scenario!(rot::bit_rot_in_settled_data),
-    scenario!(rot::bit_rot_in_every_copy).ruinous(),
-    scenario!(rot::bit_rot_in_every_settled_copy).ruinous(),
-    scenario!(rot::bit_rot_on_a_survivor).ruinous(),
+    scenario!(rot::bit_rot_in_every_copy).destroys_data(),
+    scenario!(rot::bit_rot_in_every_settled_copy).destroys_data(),
+    scenario!(rot::bit_rot_on_a_survivor).destroys_data(),
     scenario!(rot::verify_repairs_bit_rot),
     scenario!(rot::verify_raises_no_false_alarm),
-    scenario!(resync::resync_copies_only_changes).on(resync::ROOMY),
-    scenario!(resync::exposure_outlives_restarts).on(resync::ROOMY),
+    scenario!(resync::resync_copies_only_changes).on(resync::WITH_COLD_SPACE),
+    scenario!(resync::exposure_outlives_restarts).on(resync::WITH_COLD_SPACE),
     scenario!(resync::resync_interrupted).on(resync::SLOW_LINK),
     scenario!(resync::survivor_lost_mid_resync).on(resync::SLOW_LINK),
     Scenario::new("survivor_lost_mid_resync_two_shards", resync::survivor_lost_mid_resync)
         .on(resync::SLOW_LINK_TWO_SHARDS),
-    scenario!(resync::ex_survivor_returns).on(resync::ROOMY),
+    scenario!(resync::ex_survivor_returns).on(resync::WITH_COLD_SPACE),
     scenario!(resync::site_destroyed_once_in_sync).on(TWO_COPIES),
     scenario!(resync::each_site_loses_a_shard).on(resync::TWO_LONE_SHARDS),
     scenario!(resync::each_site_loses_a_shard_and_goes_on).on(resync::TWO_LONE_SHARDS),

@@ -1,4 +1,4 @@
-//! Too much traffic, and too many groups.
+//! Scenarios with more traffic than the link can carry, or with thousands of groups.
 
 use std::time::Duration;
 
@@ -6,71 +6,75 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::LINK;
-use crate::history::{Duty, GroupId, Rule, Site, VolumeId};
+use crate::harness::{At, Harness, IDLE_VOLUME_SECTORS, Plan};
+use crate::history::{Expectation, GroupId, Rule, Site, VolumeId};
 use crate::record::{Client, Load, MIB, Pattern, Request, eventually};
-use crate::stage::{At, CROWD_SECTORS, Plan, Stage};
 
 pub(super) const NARROW_LINK: Plan =
     Plan { lab_options: &["--bandwidth", "1Gbit"], volume_sectors: 16 * MIB, ..Plan::USUAL };
 
-/// Each site keeps nearly a second's worth of the link in flight.
-pub(super) fn overload(stage: &mut Stage) -> Result<()> {
-    let began = stage.now();
-    let flood = Load::start(&stage.recorder, &stage.groups, &[Pattern::Flood; 6], stage.seed);
-    stage.hold(Duration::from_secs(8));
+/// Each site keeps as many writes in flight as the link carries in nearly a second. The groups must
+/// keep serving, and must not split.
+pub(super) fn overload(harness: &mut Harness) -> Result<()> {
+    let began = harness.now();
+    let flood = Load::start(&harness.recorder, &harness.groups, &[Pattern::Flood; 6], harness.seed);
+    harness.hold(Duration::from_secs(8));
     drop(flood);
-    stage.await_writes(At::BothSites)?;
-    stage.owed(Rule::Serves(None), began);
-    stage.owed(Rule::NoSplit, began);
+    harness.await_writes(At::BothSites)?;
+    harness.expect_since(Rule::Serves(None), began);
+    harness.expect_since(Rule::NoSplit, began);
     Ok(())
 }
 
-/// As many volumes as there are descriptors for are written to at the moment of the cut, and the
-/// rest afterwards. Then every volume is tried at the site that should have lost it.
-pub(super) fn stampede(stage: &mut Stage) -> Result<()> {
-    let crowd = stage.recorder.group_ids().split_off(stage.groups.len());
+/// The link is cut under thousands of groups. As many volumes as the limit on open files allows are
+/// written at the moment of the cut, and the rest afterwards. Then every volume is tried at the
+/// site that should have lost it.
+pub(super) fn stampede(harness: &mut Harness) -> Result<()> {
+    let idle_groups = harness.recorder.group_ids().split_off(harness.groups.len());
     let at = |site_of: fn(Site) -> Site| -> Vec<(VolumeId, Site)> {
-        let volumes = crowd.iter().flat_map(|&group| &stage.recorder.group(group).volumes);
-        volumes.map(|&id| (id, site_of(stage.preferred(stage.recorder.volume(id).group)))).collect()
+        let volumes = idle_groups.iter().flat_map(|&group| &harness.recorder.group(group).volumes);
+        volumes
+            .map(|&id| (id, site_of(harness.preferred(harness.recorder.volume(id).group))))
+            .collect()
     };
     let (winners, losers) = (at(|site| site), at(Site::other));
     let width = connections_allowed()?;
     for wave in losers.chunks(width) {
-        write_everywhere(&mut connect(stage, wave)?)?;
+        write_everywhere(&mut connect(harness, wave)?)?;
     }
-    stage.converges()?;
+    harness.converges()?;
 
     let (first, rest) = winners.split_at(width.min(winners.len()));
-    let mut clients = connect(stage, first)?;
-    let cut = stage.inject(LINK)?;
+    let mut clients = connect(harness, first)?;
+    let cut = harness.inject(LINK)?;
     write_everywhere(&mut clients)?;
-    let decided = stage.now();
-    stage.note(&format!(
+    let decided = harness.now();
+    harness.note(&format!(
         "{} volumes took a write within {:.2?}",
         first.len(),
         decided - cut.before
     ));
     drop(clients);
-    let group_of = |index: usize| stage.recorder.volume(winners[index].0).group;
+    let group_of = |index: usize| harness.recorder.volume(winners[index].0).group;
     let unfinished = (!rest.is_empty()).then(|| group_of(first.len()));
-    let timed = crowd.iter().copied().take_while(|&group| Some(group) != unfinished);
+    let timed = idle_groups.iter().copied().take_while(|&group| Some(group) != unfinished);
     let serves = |group: GroupId| {
-        let rule = Rule::Serves(Some(stage.preferred(group)));
-        Duty { group, during: cut.before..decided, rule }
+        let rule = Rule::Serves(Some(harness.preferred(group)));
+        Expectation { group, during: cut.before..decided, rule }
     };
-    stage.recorder.history().duties.extend(timed.map(serves));
-    stage.rides_out(cut, At::PreferredSite)?;
+    harness.recorder.history().expectations.extend(timed.map(serves));
+    harness.keeps_serving(cut, At::PreferredSite)?;
 
     for wave in rest.chunks(width) {
-        write_everywhere(&mut connect(stage, wave)?)?;
+        write_everywhere(&mut connect(harness, wave)?)?;
     }
     for wave in losers.chunks(width) {
-        write_once(connect(stage, wave)?.iter_mut().collect());
+        write_once(connect(harness, wave)?.iter_mut().collect());
     }
-    for group in stage.recorder.group_ids() {
-        stage.owed_by(group, Rule::OneWinner, cut.after);
+    for group in harness.recorder.group_ids() {
+        harness.expect_of_group(group, Rule::OneWinner, cut.after);
     }
-    stage.rejoins(stage.undo(LINK)?)
+    harness.rejoins(harness.undo(LINK)?)
 }
 
 fn connections_allowed() -> Result<usize> {
@@ -79,9 +83,9 @@ fn connections_allowed() -> Result<usize> {
     Ok(maximum.unwrap_or(1 << 20) as usize * 2 / 3)
 }
 
-fn connect<'s>(stage: &'s Stage, targets: &[(VolumeId, Site)]) -> Result<Vec<Client<'s>>> {
+fn connect<'s>(harness: &'s Harness, targets: &[(VolumeId, Site)]) -> Result<Vec<Client<'s>>> {
     let open = |&(volume, site): &(VolumeId, Site)| {
-        let mut client = Client::new(&stage.recorder, site, volume);
+        let mut client = Client::new(&harness.recorder, site, volume);
         eventually("a connection", || Ok(client.connect()?))?;
         Ok(client)
     };
@@ -100,7 +104,7 @@ fn write_everywhere(clients: &mut [Client]) -> Result<()> {
 /// Sends all the writes before collecting any answer. Returns the clients whose write failed.
 fn write_once<'c, 'r>(mut clients: Vec<&'c mut Client<'r>>) -> Vec<&'c mut Client<'r>> {
     let sent: Vec<_> =
-        clients.iter_mut().map(|c| c.send(Request::Write, 0..CROWD_SECTORS)).collect();
+        clients.iter_mut().map(|c| c.send(Request::Write, 0..IDLE_VOLUME_SECTORS)).collect();
     let answers: Vec<_> = sent.into_iter().map(|request| request.ok()?.collect()).collect();
     let failed = clients.into_iter().zip(answers).filter(|(_, answer)| answer.is_none());
     failed.map(|(client, _)| client).collect()

@@ -1,4 +1,5 @@
-//! Overlapping faults drawn from a seed. The seed fixes the schedule, though not the timing.
+//! Scenarios of overlapping faults drawn from a seed. The seed fixes the schedule, but not the
+//! timing.
 
 use std::time::Duration;
 
@@ -8,13 +9,13 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use super::disks::write_cold_data;
+use crate::harness::disks::OldDisk;
+use crate::harness::{Fault, Harness, PAST_REPORTING_LAG};
 use crate::history::Rule;
-use crate::stage::disks::OldDisk;
-use crate::stage::{Fault, PAST_REPORTING_LAG, Stage};
 
 const EPISODES: usize = 12;
 
-/// Faults that can overlap have different targets.
+/// What a fault affects. Two faults may overlap only if their targets differ.
 #[derive(Clone, Copy)]
 enum Target {
     Link,
@@ -32,61 +33,63 @@ const TARGETS: [Target; 7] = [
     Target::Site(None),
 ];
 
-pub(super) fn soak(stage: &mut Stage) -> Result<()> {
-    episodes(stage, &mut StdRng::seed_from_u64(stage.seed), EPISODES)
+pub(super) fn soak(harness: &mut Harness) -> Result<()> {
+    episodes(harness, &mut StdRng::seed_from_u64(harness.seed), EPISODES)
 }
 
-/// A node or the witness returns with an old or empty disk, and faults land on its repair.
-pub(super) fn soak_with_amnesia(stage: &mut Stage) -> Result<()> {
-    let mut rng = StdRng::seed_from_u64(stage.seed);
-    let forgetful = [stage.lab.named("node")?, stage.lab.named("witness")?].concat();
-    write_cold_data(stage)?;
+/// A node or the witness returns with an old or empty disk, and further faults are injected while
+/// it catches up.
+pub(super) fn soak_with_amnesia(harness: &mut Harness) -> Result<()> {
+    let mut rng = StdRng::seed_from_u64(harness.seed);
+    let may_lose_disk = [harness.lab.named("node")?, harness.lab.named("witness")?].concat();
+    write_cold_data(harness)?;
     for _ in 0..3 {
-        let name = forgetful.choose(&mut rng).expect("not empty");
-        stage.inject(Fault::Kill(name))?;
-        let old = OldDisk::of(stage.lab.folder_of(name)?)?;
-        stage.undo(Fault::Kill(name))?;
-        episodes(stage, &mut rng, 1)?;
-        // A report from before the last fault must not lead us to destroy the only current copy.
-        stage.converges()?;
-        stage.hold(PAST_REPORTING_LAG);
-        stage.converges()?;
-        stage.inject(Fault::Kill(name))?;
+        let name = may_lose_disk.choose(&mut rng).expect("not empty");
+        harness.inject(Fault::Kill(name))?;
+        let old = OldDisk::of(harness.lab.folder_of(name)?)?;
+        harness.undo(Fault::Kill(name))?;
+        episodes(harness, &mut rng, 1)?;
+        // Wait for a fresh status, since an old one could lead to destroying the only current copy.
+        harness.converges()?;
+        harness.hold(PAST_REPORTING_LAG);
+        harness.converges()?;
+        harness.inject(Fault::Kill(name))?;
         old.put_back()?;
         if rng.random_bool(0.5) {
-            stage.wipe(name)?;
+            harness.wipe(name)?;
         }
-        stage.undo(Fault::Kill(name))?;
-        episodes(stage, &mut rng, 1)?;
+        harness.undo(Fault::Kill(name))?;
+        episodes(harness, &mut rng, 1)?;
     }
     Ok(())
 }
 
-fn episodes(stage: &Stage, rng: &mut StdRng, episodes: usize) -> Result<()> {
-    let names: Vec<_> = stage.lab.processes()?.into_iter().map(|process| process.name).collect();
-    let witnesses = stage.lab.named("witness")?;
+fn episodes(harness: &Harness, rng: &mut StdRng, episodes: usize) -> Result<()> {
+    let names: Vec<_> = harness.lab.processes()?.into_iter().map(|process| process.name).collect();
+    let witnesses = harness.lab.named("witness")?;
     for _ in 0..episodes {
         let count = rng.random_range(1..=3);
         let mut targets: Vec<_> = TARGETS.choose_multiple(rng, count).copied().collect();
         let mut link_taken = false;
         targets.retain(|t| !matches!(t, Target::Link) || !std::mem::replace(&mut link_taken, true));
-        let mut active_config = Vec::new();
+        let mut active = Vec::new();
         for target in targets {
             let fault = draw(rng, target, &names, &witnesses);
-            active_config.push((target, fault, stage.inject(fault)?));
-            stage.hold(a_while(rng));
+            active.push((target, fault, harness.inject(fault)?));
+            harness.hold(random_duration(rng));
         }
-        active_config.shuffle(rng);
-        for (target, fault, moment) in active_config {
+        active.shuffle(rng);
+        for (target, fault, moment) in active {
             if let Target::Link = target {
-                stage.owed(Rule::OneWinner, moment.after);
+                harness.expect_since(Rule::OneWinner, moment.after);
             }
-            stage.undo(fault)?;
-            stage.hold(a_while(rng) / 2);
+            harness.undo(fault)?;
+            harness.hold(random_duration(rng) / 2);
         }
-        // Otherwise the next faults land on a system that is still recovering.
+        // Only some episodes wait, so that the others' faults meet a system that is still
+        // recovering.
         if rng.random_bool(0.4) {
-            stage.converges()?;
+            harness.converges()?;
         }
     }
     Ok(())
@@ -125,7 +128,7 @@ fn cut(rng: &mut StdRng, x: &'static str, y: &'static str) -> Fault<'static> {
     }
 }
 
-/// Often about as long as a lease or an arbitration, where the races are.
-fn a_while(rng: &mut StdRng) -> Duration {
+/// Draws a duration that is often close to a lease or an arbitration, where races are likeliest.
+fn random_duration(rng: &mut StdRng) -> Duration {
     Duration::from_millis(rng.random_range(0..2500))
 }

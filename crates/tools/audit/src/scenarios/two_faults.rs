@@ -1,102 +1,105 @@
-//! Two ordinary faults in groups that have two copies a site.
+//! Scenarios with two ordinary faults, in groups that have two copies a site.
 
 use anyhow::{Result, ensure};
 
 use super::disks::write_cold_data;
+use crate::harness::disks::OldDisk;
+use crate::harness::{At, Fault, Harness, PAST_ANY_LEASE};
 use crate::history::{Site, State};
 use crate::record::eventually;
-use crate::stage::disks::OldDisk;
-use crate::stage::{At, Fault, PAST_ANY_LEASE, Stage};
 
 const WITNESS_DOWN: Fault = Fault::Kill("witness-0");
 
-fn await_degraded(stage: &Stage) -> Result<()> {
-    stage.await_status("all groups to be degraded", |group| group.state == State::Degraded)
+fn await_degraded(harness: &Harness) -> Result<()> {
+    harness.await_status("all groups to be degraded", |group| group.state == State::Degraded)
 }
 
-/// The witness goes before it can remove the node, and its next run never hears from that node.
-pub(super) fn witness_restarts_as_node_fails(stage: &mut Stage) -> Result<()> {
+/// A node is killed, and the witness restarts before it can remove that node. The restarted witness
+/// never hears from the node, and must still remove it.
+pub(super) fn witness_restarts_as_node_fails(harness: &mut Harness) -> Result<()> {
     let node = Fault::Kill("b-node-0");
-    let lost = stage.inject(node)?;
-    stage.inject(WITNESS_DOWN)?;
-    stage.undo(WITNESS_DOWN)?;
-    stage.rides_out(lost, At::BothSites)?;
-    await_degraded(stage)?;
-    stage.rejoins(stage.undo(node)?)
+    let lost = harness.inject(node)?;
+    harness.inject(WITNESS_DOWN)?;
+    harness.undo(WITNESS_DOWN)?;
+    harness.keeps_serving(lost, At::BothSites)?;
+    await_degraded(harness)?;
+    harness.rejoins(harness.undo(node)?)
 }
 
-pub(super) fn witness_down_node_restart(stage: &mut Stage) -> Result<()> {
-    stage.rides_out(stage.inject(WITNESS_DOWN)?, At::BothSites)?;
+pub(super) fn witness_down_node_restart(harness: &mut Harness) -> Result<()> {
+    harness.keeps_serving(harness.inject(WITNESS_DOWN)?, At::BothSites)?;
     for node in [Fault::Stop("b-node-0"), Fault::PowerLoss("a-node-0")] {
-        let stopped = stage.inject(node)?;
-        stage.undo(node)?;
-        stage.rides_out(stopped, At::BothSites)?;
-        stage.converges()?;
+        let stopped = harness.inject(node)?;
+        harness.undo(node)?;
+        harness.keeps_serving(stopped, At::BothSites)?;
+        harness.converges()?;
     }
-    stage.undo(WITNESS_DOWN).map(drop)
+    harness.undo(WITNESS_DOWN).map(drop)
 }
 
-pub(super) fn witness_then_node_lost(stage: &mut Stage) -> Result<()> {
+pub(super) fn witness_then_node_lost(harness: &mut Harness) -> Result<()> {
     let node = Fault::PowerLoss("a-node-0");
-    stage.rides_out(stage.inject(WITNESS_DOWN)?, At::BothSites)?;
-    stage.rides_out(stage.inject(node)?, At::BothSites)?;
-    await_degraded(stage)?;
+    harness.keeps_serving(harness.inject(WITNESS_DOWN)?, At::BothSites)?;
+    harness.keeps_serving(harness.inject(node)?, At::BothSites)?;
+    await_degraded(harness)?;
     eventually("an event to tell of the omission", || {
-        let events = stage.lab.admin(&["events", "--json"])?;
+        let events = harness.lab.admin(&["events", "--json"])?;
         ensure!(events.contains("no-witness"), "the events are {events}");
         Ok(())
     })?;
-    stage.rides_out(stage.undo(WITNESS_DOWN)?, At::BothSites)?;
-    stage.rejoins(stage.undo(node)?)
+    harness.keeps_serving(harness.undo(WITNESS_DOWN)?, At::BothSites)?;
+    harness.rejoins(harness.undo(node)?)
 }
 
-pub(super) fn node_then_witness_lost(stage: &mut Stage) -> Result<()> {
+pub(super) fn node_then_witness_lost(harness: &mut Harness) -> Result<()> {
     let node = Fault::PowerLoss("b-node-1");
-    stage.rides_out(stage.inject(node)?, At::BothSites)?;
-    stage.rides_out(stage.inject(WITNESS_DOWN)?, At::BothSites)?;
+    harness.keeps_serving(harness.inject(node)?, At::BothSites)?;
+    harness.keeps_serving(harness.inject(WITNESS_DOWN)?, At::BothSites)?;
     // The witness has removed the node, and only a witness can admit it again.
-    stage.rides_out(stage.undo(node)?, At::BothSites)?;
-    stage.rejoins(stage.undo(WITNESS_DOWN)?)
+    harness.keeps_serving(harness.undo(node)?, At::BothSites)?;
+    harness.rejoins(harness.undo(WITNESS_DOWN)?)
 }
 
-/// The members had no time to agree to go on without one of them, so they may wait. The node is enough.
-pub(super) fn witness_and_node_lost_node_returns(stage: &mut Stage) -> Result<()> {
+/// The witness and a node fail together, so the members cannot agree to omit the node, and may
+/// wait. Service must resume when the node alone returns.
+pub(super) fn witness_and_node_lost_node_returns(harness: &mut Harness) -> Result<()> {
     for node in ["b-node-0", "a-node-0"].map(Fault::Kill) {
-        stage.inject(node)?;
-        stage.inject(WITNESS_DOWN)?;
-        stage.hold(PAST_ANY_LEASE);
-        stage.rides_out(stage.undo(node)?, At::BothSites)?;
-        stage.undo(WITNESS_DOWN)?;
-        stage.converges()?;
-        stage.lab.admin(&["wait", "witness"])?;
+        harness.inject(node)?;
+        harness.inject(WITNESS_DOWN)?;
+        harness.hold(PAST_ANY_LEASE);
+        harness.keeps_serving(harness.undo(node)?, At::BothSites)?;
+        harness.undo(WITNESS_DOWN)?;
+        harness.converges()?;
+        harness.lab.admin(&["wait", "witness"])?;
     }
     Ok(())
 }
 
-/// The sites are frozen first, so that neither has time to go on alone.
-fn both_sites_lose_power(stage: &Stage) -> Result<()> {
+/// Cuts the power of both sites. They are paused first, so that neither has time to go on alone.
+fn both_sites_lose_power(harness: &Harness) -> Result<()> {
     let faults = [["a", "b"].map(Fault::Pause), ["a", "b"].map(Fault::PowerLoss)];
-    faults.concat().into_iter().try_for_each(|fault| stage.inject(fault).map(drop))
+    faults.concat().into_iter().try_for_each(|fault| harness.inject(fault).map(drop))
 }
 
-pub(super) fn both_sites_dip_one_returns(stage: &mut Stage) -> Result<()> {
-    both_sites_lose_power(stage)?;
-    stage.rides_out(stage.undo(Fault::PowerLoss("b"))?, At::Only(Site::B))?;
-    stage.rejoins(stage.undo(Fault::PowerLoss("a"))?)
+pub(super) fn both_sites_dip_one_returns(harness: &mut Harness) -> Result<()> {
+    both_sites_lose_power(harness)?;
+    harness.keeps_serving(harness.undo(Fault::PowerLoss("b"))?, At::Only(Site::B))?;
+    harness.rejoins(harness.undo(Fault::PowerLoss("a"))?)
 }
 
-/// The site need not serve, but whatever it answers is checked like any other answer (P9).
-pub(super) fn both_sites_dip_one_returns_on_an_old_disk(stage: &mut Stage) -> Result<()> {
+/// Both sites lose power, and site a returns first, with one old disk. It need not serve, but
+/// whatever it answers is checked like any other answer (P9).
+pub(super) fn both_sites_dip_one_returns_on_an_old_disk(harness: &mut Harness) -> Result<()> {
     let name = "a-node-0";
-    stage.inject(Fault::Kill(name))?;
-    let old = OldDisk::of(stage.lab.folder_of(name)?)?;
-    stage.rejoins(stage.undo(Fault::Kill(name))?)?;
-    write_cold_data(stage)?;
-    stage.hold(PAST_ANY_LEASE);
+    harness.inject(Fault::Kill(name))?;
+    let old = OldDisk::of(harness.lab.folder_of(name)?)?;
+    harness.rejoins(harness.undo(Fault::Kill(name))?)?;
+    write_cold_data(harness)?;
+    harness.hold(PAST_ANY_LEASE);
 
-    both_sites_lose_power(stage)?;
+    both_sites_lose_power(harness)?;
     old.put_back()?;
-    stage.undo(Fault::PowerLoss("a"))?;
-    stage.hold(2 * PAST_ANY_LEASE);
-    stage.undo(Fault::PowerLoss("b")).map(drop)
+    harness.undo(Fault::PowerLoss("a"))?;
+    harness.hold(2 * PAST_ANY_LEASE);
+    harness.undo(Fault::PowerLoss("b")).map(drop)
 }

@@ -1,14 +1,14 @@
-//! One lab, under load and random faults for as long as you like.
+//! The soak test, which runs one lab under load and random faults for any length of time.
 //!
-//! An hour's record would not fit in memory, so the soak goes in rounds. Each ends with every group
-//! read whole at both sites, and is judged then. The next begins from those images, so a write
-//! stays owed for the whole run.
+//! An hour's history would not fit in memory, so the test runs in rounds. Each round ends by
+//! reading every group in full at both sites, and is then checked. The next round starts from those
+//! images, so every write is checked until the end of the run.
 
-mod cast;
-mod chores;
-mod drills;
-mod storm;
-mod vitals;
+mod admin_ops;
+mod overlapping_faults;
+mod processes;
+mod resource_usage;
+mod single_faults;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -21,32 +21,32 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use self::cast::Cast;
-use self::vitals::Vitals;
+use self::processes::Processes;
+use self::resource_usage::ResourceUsage;
 use crate::check::{Verdict, check};
+use crate::harness::{Harness, Plan};
 use crate::history::{CARRIED_OVER, History};
 use crate::record::{MIB, Pattern, eventually};
-use crate::stage::{Plan, Stage};
 
 const ROUND: Duration = Duration::from_secs(40);
 
-type Episode = fn(&mut Stage, &Cast, &mut StdRng) -> Result<()>;
+type Episode = fn(&mut Harness, &Processes, &mut StdRng) -> Result<()>;
 
-/// With their weights.
+/// The kinds of episode, with their weights in the random choice.
 const EPISODES: [(Episode, u32); 6] = [
-    (storm::forgetful_storm, 8),
-    (drills::one_fault, 6),
-    (chores::chores_in_a_storm, 4),
-    (drills::amnesia, 2),
-    (drills::promotion, 3),
-    (drills::rot, 1),
+    (overlapping_faults::overlapping_faults_with_disk_loss, 8),
+    (single_faults::one_fault, 6),
+    (admin_ops::admin_ops_under_faults, 4),
+    (single_faults::amnesia, 2),
+    (single_faults::promotion, 3),
+    (single_faults::rot, 1),
 ];
 
 #[derive(Args)]
 pub struct Soak {
     /// The twinsite binary to audit.
     pub binary: PathBuf,
-    /// A new folder for the lab, the diary, vitals.csv, and the record of each round that fails.
+    /// A new folder for the lab, the fault log, resources.csv, and the record of each round that fails.
     #[arg(long)]
     pub out: PathBuf,
     /// No round begins after this long.
@@ -109,33 +109,35 @@ impl Soak {
     /// Prints a line for each round, and then the totals. Returns whether all was well.
     pub fn run(&self) -> Result<bool> {
         fs::create_dir(&self.out).with_context(|| format!("creating {}", self.out.display()))?;
-        let mut stage = Stage::set(&self.binary, &self.out, &self.layout.plan(), self.seed)?;
-        let cast = Cast::of(&stage.lab, &self.spare)?;
-        let mut vitals = Vitals::create(&self.out.join("vitals.csv"))?;
+        let mut harness = Harness::start(&self.binary, &self.out, &self.layout.plan(), self.seed)?;
+        let targets = Processes::of(&harness.lab, &self.spare)?;
+        let mut resource_usage = ResourceUsage::create(&self.out.join("resources.csv"))?;
         let mut rng = StdRng::seed_from_u64(self.seed);
         let mut tally = Tally::default();
         let stuck = loop {
-            let played = round(&mut stage, &cast, &mut rng, &mut vitals);
+            let played = round(&mut harness, &targets, &mut rng, &mut resource_usage);
             if let Err(error) = played {
                 println!("FAIL: {error:#}");
-                println!("{:#?}", stage.lab.admin(&["status", "--json"]));
-                tally.faults = stage.faults();
-                self.judge(stage.strike(), &mut tally, true)?;
+                println!("{:#?}", harness.lab.admin(&["status", "--json"]));
+                tally.faults = harness.faults();
+                self.judge(harness.finish(), &mut tally, true)?;
                 break true;
             }
-            self.judge(stage.turn_page(), &mut tally, false)?;
-            if stage.now() >= self.duration {
-                tally.faults = stage.faults();
+            self.judge(harness.next_round(), &mut tally, false)?;
+            if harness.now() >= self.duration {
+                tally.faults = harness.faults();
                 break false;
             }
         };
         let Tally { rounds, failed_rounds, faults, total } = tally;
-        println!("{rounds} rounds ({failed_rounds} failed), {faults} faults, {total}\n{vitals}");
-        Ok(!stuck && failed_rounds == 0 && !vitals.show_a_leak())
+        println!(
+            "{rounds} rounds ({failed_rounds} failed), {faults} faults, {total}\n{resource_usage}"
+        );
+        Ok(!stuck && failed_rounds == 0 && !resource_usage.show_a_leak())
     }
 
-    fn judge(&self, page: (History, Vec<String>), tally: &mut Tally, stuck: bool) -> Result<()> {
-        let (history, diary) = page;
+    fn judge(&self, round: (History, Vec<String>), tally: &mut Tally, stuck: bool) -> Result<()> {
+        let (history, fault_log) = round;
         let mut verdict = check(&history);
         // What was carried over from the last round has been counted.
         verdict.requests -= history.ops.iter().filter(|op| op.end == CARRIED_OVER).count();
@@ -144,8 +146,9 @@ impl Soak {
         let word = if passed { "pass" } else { "FAIL" };
         let line = format!("{word} round {}: {verdict}", tally.rounds);
         println!("{line}");
-        let mut file = File::options().create(true).append(true).open(self.out.join("diary"))?;
-        writeln!(file, "{}\n{line}", diary.join("\n"))?;
+        let mut file =
+            File::options().create(true).append(true).open(self.out.join("faults.log"))?;
+        writeln!(file, "{}\n{line}", fault_log.join("\n"))?;
         if !passed {
             history.save(&self.out.join(format!("round-{}.json", tally.rounds)))?;
         }
@@ -153,33 +156,38 @@ impl Soak {
     }
 }
 
-fn round(stage: &mut Stage, cast: &Cast, rng: &mut StdRng, vitals: &mut Vitals) -> Result<()> {
-    let began = stage.now();
-    stage.seed = rng.random();
-    stage.start_load();
-    stage.converges()?;
-    while stage.now() < began + ROUND {
+fn round(
+    harness: &mut Harness,
+    targets: &Processes,
+    rng: &mut StdRng,
+    resource_usage: &mut ResourceUsage,
+) -> Result<()> {
+    let began = harness.now();
+    harness.seed = rng.random();
+    harness.start_load();
+    harness.converges()?;
+    while harness.now() < began + ROUND {
         let (episode, _) = EPISODES.choose_weighted(rng, |&(_, weight)| weight)?;
-        episode(stage, cast, rng)?;
-        // No fault is in force between episodes, so whoever is missing went by itself.
-        cast.all_present(&stage.lab)?;
+        episode(harness, targets, rng)?;
+        // No fault is in force between episodes, so a missing process must have exited by itself.
+        targets.all_present(&harness.lab)?;
     }
-    calm(stage)?;
-    stage.compare_copies()?;
-    vitals.take(stage.now(), &stage.lab.processes()?)
+    await_healthy(harness)?;
+    harness.compare_copies()?;
+    resource_usage.take(harness.now(), &harness.lab.processes()?)
 }
 
-/// Waits until the deployment owes it to survive any one fault.
-fn calm(stage: &Stage) -> Result<()> {
-    stage.converges()?;
+/// Waits until the deployment is healthy enough that it must survive any one fault.
+fn await_healthy(harness: &Harness) -> Result<()> {
+    harness.converges()?;
     // A manager with an old disk remembers drains that were called off.
-    for node in stage.lab.named("node")? {
-        eventually("a node to be undrained", || stage.lab.admin(&["node", "undrain", &node]))?;
+    for node in harness.lab.named("node")? {
+        eventually("a node to be undrained", || harness.lab.admin(&["node", "undrain", &node]))?;
     }
     for what in ["settled", "witness"] {
-        stage.lab.admin(&["wait", what, "--timeout", "90s"])?;
+        harness.lab.admin(&["wait", what, "--timeout", "90s"])?;
     }
-    stage.converges()
+    harness.converges()
 }
 
 #[derive(Default)]

@@ -8,10 +8,10 @@ use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
 use twinsite_nbd::wire::{handshake_flag, info, magic, option, option_reply};
 
-use crate::rig::Volume;
+use crate::target::Volume;
 
 /// A gateway may hear of a new volume a little after the command that created it has returned.
-const UNKNOWN_PATIENCE: Duration = Duration::from_secs(5);
+const UNKNOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const UNKNOWN_RETRY: Duration = Duration::from_millis(50);
 
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -52,7 +52,7 @@ fn select(stream: &mut TcpStream, name: &str) -> anyhow::Result<u64> {
                 size = Some(data.try_get_u64()?);
             }
             option_reply::INFO => {}
-            option_reply::UNKNOWN if began.elapsed() < UNKNOWN_PATIENCE => {
+            option_reply::UNKNOWN if began.elapsed() < UNKNOWN_TIMEOUT => {
                 std::thread::sleep(UNKNOWN_RETRY);
                 stream.write_all(&go(name))?;
             }

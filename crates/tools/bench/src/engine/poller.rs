@@ -14,13 +14,8 @@ use rustix::time::{
 
 const TIMER: Token = Token(usize::MAX);
 
-/// The longest wait, so that a worker notices silence and interruptions.
+/// A worker waits for at most this long, so that it notices silent servers and interruptions.
 pub(super) const TICK: Duration = Duration::from_millis(100);
-
-/// A core that has been idle is slow to wake. So a long wait ends this much early, and the caller
-/// polls through the rest. A short one does not, or a busy thread would never sleep.
-const HEAD_START: Duration = Duration::from_micros(100);
-const LONG_WAIT: Duration = Duration::from_micros(300);
 
 pub(super) struct Ready {
     pub(super) key: u32,
@@ -32,14 +27,8 @@ pub(super) struct Poller {
     poll: Poll,
     events: Events,
     timer: OwnedFd,
-    alarm: Option<Alarm>,
-}
-
-/// What the timer is set for, and when it rings.
-#[derive(Clone, Copy)]
-struct Alarm {
-    target: Instant,
-    rings: Instant,
+    /// The time for which the timer was last set.
+    armed_for: Option<Instant>,
 }
 
 impl Poller {
@@ -47,7 +36,7 @@ impl Poller {
         let poll = Poll::new()?;
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
-        Ok(Poller { poll, events: Events::with_capacity(256), timer, alarm: None })
+        Ok(Poller { poll, events: Events::with_capacity(256), timer, armed_for: None })
     }
 
     pub(super) fn watch(&self, stream: std::net::TcpStream, key: u32) -> io::Result<TcpStream> {
@@ -58,7 +47,7 @@ impl Poller {
         Ok(stream)
     }
 
-    /// May return early, with nothing ready.
+    /// This may return before `until`, with nothing ready.
     pub(super) fn wait(
         &mut self,
         until: Option<Instant>,
@@ -82,16 +71,13 @@ impl Poller {
     /// Sets the timer if it is not set for `target` already.
     fn timeout_for(&mut self, target: Instant) -> io::Result<Duration> {
         let now = Instant::now();
-        let alarm = match self.alarm {
-            Some(alarm) if alarm.target == target => alarm,
-            _ if target <= now => return Ok(Duration::ZERO),
-            _ => {
-                let rings = if target - now > LONG_WAIT { target - HEAD_START } else { target };
-                self.arm(rings - now)?;
-                *self.alarm.insert(Alarm { target, rings })
-            }
-        };
-        Ok(if now < alarm.rings { TICK } else { Duration::ZERO })
+        if target <= now {
+            return Ok(Duration::ZERO);
+        }
+        if self.armed_for.replace(target) != Some(target) {
+            self.arm(target - now)?;
+        }
+        Ok(TICK)
     }
 
     /// Arming also clears the last expiry, so the timer is never read.

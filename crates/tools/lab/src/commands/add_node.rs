@@ -1,4 +1,4 @@
-//! `add-node`: what an operator does to a real deployment, in the same order.
+//! The `add-node` command. It takes the same steps as an operator would in a real deployment.
 
 use std::path::Path;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::lab::Lab;
 use crate::plan::{ADDED_NODES_MAX, Role};
 use crate::wait;
 
-const REPORT_PATIENCE: Duration = Duration::from_secs(120);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) fn add_node(dir: &Path, site: Site) -> anyhow::Result<()> {
     let mut lab = Lab::open(dir)?;
@@ -37,9 +37,9 @@ pub(super) fn add_node(dir: &Path, site: Site) -> anyhow::Result<()> {
     let launch = Launch::begin(&mut lab, &[node])?;
     drop(lab);
 
-    let is_up = |all: Nodes| all.nodes.iter().any(|it| it.id == id && it.presence == Liveness::Up);
+    let is_up = |all: Nodes| all.nodes.iter().any(|it| it.id == id && it.liveness == Liveness::Up);
     let settled = || launch.not_listening().is_err() || manager.nodes().is_ok_and(is_up);
-    let reported = wait::until(REPORT_PATIENCE, settled);
+    let reported = wait::until(REPORT_TIMEOUT, settled);
     launch.not_listening()?;
     ensure!(reported, "{} has started, but the manager does not hear it", node.name);
     println!("Added {}.", node.name);

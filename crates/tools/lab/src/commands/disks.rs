@@ -1,4 +1,4 @@
-//! `wipe` and `disk-fault`.
+//! The `wipe` and `disk-fault` commands.
 
 use std::path::Path;
 use std::{fs, io};

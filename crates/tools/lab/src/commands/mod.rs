@@ -7,7 +7,7 @@ mod processes;
 mod up;
 
 use crate::args::{Args, Command};
-use crate::process::{catalog, keeper};
+use crate::process::{catalog, reaper};
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.command {
@@ -25,11 +25,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Wipe(target) => disks::wipe(&target),
         Command::DiskFault { target, fault } => disks::disk_fault(&target, fault),
         Command::Catalog(target) => catalog::run(&target.at.dir, &target.name),
-        Command::Keep(target) => keeper::keep(&target.at.dir, &target.name),
+        Command::Reap(target) => reaper::reap(&target.at.dir, &target.name),
     }
 }
 
-/// Processes look at their files of cuts and disk faults at least every 50 ms, and do not answer.
+/// Waits until the processes have read their files of cuts and disk faults. They poll those at
+/// least every 50 ms, and send no confirmation.
 fn let_processes_notice() {
     std::thread::sleep(std::time::Duration::from_millis(120));
 }

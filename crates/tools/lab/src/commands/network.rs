@@ -1,4 +1,4 @@
-//! `cut`, `heal` and `link-stats`.
+//! The `cut`, `heal` and `link-stats` commands.
 
 use std::path::Path;
 
@@ -56,7 +56,8 @@ fn enforce(lab: &mut Lab, cuts: CutList) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A link that is stopped reads its routes and cuts when it starts, and a paused one when it resumes.
+/// Makes the link read its routes and cuts again. A stopped link reads them when it starts, and a
+/// paused one when it resumes.
 pub(super) fn tell_link(lab: &Lab) -> anyhow::Result<()> {
     let plan = lab.plan();
     let Some(link) = lab.process(plan.link()) else { return Ok(()) };

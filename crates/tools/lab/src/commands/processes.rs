@@ -1,4 +1,4 @@
-//! `start`, `kill`, `pause` and `resume`.
+//! The `start`, `kill`, `pause` and `resume` commands.
 
 use std::net::TcpStream;
 use std::time::Duration;
@@ -10,14 +10,14 @@ use crate::args::Target;
 use crate::folder::Folder;
 use crate::lab::Lab;
 use crate::plan::{Member, Role, names};
-use crate::process::{Process, Run, catalog, keeper};
+use crate::process::{Process, Run, catalog, reaper};
 use crate::wait;
 
 /// How long `start` watches for an early failure of a process that is not listening yet.
-const LISTEN_PATIENCE: Duration = Duration::from_secs(5);
-const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(5);
+const LISTEN_TIMEOUT: Duration = Duration::from_secs(5);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A signal takes effect only once a disk operation in progress has ended.
-const SIGNAL_PATIENCE: Duration = Duration::from_secs(120);
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) fn start(target: &Target) -> anyhow::Result<()> {
     let mut lab = Lab::open(&target.at.dir)?;
@@ -35,20 +35,20 @@ pub(super) fn start(target: &Target) -> anyhow::Result<()> {
     if launch.started.is_empty() {
         println!("{} is running already.", target.name);
     }
-    wait::until(LISTEN_PATIENCE, || !launch.not_listening().is_ok_and(|silent| !silent.is_empty()));
+    wait::until(LISTEN_TIMEOUT, || !launch.not_listening().is_ok_and(|silent| !silent.is_empty()));
     launch.require_alive()
 }
 
 pub(super) fn kill(target: &Target) -> anyhow::Result<()> {
     let lab = Lab::open(&target.at.dir)?;
     let plan = lab.plan();
-    stop(lab, &plan.select(&target.name)?, Manner::Abrupt)
+    stop(lab, &plan.select(&target.name)?, StopMode::Abrupt)
 }
 
 pub(super) fn pause(target: &Target) -> anyhow::Result<()> {
     let (_lab, processes) = signal_running(target, Signal::STOP)?;
     let still = |process: &Process| process.is_paused() || !process.is_alive();
-    let paused = wait::until(SIGNAL_PATIENCE, || processes.iter().all(still));
+    let paused = wait::until(SIGNAL_TIMEOUT, || processes.iter().all(still));
     ensure!(paused, "{} did not pause", target.name);
     Ok(())
 }
@@ -68,33 +68,34 @@ fn signal_running(target: &Target, signal: Signal) -> anyhow::Result<(Lab, Vec<P
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Manner {
+pub(super) enum StopMode {
     Gentle,
     Abrupt,
 }
 
-/// Returns when the processes and their keepers are gone, so that nothing writes to the folder.
-pub(super) fn stop(mut lab: Lab, members: &[&Member], manner: Manner) -> anyhow::Result<()> {
-    let runs = end(&mut lab, members, manner)?;
-    // Each keeper needs the lock once more. One that is slow to get it does no harm.
+/// Returns when the processes and their reapers are gone, so that nothing writes to the folder.
+pub(super) fn stop(mut lab: Lab, members: &[&Member], mode: StopMode) -> anyhow::Result<()> {
+    let runs = end(&mut lab, members, mode)?;
+    // Each reaper needs the lock once more. One that is slow to get it does no harm.
     drop(lab);
-    wait::until(SHUTDOWN_PATIENCE, || runs.iter().all(|run| !run.keeper.is_alive()));
+    wait::until(SHUTDOWN_TIMEOUT, || runs.iter().all(|run| !run.reaper.is_alive()));
     Ok(())
 }
 
-/// Signals all before it waits for any, so that a site falls as one.
-pub(super) fn end(lab: &mut Lab, members: &[&Member], manner: Manner) -> anyhow::Result<Vec<Run>> {
+/// Stops processes. It signals all of them before it waits for any, so that a site fails at one
+/// moment.
+pub(super) fn end(lab: &mut Lab, members: &[&Member], mode: StopMode) -> anyhow::Result<Vec<Run>> {
     let runs = members.iter().filter_map(|member| lab.state.runs.get(&member.name));
     let runs: Vec<Run> = runs.copied().collect();
     let signal_all = |signal| runs.iter().try_for_each(|run| run.process.signal(signal));
     let all_gone = || runs.iter().all(|run| !run.process.is_alive());
-    if manner == Manner::Gentle {
+    if mode == StopMode::Gentle {
         signal_all(Signal::TERM)?;
         signal_all(Signal::CONT)?;
-        wait::until(SHUTDOWN_PATIENCE, all_gone);
+        wait::until(SHUTDOWN_TIMEOUT, all_gone);
     }
     signal_all(Signal::KILL)?;
-    let gone = wait::until(SIGNAL_PATIENCE, all_gone);
+    let gone = wait::until(SIGNAL_TIMEOUT, all_gone);
     lab.save()?;
     let survivors = members.iter().copied().filter(|member| lab.process(member).is_some());
     ensure!(gone, "{} did not die; the kernel may be stuck on a disk", names(survivors));
@@ -116,7 +117,7 @@ impl Launch {
         let mut started = Vec::new();
         for &member in members {
             if lab.process(member).is_none() {
-                let run = keeper::spawn(&lab.folder, member);
+                let run = reaper::spawn(&lab.folder, member);
                 let run = run.with_context(|| format!("cannot start {}", member.name))?;
                 lab.state.runs.insert(member.name.clone(), run);
                 lab.save().or_else(|error| run.process.signal(Signal::KILL).and(Err(error)))?;
@@ -126,7 +127,7 @@ impl Launch {
         Ok(Launch { folder: lab.folder.clone(), started })
     }
 
-    /// Fails if one has died.
+    /// Returns the processes that do not accept connections yet. Fails if one has died.
     pub(super) fn not_listening(&self) -> anyhow::Result<Vec<&Member>> {
         self.require_alive()?;
         let answers = |member: &Member| {
@@ -146,7 +147,7 @@ impl Launch {
         };
         let path = self.folder.log(member);
         let log = String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default()).into_owned();
-        let mut this_run = log.lines().rev().take_while(|line| !line.contains(keeper::STARTING));
+        let mut this_run = log.lines().rev().take_while(|line| !line.contains(reaper::STARTING));
         let reason = this_run.find_map(|line| line.strip_prefix("twinsite: "));
         bail!(
             "{} stopped: {} (see {})",

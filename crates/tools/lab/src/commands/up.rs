@@ -1,4 +1,4 @@
-//! `up` and `down`.
+//! The `up` and `down` commands.
 
 use std::fmt::Write as _;
 use std::io::Write as _;
@@ -12,7 +12,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use twinsite_api::admin::{Client, RoleView};
 use twinsite_link::Shape;
 
-use super::processes::{self, Launch, Manner};
+use super::processes::{self, Launch, StopMode};
 use crate::args::Up;
 use crate::folder::Folder;
 use crate::lab::{Lab, State};
@@ -22,7 +22,7 @@ use crate::process::catalog;
 use crate::wait;
 
 /// Long enough for every node to write out its journal on a slow, busy disk.
-const READY_PATIENCE: Duration = Duration::from_secs(300);
+const READY_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) fn up(flags: &Up) -> anyhow::Result<()> {
     let interrupt = Interrupt::catch()?;
@@ -37,10 +37,10 @@ pub(super) fn up(flags: &Up) -> anyhow::Result<()> {
         return Ok(());
     }
     if outcome.is_ok() {
-        say("Ctrl-C takes it down.\n");
+        print_quietly("Ctrl-C takes it down.\n");
         let taken_down =
             || State::read(&folder).ok().flatten().is_none_or(|now| now.session != session);
-        while !interrupt.has_come() && !taken_down() {
+        while !interrupt.was_received() && !taken_down() {
             std::thread::sleep(Duration::from_millis(100));
         }
     }
@@ -54,12 +54,13 @@ pub(super) fn down(dir: &Path) -> anyhow::Result<()> {
 fn take_down(mut lab: Lab) -> anyhow::Result<()> {
     lab.state.session = None;
     let plan = lab.plan();
-    // With a witness to turn to, the first node to stop would hand its groups to the last.
+    // The witnesses stop first. Otherwise the first node to stop would hand its groups over to the
+    // last.
     let witnesses = plan.members().iter().filter(|member| member.role == Role::Witness);
-    processes::end(&mut lab, &Vec::from_iter(witnesses), Manner::Gentle)?;
-    // A leader that is asked to stop waits for a successor, and etcd has nothing unsaved.
-    processes::end(&mut lab, &Vec::from_iter(plan.catalog()), Manner::Abrupt)?;
-    processes::stop(lab, &Vec::from_iter(plan.members()), Manner::Gentle)
+    processes::end(&mut lab, &Vec::from_iter(witnesses), StopMode::Gentle)?;
+    // etcd is killed, because its leader would wait for a successor, and it has nothing unsaved.
+    processes::end(&mut lab, &Vec::from_iter(plan.catalog()), StopMode::Abrupt)?;
+    processes::stop(lab, &Vec::from_iter(plan.members()), StopMode::Gentle)
 }
 
 /// Takes the lab down, unless somebody else already has.
@@ -92,7 +93,7 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     require_idle(lab)?;
     require_same_topology(lab, flags)?;
     let plan = lab.plan();
-    processes::end(lab, &[plan.link()], Manner::Abrupt)?;
+    processes::end(lab, &[plan.link()], StopMode::Abrupt)?;
     lab.state.shape = shape(flags, lab.state.shape);
     lab.state.compress = flags.compress.or(lab.state.compress);
     lab.state.poll = flags.poll.or(lab.state.poll);
@@ -100,7 +101,8 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     lab.begin_session()
 }
 
-/// The link alone does not count: it is what a power loss of all three sites leaves.
+/// Fails if any process is running. The link does not count, since a power loss of all three sites
+/// leaves it running.
 fn require_idle(lab: &Lab) -> anyhow::Result<()> {
     let running = |member: &Member| member.role != Role::Link && lab.process(member).is_some();
     ensure!(
@@ -141,18 +143,19 @@ fn bring_up(mut lab: Lab, interrupt: &Interrupt) -> anyhow::Result<()> {
     drop(lab);
     let manager = Client::open(&manifest.apis.join(","), &manifest.token_file)?;
     let mut awaited = Ok(None);
-    wait::until(READY_PATIENCE, || {
+    wait::until(READY_TIMEOUT, || {
         awaited = interrupt.check().and_then(|()| awaited_by(&launch, &manager, plan.members()));
         !matches!(awaited, Ok(Some(_)))
     });
     if let Some(awaited) = awaited? {
         bail!("the lab did not come up: it waited for {awaited}; the logs are in {folder}/logs");
     }
-    say(&summary(&folder, &manifest));
+    print_quietly(&summary(&folder, &manifest));
     Ok(())
 }
 
-/// What still stands in the way of creating volumes.
+/// Describes what must still happen before volumes can be created, or returns `None` if the lab is
+/// ready.
 fn awaited_by(launch: &Launch, manager: &Client, all: &[Member]) -> anyhow::Result<Option<String>> {
     let silent = launch.not_listening()?;
     if !silent.is_empty() {
@@ -189,12 +192,13 @@ fn summary(folder: &Folder, manifest: &Manifest) -> String {
     text
 }
 
-/// A reader that has gone away must not keep the lab from being taken down.
-fn say(text: &str) {
+/// Prints text and ignores errors, so that a closed pipe does not keep the lab from being taken
+/// down.
+fn print_quietly(text: &str) {
     let _ = std::io::stdout().write_all(text.as_bytes());
 }
 
-/// Ctrl-C and its relatives, put off until the lab can be taken down in good order.
+/// Records Ctrl-C, SIGTERM and SIGHUP, so that the lab can be taken down before the process exits.
 struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
@@ -206,12 +210,12 @@ impl Interrupt {
         Ok(Interrupt(flag))
     }
 
-    fn has_come(&self) -> bool {
+    fn was_received(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }
 
     fn check(&self) -> anyhow::Result<()> {
-        ensure!(!self.has_come(), "interrupted before the lab was up");
+        ensure!(!self.was_received(), "interrupted before the lab was up");
         Ok(())
     }
 }

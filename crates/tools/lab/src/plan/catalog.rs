@@ -8,7 +8,8 @@ use twinsite_protocol::types::ids::Site;
 
 use super::{MANAGER_IP, Member, Plan, Role};
 
-/// A loopback address would not do, because etcd dials those without its proxy.
+/// The host in the URLs of etcd's peers. It cannot be a loopback address, because etcd bypasses its
+/// proxy for those.
 pub(crate) const PEER_HOST: &str = "0.0.0.0";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -59,7 +60,8 @@ impl Plan {
         self.members.iter().filter(|member| member.role == Role::Catalog)
     }
 
-    /// Only a name for the member's proxy to look up, so that etcd stores none of the lab's ports.
+    /// Returns a member's peer URL. It is only a name that the proxy looks up, so etcd stores none
+    /// of the lab's ports.
     pub(crate) fn peer_url(&self, member: &Member) -> String {
         let index = self.catalog().position(|it| it == member).expect("it is a member of etcd");
         format!("https://{PEER_HOST}:{}", index + 1)

@@ -49,6 +49,7 @@ impl Configs<'_> {
             journal_bytes: self.journal_bytes,
             compress: self.compress,
             poll: self.poll,
+            threads: None,
             cuts_file: Some(self.folder.cuts(member)),
             disk_faults_file: Some(self.folder.disk_faults(member)),
             nodes: self.nodes(member),
@@ -70,6 +71,7 @@ impl Configs<'_> {
             manager: self.managers(member),
             compress: self.compress,
             poll: self.poll,
+            threads: None,
             cuts_file: Some(self.folder.cuts(member)),
             nodes: self.nodes(member),
         }

@@ -1,4 +1,4 @@
-//! The cuts in force, as they were asked for and as the link and the processes must be told.
+//! The list of cuts that the user has made, and its translation for the link and for each process.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,7 @@ use twinsite_link::{Cut, Place};
 use twinsite_protocol::types::ids::Site;
 use twinsite_settings::Cuts;
 
-use super::{Member, Plan, answers_to};
+use super::{Member, Plan, matches_name};
 
 /// One side of a cut: the name of a site or the full name of a process.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,12 +22,12 @@ impl Party {
     }
 
     fn includes(&self, name: &str, place: Option<Place>) -> bool {
-        answers_to(&self.0, name, place)
+        matches_name(&self.0, name, place)
     }
 }
 
-/// Each entry drops what its first party sends to its second. Cuts that overlap stay apart, so
-/// healing one leaves the other whole.
+/// The cuts in force. Each entry drops what its first party sends to its second. Overlapping cuts
+/// are kept separately, so healing one leaves the other in force.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CutList(BTreeSet<(Party, Party)>);
 

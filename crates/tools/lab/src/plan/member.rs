@@ -1,4 +1,4 @@
-//! One process of a lab, and whom it talks to.
+//! One process of a lab, and the processes that it connects to.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -18,7 +18,7 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    /// Also the subcommand that plays the role.
+    /// Returns the role's name, which is also the subcommand that runs it.
     pub(crate) fn name(self) -> &'static str {
         match self {
             Role::Link => "link",
@@ -31,7 +31,7 @@ impl Role {
     }
 }
 
-/// It may be running or not.
+/// One process in a lab's plan, whether or not it is running.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Member {
     pub(crate) name: String,
@@ -72,8 +72,9 @@ impl Member {
         }
     }
 
-    /// Inside a data site traffic is direct. Inside the witness's site speed is of no account, so
-    /// it passes through the link, with no delay, where it can be cut. So does a manager's and etcd's.
+    /// Whether traffic to `other` bypasses the link. It does only between the nodes and gateways of
+    /// one site, where speed matters. Other traffic inside a site passes through the link without
+    /// delay, so that it can be cut.
     pub(super) fn is_direct_to(&self, other: &Member) -> bool {
         let carries_data = |member: &Member| matches!(member.role, Role::Node | Role::Gateway);
         self.place == other.place && carries_data(self) && carries_data(other)

@@ -48,7 +48,8 @@ impl Default for Topology {
 }
 
 impl Topology {
-    /// One for each process that there may be, and one for each site's floor server.
+    /// Returns the number of ports: one for each process that there may be, and one for each site's
+    /// floor server.
     pub(crate) fn ports_needed(self) -> u16 {
         Plan::new(self, 0).floor_slot as u16 + 2
     }
@@ -89,7 +90,7 @@ impl Plan {
         plan
     }
 
-    /// Each has the same port whatever is added after it.
+    /// Adds the nodes from `add-node`. Each has a fixed port, whatever is added after it.
     fn add_late_nodes(&mut self, topology: Topology) {
         let (first_slot, per_site) = (self.members.len(), usize::from(ADDED_NODES_MAX));
         for site in Site::BOTH {
@@ -142,7 +143,7 @@ impl Plan {
         let those = |test: &dyn Fn(&Member) -> bool| -> Vec<&Member> {
             self.members.iter().filter(|member| test(member)).collect()
         };
-        let named = those(&|member| answers_to(name, &member.name, member.place));
+        let named = those(&|member| matches_name(name, &member.name, member.place));
         if !named.is_empty() {
             return Ok(named);
         }
@@ -192,14 +193,14 @@ impl Plan {
     }
 }
 
-/// Of a site's node or gateway.
+/// Returns the id of a site's node or gateway.
 fn id(site: Site, index: u16) -> u32 {
     1000 * (site.index() as u32 + 1) + u32::from(index)
 }
 
 /// Whether `name` is that of the process, of its site, or of a role whose processes
 /// stand in for one another: `catalog` and `manager` mean all of them.
-fn answers_to(name: &str, process: &str, place: Option<Place>) -> bool {
+fn matches_name(name: &str, process: &str, place: Option<Place>) -> bool {
     process == name
         || place.map(Place::name) == Some(name)
         || [Role::Catalog.name(), Role::Manager.name()].contains(&name) && process.contains(name)

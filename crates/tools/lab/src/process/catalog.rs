@@ -1,4 +1,4 @@
-//! A member of the lab's etcd.
+//! Starts a member of the lab's etcd.
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -28,7 +28,7 @@ pub(crate) fn require_installed() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Becomes etcd, once the others are ready to take this member in.
+/// Replaces this process with etcd, once the other members are ready to accept this one.
 pub(crate) fn run(dir: &Path, name: &str) -> anyhow::Result<()> {
     let folder = Folder::at(dir)?;
     let state = State::read(&folder)?.context("there is no lab")?;
@@ -57,7 +57,7 @@ pub(crate) fn run(dir: &Path, name: &str) -> anyhow::Result<()> {
     Err(error).context("cannot run etcd")
 }
 
-/// The same for clients and for peers.
+/// Returns etcd's TLS flags, which are the same for clients and for peers.
 fn tls_flags(credential: &Path) -> impl Iterator<Item = String> {
     let dir = credential.display();
     ["--", "--peer-"].into_iter().flat_map(move |prefix| {
@@ -74,12 +74,14 @@ pub(super) fn raft_log(folder: &Folder, member: &Member) -> PathBuf {
     folder.disk(member).join("etcd/member/wal")
 }
 
-/// Says whether the member founded the cluster or joined it. It goes when the disk is wiped.
+/// Returns the path of a file that says whether the member created the cluster or joined it. Wiping
+/// the disk removes it.
 fn origin(folder: &Folder, member: &Member) -> PathBuf {
     folder.disk(member).join("origin")
 }
 
-/// Sees to all members with an empty disk at once, because none can join while the list changes.
+/// Enrols all the members that have an empty disk. They are done together, because none can join
+/// while the list of members changes.
 fn enrol(folder: &Folder, plan: &Plan) -> anyhow::Result<()> {
     let turn = File::open(folder.path().join("config"))?;
     turn.lock()?;
@@ -96,7 +98,7 @@ fn enrol(folder: &Folder, plan: &Plan) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Takes a majority, however long that is in coming.
+/// Replaces a member in etcd's list. That needs a majority, so this retries until there is one.
 fn replace_member(credential: &Credential, others: &[&Member], peer_url: &str) {
     let urls = others.iter().map(|member| format!("https://{}", member.address)).collect();
     let agent = transport::tls_agent(credential, Role::Catalog, CALL_TIMEOUT);

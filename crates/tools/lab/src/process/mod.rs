@@ -1,8 +1,8 @@
-//! Recognising and signalling processes that are not our children.
+//! Identifies and signals processes that are not children of this one.
 
 pub(crate) mod catalog;
-mod detour;
-pub(crate) mod keeper;
+mod proxy;
+pub(crate) mod reaper;
 
 use std::fs;
 
@@ -15,18 +15,19 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Run {
     pub(crate) process: Process,
-    pub(crate) keeper: Process,
+    pub(crate) reaper: Process,
 }
 
-/// A process, which a later one with the same pid is not mistaken for.
+/// A process, identified by its pid and its start time, so that a reused pid is not mistaken for
+/// it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Process {
     pid: u32,
-    birth: Birth,
+    start_time: StartTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Birth {
+struct StartTime {
     /// The start of the id that the kernel draws at each boot.
     boot: u32,
     tick: u64,
@@ -36,14 +37,15 @@ impl Process {
     pub(crate) fn identify(pid: u32) -> anyhow::Result<Process> {
         let stat =
             Stat::read(pid).with_context(|| format!("cannot find process {pid} in /proc"))?;
-        Ok(Process { pid, birth: stat.birth })
+        Ok(Process { pid, start_time: stat.start_time })
     }
 
     pub(crate) fn pid(&self) -> u32 {
         self.pid
     }
 
-    /// A zombie still holds its files and ports until its last other thread has gone.
+    /// Whether the process is running. A zombie counts while it has other threads, since it holds
+    /// its files and ports until they have gone.
     pub(crate) fn is_alive(&self) -> bool {
         self.stat().is_some_and(|stat| !matches!(stat.state, 'Z' | 'X') || stat.threads > 1)
     }
@@ -73,7 +75,7 @@ impl Process {
     }
 
     fn stat(&self) -> Option<Stat> {
-        Stat::read(self.pid).filter(|stat| stat.birth == self.birth)
+        Stat::read(self.pid).filter(|stat| stat.start_time == self.start_time)
     }
 }
 
@@ -84,7 +86,7 @@ struct Stat {
     state: char,
     threads: u32,
     exiting: bool,
-    birth: Birth,
+    start_time: StartTime,
 }
 
 impl Stat {
@@ -95,10 +97,10 @@ impl Stat {
         let field = |number: usize| fields.get(number - 3);
         let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
         let boot = boot_id.get(..8).and_then(|hex| u32::from_str_radix(hex, 16).ok()).unwrap_or(0);
-        let birth = Birth { boot, tick: field(22)?.parse().ok()? };
+        let start_time = StartTime { boot, tick: field(22)?.parse().ok()? };
         let (state, threads) = (field(3)?.chars().next()?, field(20)?.parse().ok()?);
         let exiting = field(9)?.parse::<u32>().ok()? & PF_EXITING != 0;
-        Some(Stat { state, threads, exiting, birth })
+        Some(Stat { state, threads, exiting, start_time })
     }
 }
 
@@ -112,7 +114,8 @@ mod tests {
     fn neither_a_zombie_nor_a_namesake_is_alive() {
         let mut child = std::process::Command::new("sleep").arg("600").spawn().unwrap();
         let process = Process::identify(child.id()).unwrap();
-        let namesake = Process { birth: Birth { tick: 0, ..process.birth }, ..process };
+        let namesake =
+            Process { start_time: StartTime { tick: 0, ..process.start_time }, ..process };
         namesake.signal(Signal::KILL).unwrap();
         assert!(process.is_alive() && !namesake.is_alive());
         process.signal(Signal::TERM).unwrap();

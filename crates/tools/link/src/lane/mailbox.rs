@@ -1,19 +1,20 @@
-//! A queue towards a thread that sleeps in a poller.
+//! A queue that wakes its consumer, which sleeps in a poller.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use mio::Waker;
 
-/// The bell rings only for the first item, so whoever leaves items here must come back unasked.
+/// The consumer is woken only when the queue stops being empty. If it leaves items in the queue, it
+/// must come back for them by itself.
 pub(super) struct Mailbox<T> {
     items: Mutex<VecDeque<T>>,
-    bell: Arc<Waker>,
+    waker: Arc<Waker>,
 }
 
 impl<T> Mailbox<T> {
-    pub(super) fn new(bell: Arc<Waker>) -> Mailbox<T> {
-        Mailbox { items: Mutex::default(), bell }
+    pub(super) fn new(waker: Arc<Waker>) -> Mailbox<T> {
+        Mailbox { items: Mutex::default(), waker }
     }
 
     pub(super) fn post(&self, item: T) {
@@ -22,7 +23,7 @@ impl<T> Mailbox<T> {
         let first = items.len() == 1;
         drop(items);
         if first {
-            self.bell.wake().expect("an eventfd can be written");
+            self.waker.wake().expect("an eventfd can be written");
         }
     }
 

@@ -1,16 +1,16 @@
 //! One direction of one link.
 //!
-//! The `intake` thread reads the flows' sources, gives each packet its time of arrival by the rules
-//! of the `wire`, and posts it to the flow's `outlet` thread, which writes it to the flow's sink at
-//! that time. One thread for both could not carry 10 Gb/s, and one outlet for the flows of many
+//! The `ingress` thread reads the flows' sources, gives each packet its time of arrival by the rules
+//! of the `wire`, and posts it to the flow's `egress` thread, which writes it to the flow's sink at
+//! that time. One thread for both could not carry 10 Gb/s, and one egress for the flows of many
 //! nodes makes them all late.
 
-mod alarm;
-mod intake;
+mod egress;
+mod ingress;
 mod mailbox;
-mod outlet;
 mod packet;
-mod stamp;
+mod timer;
+mod timestamp;
 mod wire;
 
 use std::io;
@@ -24,15 +24,15 @@ use mio::{Poll, Token, Waker};
 
 use crate::gate::Gate;
 use crate::settings::Bandwidth;
-use intake::Intake;
+use egress::Egress;
+use ingress::Ingress;
 use mailbox::Mailbox;
-use outlet::Outlet;
-use packet::{Packet, Spares};
-pub(crate) use stamp::stamp_arrivals;
+use packet::{BufferPool, Packet};
+pub(crate) use timestamp::enable_timestamps;
 use wire::Wire;
 
-const BELL: Token = Token(0);
-const ALARM: Token = Token(1);
+const WAKER: Token = Token(0);
+const TIMER: Token = Token(1);
 const FIRST_FLOW: Token = Token(2);
 
 /// One direction of one connection.
@@ -47,40 +47,42 @@ pub(crate) struct Flow {
 
 pub(crate) struct Lane {
     shared: Arc<Shared>,
-    /// Tokens are never reused, so the packets of a flow that is over find nobody.
+    /// The next flow's token. Tokens are never reused, so late packets of a flow that has ended are
+    /// dropped.
     next_token: AtomicUsize,
     threads: Vec<JoinHandle<()>>,
 }
 
 struct Shared {
-    intake: Mailbox<intake::Order>,
-    outlets: Vec<Post>,
-    spares: Spares,
+    ingress: Mailbox<ingress::Command>,
+    egresses: Vec<EgressQueue>,
+    pool: BufferPool,
     delivered_bytes: AtomicU64,
 }
 
-/// What is on its way to one outlet.
-struct Post {
-    orders: Mailbox<outlet::Order>,
+/// The commands and packets that wait for one egress thread.
+struct EgressQueue {
+    commands: Mailbox<egress::Command>,
     /// In order of arrival. The wire's queue and delay bound it.
     in_flight: Mailbox<Packet>,
 }
 
-impl Post {
-    fn new(outlet: &Poll) -> io::Result<Post> {
-        let bell = Arc::new(Waker::new(outlet.registry(), BELL)?);
-        Ok(Post { orders: Mailbox::new(bell.clone()), in_flight: Mailbox::new(bell) })
+impl EgressQueue {
+    fn new(egress: &Poll) -> io::Result<EgressQueue> {
+        let waker = Arc::new(Waker::new(egress.registry(), WAKER)?);
+        Ok(EgressQueue { commands: Mailbox::new(waker.clone()), in_flight: Mailbox::new(waker) })
     }
 }
 
 impl Shared {
-    fn outlet_of(&self, flow: Token) -> &Post {
-        &self.outlets[flow.0 % self.outlets.len()]
+    fn egress_of(&self, flow: Token) -> &EgressQueue {
+        &self.egresses[flow.0 % self.egresses.len()]
     }
 }
 
-/// An odd number, because flows come in pairs of a quiet one and a busy one.
-fn outlet_count() -> usize {
+/// Returns the number of egress threads in a lane. It is odd, because flows come in pairs of a
+/// quiet one and a busy one, and the busy ones must be spread out.
+fn egress_count() -> usize {
     (std::thread::available_parallelism().map_or(1, usize::from) / 8).min(4) | 1
 }
 
@@ -92,31 +94,31 @@ impl Lane {
         bandwidth: Bandwidth,
     ) -> io::Result<Lane> {
         let wire = Wire::new(delay, jitter, bandwidth);
-        let intake_poll = Poll::new()?;
-        let outlet_polls: Vec<_> =
-            (0..outlet_count()).map(|_| Poll::new()).collect::<Result<_, _>>()?;
+        let ingress_poll = Poll::new()?;
+        let egress_polls: Vec<_> =
+            (0..egress_count()).map(|_| Poll::new()).collect::<Result<_, _>>()?;
         let shared = Arc::new(Shared {
-            intake: Mailbox::new(Arc::new(Waker::new(intake_poll.registry(), BELL)?)),
-            outlets: outlet_polls.iter().map(Post::new).collect::<Result<_, _>>()?,
-            spares: Spares::new(wire.packet_bytes()),
+            ingress: Mailbox::new(Arc::new(Waker::new(ingress_poll.registry(), WAKER)?)),
+            egresses: egress_polls.iter().map(EgressQueue::new).collect::<Result<_, _>>()?,
+            pool: BufferPool::new(wire.packet_bytes()),
             delivered_bytes: AtomicU64::new(0),
         });
-        let intake = Intake::new(intake_poll, wire, shared.clone())?;
-        let mut threads = vec![spawn(format!("{name} in"), || intake.run())?];
-        for (number, poll) in outlet_polls.into_iter().enumerate() {
-            let outlet = Outlet::new(number, poll, shared.clone())?;
-            threads.push(spawn(format!("{name} out"), || outlet.run())?);
+        let ingress = Ingress::new(ingress_poll, wire, shared.clone())?;
+        let mut threads = vec![spawn(format!("{name} in"), || ingress.run())?];
+        for (number, poll) in egress_polls.into_iter().enumerate() {
+            let egress = Egress::new(number, poll, shared.clone())?;
+            threads.push(spawn(format!("{name} out"), || egress.run())?);
         }
         Ok(Lane { shared, next_token: AtomicUsize::new(FIRST_FLOW.0), threads })
     }
 
     pub(crate) fn carry(&self, flow: Flow) {
         let token = Token(self.next_token.fetch_add(1, Ordering::Relaxed));
-        self.shared.outlet_of(token).orders.post(outlet::Order::Carry(token, flow));
+        self.shared.egress_of(token).commands.post(egress::Command::Carry(token, flow));
     }
 
     pub(crate) fn review_gates(&self) {
-        self.shared.outlets.iter().for_each(|it| it.orders.post(outlet::Order::ReviewGates));
+        self.shared.egresses.iter().for_each(|it| it.commands.post(egress::Command::ReviewGates));
     }
 
     pub(crate) fn delivered_bytes(&self) -> u64 {
@@ -126,8 +128,8 @@ impl Lane {
 
 impl Drop for Lane {
     fn drop(&mut self) {
-        self.shared.intake.post(intake::Order::Stop);
-        self.shared.outlets.iter().for_each(|it| it.orders.post(outlet::Order::Stop));
+        self.shared.ingress.post(ingress::Command::Stop);
+        self.shared.egresses.iter().for_each(|it| it.commands.post(egress::Command::Stop));
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
@@ -137,7 +139,7 @@ fn spawn(
     run: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> io::Result<JoinHandle<()>> {
     std::thread::Builder::new().name(name).spawn(move || {
-        alarm::ask_for_prompt_wakeups();
+        timer::ask_for_prompt_wakeups();
         run().expect("a lane's own poller and timer work");
     })
 }

@@ -1,4 +1,4 @@
-//! What crosses a lane, and the reuse of its buffers.
+//! The packets that cross a lane, and a pool for their buffers.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
@@ -31,17 +31,18 @@ impl Payload {
     }
 }
 
-/// Full-sized buffers. Fresh ones would cost a page fault for every 4 KiB carried.
-pub(super) struct Spares {
+/// A pool of full-sized buffers. Allocating new ones would cost a page fault for every 4 KiB
+/// carried.
+pub(super) struct BufferPool {
     buffer_bytes: usize,
     buffers: Mutex<Vec<Box<[u8]>>>,
 }
 
-impl Spares {
+impl BufferPool {
     const MOST: usize = 512;
 
-    pub(super) fn new(buffer_bytes: usize) -> Spares {
-        Spares { buffer_bytes, buffers: Mutex::default() }
+    pub(super) fn new(buffer_bytes: usize) -> BufferPool {
+        BufferPool { buffer_bytes, buffers: Mutex::default() }
     }
 
     pub(super) fn take(&self) -> Box<[u8]> {
@@ -49,7 +50,8 @@ impl Spares {
         spare.unwrap_or_else(|| vec![0; self.buffer_bytes].into())
     }
 
-    /// The first `count` bytes of `scratch`: the buffer itself, unless that would waste most of it.
+    /// Makes a payload of the first `count` bytes of `scratch`. It takes the buffer itself, unless
+    /// most of it would be wasted, in which case it copies.
     pub(super) fn pack(&self, scratch: &mut Box<[u8]>, count: usize) -> Payload {
         let buffer = if count < self.buffer_bytes / 4 {
             scratch[..count].into()
@@ -61,7 +63,7 @@ impl Spares {
 
     pub(super) fn recycle(&self, payload: Payload) {
         let mut buffers = self.buffers();
-        if payload.buffer.len() == self.buffer_bytes && buffers.len() < Spares::MOST {
+        if payload.buffer.len() == self.buffer_bytes && buffers.len() < BufferPool::MOST {
             buffers.push(payload.buffer);
         }
     }

@@ -1,4 +1,5 @@
-//! The arithmetic of a switch port: one FIFO queue, a line speed and a delay. No I/O.
+//! Computes when packets arrive, by modelling a switch port with one FIFO queue, a line speed and a
+//! delay. It does no I/O.
 
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ const SMALLEST_PACKET_BYTES: usize = 1500;
 const LARGEST_PACKET_BYTES: usize = 256 << 10;
 
 /// How long the delay keeps one value, on average, where it wanders.
-const WANDER_SPELL: Duration = Duration::from_millis(4);
+const WANDER_PERIOD: Duration = Duration::from_millis(4);
 
 pub(super) struct Wire {
     delay: Duration,
@@ -46,13 +47,13 @@ impl Wire {
         (self.idle_at > now + self.queue_span).then(|| self.idle_at - self.queue_span)
     }
 
-    /// Queues a packet that was sent `age` ago, and returns when it arrives. Lateness is made up
-    /// for out of the delay only, so that a stalled relay does not come back with a long burst.
+    /// Queues a packet that was sent `age` ago, and returns when it arrives. At most the link's
+    /// delay is deducted for its age, so that a stalled relay does not come back with a long burst.
     pub(super) fn send(&mut self, bytes: usize, now: Instant, age: Duration) -> Instant {
         let sent_at = now - age.min(self.delay);
         self.idle_at = self.idle_at.max(sent_at) + self.bandwidth.time_for(bytes);
         if self.idle_at > self.wander.1 && !self.jitter.is_zero() {
-            self.wander = (exponential(self.jitter), self.idle_at + exponential(WANDER_SPELL));
+            self.wander = (exponential(self.jitter), self.idle_at + exponential(WANDER_PERIOD));
         }
         self.last_arrival = self.last_arrival.max(self.idle_at + self.delay + self.wander.0);
         self.last_arrival

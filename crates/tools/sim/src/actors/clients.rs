@@ -1,4 +1,5 @@
-//! The hosts at both sites. They are mostly idle, and busy whenever something is going on.
+//! Simulated clients at both sites. They send a light background load, and a burst of requests
+//! whenever a fault or a change of configuration happens.
 
 use std::time::Duration;
 
@@ -7,96 +8,114 @@ use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::FencingToken;
 use twinsite_protocol::types::ids::{GatewayId, Peer, VolumeId};
 
-use crate::agenda::{Agenda, Time, ms, us};
+use crate::event_queue::{EventQueue, Time, ms, us};
 use crate::evidence::{Evidence, Request, Verb, sector};
 use crate::rng::Rng;
 use crate::scenario::Load;
 use crate::trace::trace;
 use crate::world::{Input, World};
 
-/// By then the gateways of a quiet start have begun to send writes.
-const OPENING_TIME: Time = ms(2000);
+/// The time of the first request. In a run without early faults, the gateways accept writes by
+/// then.
+const START_TIME: Time = ms(2000);
 
 const OPEN_REQUESTS_MAX: usize = 64;
 
-/// Writes at least this long are meant to be split by the gateway.
+/// The length, in bytes, from which a write is long enough for the gateway to split it.
 const LARGE: u64 = 272 << 10;
 
-/// Only zeros are ever longer.
+/// The greatest length, in bytes, of any request other than a write of zeros.
 const DATA_MAX: u64 = 2 << 20;
 
 pub(crate) struct Clients {
-    agenda: Agenda<Urge>,
-    closing_time: Time,
+    queue: EventQueue<NextRequest>,
+    stop_at: Time,
     large_writes_left: u32,
 }
 
-enum Urge {
-    /// The background load, which comes round again.
+enum NextRequest {
+    /// A request of the background load, which schedules the next one.
     Idle,
     Anything,
     /// A request aimed at the same sectors as an earlier one.
     Revisit(Tag, Verb),
+    /// The host gives up on a request and reconnects to the same gateway.
     Abandon(Tag),
+    /// The host writes the last sectors of that request again, which are the last to be sent.
+    Rewrite(Tag),
 }
 
 impl Clients {
-    pub(crate) fn new(closing_time: Time, load: Load) -> Clients {
-        let mut agenda = Agenda::default();
-        agenda.add(OPENING_TIME, Urge::Idle);
+    pub(crate) fn new(stop_at: Time, load: Load) -> Clients {
+        let mut queue = EventQueue::default();
+        queue.add(START_TIME, NextRequest::Idle);
         let large_writes_left = if load == Load::Bulk { 24 } else { 4 };
-        Clients { agenda, closing_time, large_writes_left }
+        Clients { queue, stop_at, large_writes_left }
     }
 
     pub(crate) fn next_at(&self) -> Time {
-        self.agenda.next_at()
+        self.queue.next_at()
     }
 
     pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) {
-        let urge = self.agenda.pop().filter(|_| world.now < self.closing_time);
-        match urge {
-            Some(Urge::Idle) => {
-                let longest = if evidence.scenario.is_stormy() { ms(600) } else { ms(200) };
-                self.agenda.add(world.now + world.rng.within(ms(10)..=longest), Urge::Idle);
-                self.improvise(world, evidence);
+        let next = self.queue.pop().filter(|_| world.now < self.stop_at);
+        match next {
+            Some(NextRequest::Idle) => {
+                let longest = if evidence.scenario.has_random_faults() { ms(600) } else { ms(200) };
+                self.queue.add(world.now + world.rng.within(ms(10)..=longest), NextRequest::Idle);
+                self.issue_random(world, evidence);
             }
-            Some(Urge::Anything) => self.improvise(world, evidence),
-            Some(Urge::Revisit(tag, verb)) => {
+            Some(NextRequest::Anything) => self.issue_random(world, evidence),
+            Some(NextRequest::Revisit(tag, verb)) => {
                 let Request { address, extent, .. } = *evidence.history.request(tag);
                 let extent = Extent { len: extent.len.min(2 * BLOCK), ..extent };
                 self.issue_anywhere(world, evidence, address.volume, verb, extent);
             }
-            Some(Urge::Abandon(tag)) if evidence.history.open.contains(&tag) => {
-                trace!(world, "request", "{tag:?} is abandoned");
-                let gateway = Peer::Gateway(evidence.history.request(tag).gateway);
-                world.tell(gateway, Input::Gateway(GatewayInput::Abandon(tag)));
+            Some(NextRequest::Abandon(tag)) if evidence.history.open.contains(&tag) => {
+                let Request { gateway, address, .. } = *evidence.history.request(tag);
+                // The gateway may see only the new connection, and not that the old one has closed.
+                let input = match world.rng.chance(0.5) {
+                    true => GatewayInput::Abandon(tag),
+                    false => GatewayInput::Barrier(address.volume),
+                };
+                trace!(world, "request", "{tag:?} is abandoned: {input:?}");
+                world.send_input(Peer::Gateway(gateway), Input::Gateway(input));
+                evidence.history.give_up(tag, world.now);
+                self.queue.add(world.now + us(1), NextRequest::Rewrite(tag));
             }
-            Some(Urge::Abandon(_)) | None => {}
+            Some(NextRequest::Rewrite(tag)) => {
+                let Request { gateway, address, extent, .. } = *evidence.history.request(tag);
+                let len = extent.len.min(2 * BLOCK);
+                let extent = Extent { offset: extent.end() - len, len };
+                self.issue_at(world, evidence, gateway, address.volume, Verb::Write, extent);
+            }
+            Some(NextRequest::Abandon(_)) | None => {}
         }
     }
 
-    /// A few requests close together, beginning at `start`.
+    /// Schedules a few requests close together, beginning at `start`.
     pub(crate) fn burst(&mut self, rng: &mut Rng, start: Time) {
-        if start >= OPENING_TIME {
+        if start >= START_TIME {
             let length = rng.spread(ms(2)..=ms(150));
             for _ in 0..rng.within(1..=7) {
-                self.agenda.add(start + rng.within(ms(0)..=length), Urge::Anything);
+                self.queue.add(start + rng.within(ms(0)..=length), NextRequest::Anything);
             }
         }
     }
 
-    /// Follows an answer with the request that is likeliest to show it up.
+    /// Follows an answer with the request that is most likely to expose a bug in it, such as a read
+    /// of the sectors that were just written.
     pub(crate) fn react(&mut self, world: &mut World, request: &Request, succeeded: bool) {
-        let urge = match (request.is_write(), succeeded, world.rng.within(0..=9)) {
-            (true, true, 0..3) | (false, true, 0) => Urge::Revisit(request.tag, Verb::Read),
-            (true, true, 3) | (true, false, 0..5) => Urge::Revisit(request.tag, Verb::Write),
-            (true, true, 4..6) => Urge::Anything,
+        let next = match (request.is_write(), succeeded, world.rng.within(0..=9)) {
+            (true, true, 0..3) | (false, true, 0) => NextRequest::Revisit(request.tag, Verb::Read),
+            (true, true, 3) | (true, false, 0..5) => NextRequest::Revisit(request.tag, Verb::Write),
+            (true, true, 4..6) => NextRequest::Anything,
             _ => return,
         };
-        self.agenda.add(world.now + world.rng.spread(us(1)..=ms(2)), urge);
+        self.queue.add(world.now + world.rng.spread(us(1)..=ms(2)), next);
     }
 
-    fn improvise(&mut self, world: &mut World, evidence: &mut Evidence) {
+    fn issue_random(&mut self, world: &mut World, evidence: &mut Evidence) {
         let rng = &mut world.rng;
         let Some(volume) = rng.pick(evidence.history.live_volumes()) else { return };
         let verb = match rng.within(0..=99) {
@@ -105,7 +124,8 @@ impl Clients {
             63..98 => Verb::Read,
             _ => Verb::Map,
         };
-        // Bulk is saved for when it makes work for a resync.
+        // Large writes are limited in number, so most are sent while a replica is absent, when they
+        // make work for a resync.
         let missed = !evidence.membership(volume.address.group).newest().absent.is_empty();
         let share = if missed && evidence.scenario.load == Load::Bulk { 0.8 } else { 0.1 };
         let large = volume.size > LARGE && self.large_writes_left > 0 && rng.chance(share);
@@ -124,6 +144,18 @@ impl Clients {
         extent: Extent,
     ) {
         let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
+        self.issue_at(world, evidence, gateway, volume, verb, extent);
+    }
+
+    fn issue_at(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        gateway: GatewayId,
+        volume: VolumeId,
+        verb: Verb,
+        extent: Extent,
+    ) {
         if world.is_up(Peer::Gateway(gateway)) && evidence.history.open.len() < OPEN_REQUESTS_MAX {
             let verb = evidence.connections.permitted(volume, verb);
             let tag = Clients::issue(
@@ -134,9 +166,11 @@ impl Clients {
                 verb,
                 extent,
             );
-            if evidence.scenario.is_stormy() && world.rng.chance(0.03) {
-                let patience = world.rng.spread(us(100)..=ms(2000));
-                self.agenda.add(world.now + patience, Urge::Abandon(tag));
+            // A later write overtakes a large one most easily, so those are abandoned more often.
+            let share = if extent.len >= LARGE { 0.3 } else { 0.03 };
+            if evidence.scenario.has_random_faults() && world.rng.chance(share) {
+                let timeout = world.rng.spread(us(100)..=ms(2000));
+                self.queue.add(world.now + timeout, NextRequest::Abandon(tag));
             }
         }
     }
@@ -173,13 +207,14 @@ impl Clients {
         trace!(world, "request", "{request}");
         evidence.history.issue(request);
         let input = GatewayInput::Request(tag, address, command, Duration::ZERO);
-        world.tell(Peer::Gateway(gateway), Input::Gateway(input));
+        world.send_input(Peer::Gateway(gateway), Input::Gateway(input));
         tag
     }
 }
 
-/// Half the requests go to a few hot sectors, which straddle the end of the first block. A large
-/// one is given the greatest length that it may have.
+/// Draws the extent of a request. Half of the small requests go to a few hot sectors, which
+/// straddle the end of the first block. For a large request, `large` is its greatest length in
+/// bytes.
 fn draw_extent(rng: &mut Rng, size: u64, large: Option<u64>) -> Extent {
     let (sectors, per_block) = (size / SECTOR, BLOCK / SECTOR);
     let (first, count) = match (large, rng.within(0..=9)) {

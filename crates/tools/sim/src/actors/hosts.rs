@@ -1,7 +1,9 @@
-//! Hosts that connect to one volume, move between gateways, and are detached by the operator.
+//! Simulated hosts that test write fencing. They connect to one volume, move between gateways, and
+//! are detached by the operator.
 //!
-//! A host that has moved on keeps writing by its old connections. That stands for writes that were
-//! held up before they reached the gateway, for any length of time. The faults hold up the rest.
+//! A host that has moved to another gateway keeps writing through its old connections. This models
+//! writes that were delayed, for any length of time, before they reached the gateway. Delays after
+//! the gateway come from the network faults.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,29 +11,31 @@ use std::time::Duration;
 use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::fence::{
-    self, Access, AttachmentEpoch, Ending, FencePolicy, FencingToken, Revocations, SessionChange,
-    SessionNumber,
+    self, Access, Attachment, AttachmentEpoch, Ending, FencePolicy, FencingToken, HostHash,
+    Revocations, SessionChange, SessionNumber,
 };
 use twinsite_protocol::types::ids::{GatewayId, Peer};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Clients, Manager};
-use crate::agenda::{Agenda, NEVER, Time, ms};
 use crate::check::p10_fences;
+use crate::event_queue::{EventQueue, NEVER, Time, ms};
 use crate::evidence::{Connection, Evidence, Verb};
 use crate::scenario::Scenario;
 use crate::trace::trace;
 use crate::world::{Input, World};
 
-/// Few enough that the log's table of sessions never fills.
+/// The limit on connections in one run, which is low enough that the log's table of sessions never
+/// fills.
 const CONNECTIONS_MAX: usize = 40;
 
-/// The tags of changes to sessions lie above those of reads and writes.
+/// Session changes have tags from this number up, so that they differ from those of reads and
+/// writes.
 const FIRST_SESSION_TAG: u64 = 1 << 62;
 
 #[derive(Default)]
 pub(crate) struct Hosts {
-    agenda: Agenda<Task>,
+    queue: EventQueue<Task>,
     /// The change that each gateway is sending. As in the daemon, it sends one at a time.
     changes: BTreeMap<GatewayId, Change>,
     changes_sent: u64,
@@ -55,13 +59,13 @@ impl Hosts {
     pub(crate) fn new(scenario: &Scenario) -> Hosts {
         let mut hosts = Hosts::default();
         if scenario.fenced_volume {
-            hosts.agenda.add(ms(1000), Task::Act);
+            hosts.queue.add(ms(1000), Task::Act);
         }
         hosts
     }
 
     pub(crate) fn next_at(&self) -> Time {
-        self.agenda.next_at()
+        self.queue.next_at()
     }
 
     pub(crate) fn owns(tag: Tag) -> bool {
@@ -74,9 +78,9 @@ impl Hosts {
         evidence: &mut Evidence,
         manager: &mut Manager,
     ) {
-        match self.agenda.pop().filter(|_| world.now < evidence.scenario.storm.end) {
+        match self.queue.pop().filter(|_| world.now < evidence.scenario.fault_window.end) {
             Some(Task::Act) => {
-                self.agenda.add(world.now + world.rng.spread(ms(2)..=ms(1000)), Task::Act);
+                self.queue.add(world.now + world.rng.spread(ms(2)..=ms(1000)), Task::Act);
                 if let Some(address) = address(evidence) {
                     self.act(world, evidence, manager, address);
                 }
@@ -117,7 +121,8 @@ impl Hosts {
         }
     }
 
-    /// One of the operator's commands.
+    /// Carries out a random command of the operator: a detach, a switch to exclusive access, or an
+    /// unfence.
     fn operate(&mut self, world: &mut World, evidence: &mut Evidence, address: VolumeAddress) {
         let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
         let may_roll_back = evidence.is_in_sync(address.group)
@@ -127,11 +132,13 @@ impl Hosts {
             0..9 => {
                 self.attachments.remove(&gateway);
                 let live = self.attachments.values().copied();
-                policy.revoked.merge(&Revocations::below(self.next_epoch, live));
+                let epochs = Revocations::below(self.next_epoch, live);
+                policy.revoked.merge(&epochs.and_unattached(HostHash(gateway.0)));
             }
             9..15 => policy.access = policy.access.with(Access::Exclusive),
             15 => policy.unfence_requests += 1,
-            // An old catalog, which knows of no detachment, makes one of its own.
+            // The manager was restored from an old catalog, which has forgotten the earlier
+            // detachments, and it now makes a new one.
             _ if may_roll_back => {
                 self.next_epoch.0 += 1;
                 let live = (0..self.next_epoch.0 - 1).map(AttachmentEpoch);
@@ -157,6 +164,11 @@ impl Hosts {
             self.next_epoch.0 += 1;
             AttachmentEpoch(self.next_epoch.0 - 1)
         });
+        // Now and then it serves unattached hosts, and has not heard of the attachment.
+        let attachment = match world.rng.chance(0.1) {
+            true => Attachment::Unattached { gateway: HostHash(gateway.0), host: None },
+            false => Attachment::Attached(epoch),
+        };
         // Now and then the gateway has not heard that the volume is exclusive.
         let connection = match policy(evidence, address).access.access() {
             Access::Exclusive if world.rng.chance(0.95) => {
@@ -164,7 +176,7 @@ impl Hosts {
             }
             _ => fence::Connection::default(),
         };
-        let token = FencingToken { attachment: Some(epoch), connection };
+        let token = FencingToken { attachment, connection };
         trace!(world, "fence", "connection {index} through {gateway:?} with {token:?}");
         let mut connection = Connection::new(gateway, token, world.now);
         let has_session = connection.has_session();
@@ -201,7 +213,7 @@ impl Hosts {
         let command = Command::Session(SessionNumber(index as u64), change.clone());
         self.changes.insert(gateway, Change { tag, connection: index, change });
         let input = GatewayInput::Request(tag, address, command, Duration::ZERO);
-        world.tell(Peer::Gateway(gateway), Input::Gateway(input));
+        world.send_input(Peer::Gateway(gateway), Input::Gateway(input));
     }
 
     pub(crate) fn on_answer(
@@ -228,7 +240,7 @@ impl Hosts {
                     (connection.ended, sent.change) =
                         (world.now, SessionChange::Close(Ending::Unused));
                 }
-                return self.agenda.add(world.now + ms(250), Task::Resend(gateway, tag));
+                return self.queue.add(world.now + ms(250), Task::Resend(gateway, tag));
             }
         }
         self.changes.remove(&gateway);
@@ -242,26 +254,27 @@ impl Hosts {
         }
     }
 
-    /// As the manager does, merges what a member reports into the layout.
-    pub(crate) fn on_copy(
+    /// Merges the fence policy that a member reports into the layout, as the real manager does.
+    pub(crate) fn on_replica_status(
         world: &mut World,
         evidence: &mut Evidence,
         manager: &mut Manager,
-        copy: &ReplicaStatus,
+        replica: &ReplicaStatus,
     ) {
-        let timeline = evidence.membership(copy.group).newest().id.timeline;
-        let is_member = copy.state != ReplicaState::Out
-            && copy.config.as_ref().is_some_and(|config| config.id.timeline == timeline);
-        if let Some((_, status)) = copy.fences.first().filter(|_| is_member)
+        let timeline = evidence.membership(replica.group).newest().id.timeline;
+        let is_member = replica.state != ReplicaState::Out
+            && replica.config.as_ref().is_some_and(|config| config.id.timeline == timeline);
+        if let Some((_, status)) = replica.fences.first().filter(|_| is_member)
             && let Some(address) = address(evidence)
             && !policy(evidence, address).includes(&status.policy)
         {
             policy(evidence, address).merge(&status.policy);
-            manager.publish(world, evidence, copy.group);
+            manager.publish(world, evidence, replica.group);
         }
     }
 
-    /// After all the restarts, resyncs and promotions, each fenced connection tries once more.
+    /// Sends one more write through each fenced connection at the end of the run, to check that the
+    /// fence has survived all restarts, resyncs and promotions.
     pub(crate) fn probe(world: &mut World, evidence: &mut Evidence) {
         for index in 0..evidence.connections.all.len() {
             let connection = &evidence.connections.all[index];
@@ -273,7 +286,7 @@ impl Hosts {
     }
 }
 
-/// Of the volume, while hosts can use it.
+/// Returns the address of the fenced volume, if that volume exists and can be used.
 fn address(evidence: &Evidence) -> Option<VolumeAddress> {
     let volume = evidence.history.volume(evidence.connections.volume?);
     (volume.size > 0 && !volume.deleted).then_some(volume.address)

@@ -1,4 +1,4 @@
-//! A stand-in for the manager, and for the operator's everyday orders.
+//! A simplified manager, which also gives the operator's routine orders.
 
 use std::collections::BTreeSet;
 
@@ -14,75 +14,79 @@ use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::witness::WitnessInput;
 
 use super::mover;
-use crate::agenda::{Agenda, Time, ms};
 use crate::coverage::Mark;
+use crate::event_queue::{EventQueue, Time, ms};
 use crate::evidence::{Evidence, Volume};
-use crate::scenario::{Load, Scenario, Weather};
+use crate::scenario::{FaultProfile, Load, Scenario};
 use crate::trace::trace;
 use crate::world::{Input, World};
 
 pub(crate) struct Manager {
-    agenda: Agenda<Task>,
-    burials: BTreeSet<(WitnessId, GroupId)>,
+    queue: EventQueue<Task>,
+    pending_deletions: BTreeSet<(WitnessId, GroupId)>,
 }
 
 enum Task {
-    /// Send a node the layouts as they are by then.
-    Brief(NodeId),
-    /// Tell a witness to forget a group, as often as it turns out to know it.
-    Bury(WitnessId, GroupId),
-    /// Let the hosts of a site that lost use the group again.
+    /// Send a node the current layouts, and lift any limits on its resyncs and its space.
+    SendLayouts(NodeId),
+    /// Tell a witness to forget a deleted group. This is repeated as long as the witness reports
+    /// it.
+    DeleteAtWitness(WitnessId, GroupId),
+    /// Acknowledge a site's loss, so that its hosts may use a group with manual resume again.
     Acknowledge(GroupId),
     /// Create, grow or delete a volume, or have a group verified or deleted.
-    Chore,
-    /// Move copies about, or at the end of the storm put them all back.
+    AdminOp,
+    /// Change where the replicas are placed. After the fault window, restore every placement.
     Move,
-    /// Tell a gateway where the copies are by then.
-    Direct(GatewayId),
+    /// Send a gateway the current placements.
+    SendRoutes(GatewayId),
 }
 
 impl Manager {
     pub(crate) fn new(scenario: &Scenario) -> Manager {
-        let mut agenda = Agenda::default();
-        if scenario.is_stormy() {
-            agenda.add(ms(2500), Task::Chore);
+        let mut queue = EventQueue::default();
+        if scenario.has_random_faults() {
+            queue.add(ms(2500), Task::AdminOp);
         }
         if scenario.moves {
-            agenda.add(ms(3000), Task::Move);
+            queue.add(ms(3000), Task::Move);
         }
-        Manager { agenda, burials: BTreeSet::new() }
+        Manager { queue, pending_deletions: BTreeSet::new() }
     }
 
     pub(crate) fn next_at(&self) -> Time {
-        self.agenda.next_at()
+        self.queue.next_at()
     }
 
     pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) {
-        match self.agenda.pop() {
-            Some(Task::Brief(node)) => {
+        match self.queue.pop() {
+            Some(Task::SendLayouts(node)) => {
                 evidence.full.end(node, world.now);
                 for input in [
                     NodeInput::ResyncLimit(ResyncLimit::default()),
                     NodeInput::FreeSpace(u64::MAX),
                     NodeInput::Full(false),
                 ] {
-                    world.tell(Peer::Node(node), Input::Node(input));
+                    world.send_input(Peer::Node(node), Input::Node(input));
                 }
                 for layout in &evidence.layouts {
-                    world.tell(Peer::Node(node), Input::Node(NodeInput::Layout(layout.clone())));
+                    world.send_input(
+                        Peer::Node(node),
+                        Input::Node(NodeInput::Layout(layout.clone())),
+                    );
                     send_bad_orders(world, node, layout);
                 }
                 for group in evidence.deleted_groups() {
                     let volumes = evidence.history.volumes.iter().map(|volume| volume.address);
                     let deleted = volumes.filter(|it| it.group == group).map(|it| it.volume);
                     let order = NodeInput::DeleteGroup(group, deleted.collect());
-                    world.tell(Peer::Node(node), Input::Node(order));
+                    world.send_input(Peer::Node(node), Input::Node(order));
                 }
             }
-            Some(Task::Bury(witness, group)) => {
-                self.burials.remove(&(witness, group));
+            Some(Task::DeleteAtWitness(witness, group)) => {
+                self.pending_deletions.remove(&(witness, group));
                 let order = WitnessInput::DeleteGroup(group);
-                world.tell(Peer::Witness(witness), Input::Witness(order));
+                world.send_input(Peer::Witness(witness), Input::Witness(order));
             }
             Some(Task::Acknowledge(group)) if !evidence.is_deleted(group) => {
                 let losses = evidence.membership(group).newest().losses;
@@ -92,43 +96,43 @@ impl Manager {
                     self.publish(world, evidence, group);
                 }
             }
-            Some(Task::Chore) if world.now < evidence.scenario.storm.end => {
-                self.agenda.add(world.now + world.rng.within(ms(100)..=ms(7000)), Task::Chore);
-                self.chore(world, evidence);
+            Some(Task::AdminOp) if world.now < evidence.scenario.fault_window.end => {
+                self.queue.add(world.now + world.rng.within(ms(100)..=ms(7000)), Task::AdminOp);
+                self.admin_op(world, evidence);
             }
-            Some(Task::Move) => self.move_copies(world, evidence),
-            Some(Task::Direct(gateway)) => direct(world, evidence, gateway),
-            Some(Task::Chore | Task::Acknowledge(_)) | None => {}
+            Some(Task::Move) => self.move_replicas(world, evidence),
+            Some(Task::SendRoutes(gateway)) => send_routes(world, evidence, gateway),
+            Some(Task::AdminOp | Task::Acknowledge(_)) | None => {}
         }
     }
 
     pub(crate) fn on_start(&mut self, world: &mut World, evidence: &Evidence, peer: Peer) {
         match peer {
-            Peer::Node(node) => self.brief_soon(world, evidence, node),
-            Peer::Gateway(gateway) => direct(world, evidence, gateway),
+            Peer::Node(node) => self.send_layouts_soon(world, evidence, node),
+            Peer::Gateway(gateway) => send_routes(world, evidence, gateway),
             Peer::Witness(_) => {}
         }
     }
 
-    pub(crate) fn on_copy(
+    pub(crate) fn on_replica_status(
         &mut self,
         world: &mut World,
         evidence: &mut Evidence,
-        copy: &ReplicaStatus,
+        replica: &ReplicaStatus,
     ) {
-        for (volume, size) in &copy.volumes {
+        for (volume, size) in &replica.volumes {
             evidence.history.grow(*volume, *size);
         }
-        let group = copy.group;
+        let group = replica.group;
         let has_config =
-            |node| evidence.copy(group, node).is_some_and(|copy| copy.config.is_some());
+            |node| evidence.replica(group, node).is_some_and(|replica| replica.config.is_some());
         let layout = evidence.layout(group);
         if !layout.founded && layout.placements.iter().all(|placement| has_config(placement.node)) {
-            self.found(world, evidence, group);
+            self.create_group(world, evidence, group);
         }
     }
 
-    /// Deletes the volumes of those `shards` that have lost the disk of every copy.
+    /// Deletes the volumes of those `shards` that have lost the disk of every replica.
     pub(crate) fn give_up_lost_shards(
         &mut self,
         world: &mut World,
@@ -137,10 +141,11 @@ impl Manager {
         shards: &[ShardIndex],
     ) {
         // Random faults always leave an image of each shard.
-        let is_scripted = matches!(evidence.scenario.weather, Weather::Scripted(_));
+        let is_scripted = matches!(evidence.scenario.profile, FaultProfile::Scripted(_));
         for shard in shards {
             let layout = &mut evidence.layouts[group.0 as usize];
-            let is_lost = |placement: Placement| evidence.harmed.contains(&(placement.node, group));
+            let is_lost =
+                |placement: Placement| evidence.damaged.contains(&(placement.node, group));
             if is_scripted && layout.placements_in(*shard).all(is_lost) {
                 for volume in layout.volumes.extract_if(.., |volume| volume.shard == *shard) {
                     layout.deleted_volumes.push(volume.id);
@@ -161,15 +166,21 @@ impl Manager {
             && acknowledged != evidence.membership(group).newest().losses
         {
             let delay = world.rng.within(ms(100)..=ms(6000));
-            self.agenda.add(world.now + delay, Task::Acknowledge(group));
+            self.queue.add(world.now + delay, Task::Acknowledge(group));
         }
     }
 
-    /// A witness still knows a group that has been deleted.
-    pub(crate) fn on_ghost(&mut self, world: &mut World, witness: WitnessId, group: GroupId) {
-        if self.burials.insert((witness, group)) {
+    /// Handles a witness's report of a group that has been deleted, by scheduling its deletion
+    /// there.
+    pub(crate) fn on_deleted_group_report(
+        &mut self,
+        world: &mut World,
+        witness: WitnessId,
+        group: GroupId,
+    ) {
+        if self.pending_deletions.insert((witness, group)) {
             let delay = world.rng.spread(ms(5)..=ms(1000));
-            self.agenda.add(world.now + delay, Task::Bury(witness, group));
+            self.queue.add(world.now + delay, Task::DeleteAtWitness(witness, group));
         }
     }
 
@@ -178,7 +189,7 @@ impl Manager {
         self.publish(world, evidence, group);
     }
 
-    fn found(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
+    fn create_group(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
         let layout = &mut evidence.layouts[group.0 as usize];
         layout.founded = true;
         let shards =
@@ -202,43 +213,49 @@ impl Manager {
         self.publish(world, evidence, group);
     }
 
-    fn move_copies(&mut self, world: &mut World, evidence: &mut Evidence) {
-        let calm = world.now >= evidence.scenario.storm.end;
+    fn move_replicas(&mut self, world: &mut World, evidence: &mut Evidence) {
+        let faults_ended = world.now >= evidence.scenario.fault_window.end;
         for group in evidence.groups() {
             let index = group.0 as usize;
             let (layout, possible) =
                 (&mut evidence.layouts[index], &evidence.scenario.placements[index]);
             if !layout.founded {
                 continue;
-            } else if calm {
-                mover::want(layout, possible.clone());
-            } else if !mover::tidy(layout, evidence.memberships[index].newest()) {
+            } else if faults_ended {
+                mover::set_target(layout, possible.clone());
+            } else if !mover::drop_vacated(layout, evidence.memberships[index].newest()) {
                 mover::rearrange(&mut world.rng, layout, possible);
             }
             self.publish(world, evidence, group);
         }
         for gateway in world.topology.gateways() {
-            self.agenda.add(world.now + world.rng.spread(ms(5)..=ms(1000)), Task::Direct(gateway));
+            self.queue
+                .add(world.now + world.rng.spread(ms(5)..=ms(1000)), Task::SendRoutes(gateway));
         }
-        if !calm || evidence.layouts.iter().any(|layout| !layout.founded) {
-            self.agenda.add(world.now + world.rng.spread(ms(100)..=ms(5000)), Task::Move);
+        if !faults_ended || evidence.layouts.iter().any(|layout| !layout.founded) {
+            self.queue.add(world.now + world.rng.spread(ms(100)..=ms(5000)), Task::Move);
         }
     }
 
-    fn chore(&mut self, world: &mut World, evidence: &mut Evidence) {
+    fn admin_op(&mut self, world: &mut World, evidence: &mut Evidence) {
         let rng = &mut world.rng;
         if evidence.layouts.len() > 1 && rng.chance(0.04) {
             trace!(world, "manager", "the last group is deleted");
             world.coverage.count(Mark::new("manager", "GroupDeleted"));
             evidence.delete_last_group();
-            return world.topology.nodes().for_each(|node| self.brief_soon(world, evidence, node));
+            return world
+                .topology
+                .nodes()
+                .for_each(|node| self.send_layouts_soon(world, evidence, node));
         }
         let founded = evidence.layouts.iter_mut().filter(|layout| layout.founded);
         let Some(layout) = rng.pick(founded) else { return };
         let (group, count) = (layout.group, layout.volumes.len());
         let (index, sectors) = (rng.within(0..=count - 1), rng.within(16..=64));
         match rng.within(0..=4) {
-            4 if evidence.scenario.is_stormy() => return self.hinder_resync(world, evidence),
+            4 if evidence.scenario.has_random_faults() => {
+                return self.obstruct_resync(world, evidence);
+            }
             0 if count < 4 => {
                 let shard =
                     rng.one_of(&evidence.memberships[group.0 as usize].newest().members).shard;
@@ -255,8 +272,9 @@ impl Manager {
         self.publish(world, evidence, group);
     }
 
-    /// Pauses or caps a node's resyncs, or leaves it short of space or full, until it is next briefed.
-    fn hinder_resync(&mut self, world: &mut World, evidence: &mut Evidence) {
+    /// Pauses or caps a node's resyncs, or tells the node that it is short of space or full. The
+    /// next [`Task::SendLayouts`] undoes this.
+    fn obstruct_resync(&mut self, world: &mut World, evidence: &mut Evidence) {
         let nodes = world.topology.nodes();
         let Some(node) = world.rng.pick(nodes) else { return };
         let limit = |paused, bytes_per_second| ResyncLimit { paused, bytes_per_second };
@@ -264,13 +282,24 @@ impl Manager {
             0 => NodeInput::ResyncLimit(limit(true, None)),
             1 => NodeInput::ResyncLimit(limit(false, Some(world.rng.within(4096..=1 << 20)))),
             2 => NodeInput::FreeSpace(world.rng.within(0..=8 * BLOCK)),
-            _ => {
-                evidence.full.begin(node, world.now);
-                NodeInput::Full(true)
-            }
+            _ => NodeInput::Full(true),
         };
-        world.tell(Peer::Node(node), Input::Node(input));
-        self.agenda.add(world.now + world.rng.within(ms(100)..=ms(6000)), Task::Brief(node));
+        self.obstruct(world, evidence, node, input);
+    }
+
+    /// Gives a node `input`, and takes it back within seconds, even if the faults have ended by then.
+    pub(crate) fn obstruct(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        node: NodeId,
+        input: NodeInput,
+    ) {
+        if matches!(input, NodeInput::Full(true)) {
+            evidence.full.begin(node, world.now);
+        }
+        world.send_input(Peer::Node(node), Input::Node(input));
+        self.queue.add(world.now + world.rng.within(ms(100)..=ms(6000)), Task::SendLayouts(node));
     }
 
     pub(super) fn publish(&mut self, world: &mut World, evidence: &mut Evidence, group: GroupId) {
@@ -278,16 +307,17 @@ impl Manager {
         layout.revision += 1;
         trace!(world, "manager", "{layout:?}");
         for node in world.topology.nodes() {
-            self.brief_soon(world, evidence, node);
+            self.send_layouts_soon(world, evidence, node);
         }
     }
 
-    /// In a storm the manager is sometimes out of reach for seconds.
-    fn brief_soon(&mut self, world: &mut World, evidence: &Evidence, node: NodeId) {
-        let out_of_reach = evidence.scenario.is_stormy() && world.rng.chance(0.1);
+    /// Schedules the sending of layouts to a node. Under random faults the delay is sometimes
+    /// several seconds, as if the manager were unreachable.
+    fn send_layouts_soon(&mut self, world: &mut World, evidence: &Evidence, node: NodeId) {
+        let out_of_reach = evidence.scenario.has_random_faults() && world.rng.chance(0.1);
         let delay =
             world.rng.spread(if out_of_reach { ms(500)..=ms(4000) } else { ms(5)..=ms(100) });
-        self.agenda.add(world.now + delay, Task::Brief(node));
+        self.queue.add(world.now + delay, Task::SendLayouts(node));
     }
 }
 
@@ -300,17 +330,17 @@ fn send_bad_orders(world: &mut World, node: NodeId, layout: &Layout) {
         NodeInput::Layout(both_wanted_and_deleted),
         NodeInput::DeleteGroup(layout.group, Vec::new()),
     ] {
-        world.tell(Peer::Node(node), Input::Node(order));
+        world.send_input(Peer::Node(node), Input::Node(order));
     }
 }
 
-fn direct(world: &mut World, evidence: &Evidence, gateway: GatewayId) {
+fn send_routes(world: &mut World, evidence: &Evidence, gateway: GatewayId) {
     for layout in &evidence.layouts {
         let placements = GatewayInput::Placements(
             layout.group,
             [&layout.placements[..], &layout.vacating].concat(),
         );
-        world.tell(Peer::Gateway(gateway), Input::Gateway(placements));
+        world.send_input(Peer::Gateway(gateway), Input::Gateway(placements));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Those who use the deployment.
+//! The simulated users of the deployment: clients, hosts that are fenced, and the manager.
 
 mod clients;
 mod hosts;

@@ -1,7 +1,7 @@
-//! The manager's changes to where a group's copies are.
+//! The manager's random changes to the placement of a group's replicas.
 //!
-//! Each node has one possible placement in a group. A layout wants some of them, at least one for each
-//! site of each shard that it has, and all of them once the storm is over.
+//! Each node has one possible placement in a group. A layout contains a subset of these, with at
+//! least one in each site for each of its shards. After the fault window it contains all of them.
 
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::Site;
@@ -19,18 +19,18 @@ pub(crate) fn draw_first_placements(rng: &mut Rng, possible: &[Placement]) -> Ve
 pub(super) fn rearrange(rng: &mut Rng, layout: &mut Layout, possible: &[Placement]) {
     match rng.chance(0.25) {
         true => layout.prefer = rng.one_of(&Site::BOTH),
-        false => want(layout, draw_placements(rng, possible)),
+        false => set_target(layout, draw_placements(rng, possible)),
     }
 }
 
-pub(super) fn want(layout: &mut Layout, placements: Vec<Placement>) {
+pub(super) fn set_target(layout: &mut Layout, placements: Vec<Placement>) {
     layout.vacating.append(&mut layout.placements);
     layout.vacating.retain(|placement| !placements.contains(placement));
     layout.placements = placements;
 }
 
-/// Forgets the vacated placements that the group has no more use for. Says whether there were any.
-pub(super) fn tidy(layout: &mut Layout, config: &Config) -> bool {
+/// Removes the vacated placements that the group no longer needs. Returns whether there were any.
+pub(super) fn drop_vacated(layout: &mut Layout, config: &Config) -> bool {
     let before = layout.vacating.len();
     layout.vacating.retain(|placement| {
         config.has(placement.node)

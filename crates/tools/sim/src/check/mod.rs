@@ -1,4 +1,8 @@
-//! One checker for each promise. They know the promises and the [`Evidence`], not the protocol.
+//! The checks, with one module for each promise in `docs/promises.md`.
+//!
+//! A check compares the [`Evidence`] with a promise. It does not look inside the protocol, so a bug
+//! in the protocol cannot also hide in the check. A function named `on_X` is called when X happens,
+//! mostly by `checker.rs`, and returns a [`Violation`] if the promise is broken.
 //!
 //! [`Evidence`]: crate::evidence::Evidence
 
@@ -10,13 +14,13 @@ pub(crate) mod p4_write_order;
 pub(crate) mod p5_one_winner;
 pub(crate) mod p6_short_stall;
 pub(crate) mod p7_isolation;
-pub(crate) mod p8_humble_resync;
+pub(crate) mod p8_stale_never_serves;
 pub(crate) mod p9_recovery;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
-    /// The same for every failure of one check, such as `P3 stale read`.
+    /// A label that is the same for every failure of one check, such as `P3 wrong read`.
     pub kind: String,
     pub detail: String,
 }
@@ -34,7 +38,7 @@ macro_rules! require {
 }
 pub(crate) use require;
 
-/// A violation of this kind if there is anything to tell.
+/// Returns a violation of this kind if there is a complaint, and passes otherwise.
 fn unless(kind: &str, complaint: Option<String>) -> Verdict {
     complaint.map_or(Ok(()), |detail| Err(Violation { kind: kind.into(), detail }))
 }

@@ -1,7 +1,11 @@
-//! P10: no write of a host that has been detached or replaced lands, and no other host is fenced.
+//! P10: once a host has been detached or replaced, none of its writes takes effect, and no other
+//! host is fenced.
 //!
-//! It works out from the order of requests and answers alone which connections must be fenced by
-//! now. Their later writes must be refused, and their earlier ones may not land on later writes.
+//! From the order of requests and answers, this module works out which connections must be fenced
+//! by now. A write that such a connection issues later must be refused, and one that it issued
+//! earlier must not overwrite a write issued after the fence. A connection is fenced by the
+//! operator's detachment, by a takeover of an exclusive volume through another gateway, or because
+//! it is a fenced host's reconnection.
 
 use twinsite_protocol::gateway::Outcome;
 use twinsite_protocol::types::fence::{Access, Fenced};
@@ -9,38 +13,45 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require};
-use crate::agenda::{NEVER, Time};
 use crate::coverage::Mark;
+use crate::event_queue::{NEVER, Time};
 use crate::evidence::sector::{self, Value};
 use crate::evidence::{Cause, Connection, Connections, Evidence, Fence, Request};
 use crate::trace::trace;
 use crate::world::World;
 
-/// What a serving copy reports is what the operator's commands wait for.
-pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) {
-    let is_current = copy.config.as_ref() == Some(evidence.membership(copy.group).newest());
+/// Takes note of the fence policy that a serving replica reports. The operator's commands return
+/// once a serving replica reports their policy, so the policy must be enforced from this moment.
+pub(crate) fn on_replica_status(
+    world: &mut World,
+    evidence: &mut Evidence,
+    replica: &ReplicaStatus,
+) {
+    let is_current = replica.config.as_ref() == Some(evidence.membership(replica.group).newest());
     let reported =
-        copy.fences.first().filter(|_| is_current && copy.state == ReplicaState::Serving);
+        replica.fences.first().filter(|_| is_current && replica.state == ReplicaState::Serving);
     let Some(policy) = reported.map(|(_, status)| &status.policy) else { return };
     if policy.access.access() == Access::Exclusive {
         let since = &mut evidence.connections.exclusive_since;
         *since = world.now.min(*since);
     }
     for index in 0..evidence.connections.all.len() {
-        let epoch = evidence.connections.all[index].token.attachment;
-        if let Some(epoch) = epoch.filter(|epoch| policy.revoked.contains(*epoch)) {
-            fence(world, evidence, index, Cause::Detachment(epoch));
+        let attachment = evidence.connections.all[index].token.attachment;
+        if policy.revoked.revokes(attachment) {
+            fence(world, evidence, index, Cause::Detachment(attachment));
         }
     }
 }
 
-/// A session has been opened. It is fenced if its client has lost one that was.
+/// Handles a newly opened session. The session must be fenced if its client is reconnecting after
+/// losing a connection that a takeover had fenced.
 pub(crate) fn on_open(world: &mut World, evidence: &mut Evidence, index: usize) {
     let connections = &evidence.connections;
     let requested = connections.all[index].requested;
     let is_bar = |lost: &Connection| {
         let Some(Fence { since, cause: Cause::Takeover(_) }) = lost.fence else { return false };
-        // One that connected before the takeover has taken its place, and may have closed.
+        // A connection made between the loss and the takeover has already resumed the lost one, and
+        // its client may since have closed it properly.
         let resumes = |it: &Connection| (lost.ended..since).contains(&it.requested);
         lost.has_session()
             && !lost.by_client
@@ -82,8 +93,9 @@ fn fence_before(evidence: &Evidence, write: &Request) -> Option<Fence> {
     evidence.connections.of_write(write.tag)?.fence.filter(|fence| fence.since < write.issued)
 }
 
-/// An acknowledged write has fenced the other gateways' earlier writers, and their sessionless
-/// connections. It has also fenced their older sessions, unless it may be a reconnection.
+/// Records the fences that follow from an acknowledged write to an exclusive volume. The write has
+/// fenced the earlier writers at other gateways, and their connections that have no session. It has
+/// also fenced their older sessions, unless the writer may be a reconnection.
 fn take_over(world: &mut World, evidence: &mut Evidence, index: usize, write: &Request) {
     let writer = &mut evidence.connections.all[index];
     writer.became_writer = writer.became_writer.min(world.now);
@@ -97,7 +109,8 @@ fn take_over(world: &mut World, evidence: &mut Evidence, index: usize, write: &R
             && (other.became_writer < write.issued || !other.has_session() || is_older(other))
     };
     let replaced = (0..connections.all.len()).filter(|it| is_replaced(&connections.all[*it]));
-    // The lead reports before it answers. Two histories may count their takeovers differently.
+    // The site leader reports a takeover before it answers the write, so the layout has its number.
+    // After a promotion the number is unreliable, because timelines count takeovers differently.
     let heard = evidence.layout(group).fences[0].1.takeover.as_ref().map(|last| last.number);
     let heard = heard.filter(|_| evidence.membership(group).timeline_began().is_zero());
     for other in Vec::from_iter(replaced) {
@@ -105,7 +118,8 @@ fn take_over(world: &mut World, evidence: &mut Evidence, index: usize, write: &R
     }
 }
 
-/// Whether it has a session that cannot have taken the place of a lost one, and so was the newest.
+/// Whether the connection has a session that certainly does not resume a lost one. Such a session
+/// ranked as the newest when it was opened.
 fn is_fresh(connections: &Connections, index: usize) -> bool {
     let new = &connections.all[index];
     let was_not_lost = |sibling: &Connection| {
@@ -130,7 +144,8 @@ fn set_fence(evidence: &mut Evidence, index: usize, fence: Option<Fence>) {
     }
 }
 
-/// A fence holds if the promoted copies were in sync when it was made, or have it in their layout.
+/// Drops the fences that a promotion may have lost. A fence must survive if it was made before the
+/// promoted replicas dropped out, at `split`, or if all of those replicas have it in their layout.
 pub(crate) fn on_promotion(
     world: &mut World,
     evidence: &mut Evidence,
@@ -144,11 +159,12 @@ pub(crate) fn on_promotion(
     if (address.group, address.shard) != (group, shard) {
         return;
     }
-    let policies =
-        Vec::from_iter(candidates.map(|node| world.salvage(node).wanted_fences(group, volume)));
+    let policies = Vec::from_iter(
+        candidates.map(|node| world.offline_read(node).wanted_fences(group, volume)),
+    );
     let is_in_layout = |cause| {
         policies.iter().all(|policy| match cause {
-            Cause::Detachment(epoch) => policy.revoked.contains(epoch),
+            Cause::Detachment(attachment) => policy.revoked.revokes(attachment),
             Cause::Takeover(Some(number)) => {
                 policy.takeover.as_ref().is_some_and(|last| last.number >= number)
             }
@@ -169,13 +185,14 @@ pub(crate) fn on_promotion(
     }
 }
 
-/// A write is refused only for a reason.
+/// Checks that a write which was refused as fenced could have been fenced: its attachment was
+/// revoked, or a host at another gateway may have taken over.
 pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -> Verdict {
     let connections = &evidence.connections;
     let possible = connections.writes.get(&write.tag).is_some_and(|&index| {
         let connection = &connections.all[index];
         if fenced == Fenced::Detached {
-            return connection.token.attachment.is_some_and(|it| connections.revoked.contains(it));
+            return connections.revoked.revokes(connection.token.attachment);
         }
         let promoted = !evidence.membership(write.address.group).timeline_began().is_zero();
         let is_fresh =
@@ -190,7 +207,7 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
     Ok(())
 }
 
-/// Whether a connection is certainly older than `new`, or has taken the place of one that was.
+/// Whether the connection at `index` is certainly older than `new`, or resumes one that was.
 fn ranks_below(connections: &Connections, index: usize, new: &Connection) -> bool {
     let is_older = |it: &Connection| !it.has_session() || it.opened < new.requested;
     let connection = &connections.all[index];

@@ -1,9 +1,13 @@
-//! P1: an acknowledged write is on durable storage at both sites, or at the one arbitrated survivor.
+//! P1: an acknowledged write is on durable storage at both sites, or at the one site that
+//! arbitration chose.
+//!
+//! The check recovers a copy of each member's disk as it would be after a power loss, and looks
+//! for every acknowledged write on it.
 
 use twinsite_protocol::types::ids::{GroupId, ShardIndex};
 
 use super::{Verdict, unless};
-use crate::agenda::NEVER;
+use crate::event_queue::NEVER;
 use crate::evidence::{Evidence, Image, Request};
 use crate::world::World;
 
@@ -15,7 +19,8 @@ pub(crate) fn on_acknowledgement(
     check_shard(world, evidence, write.address.group, write.address.shard)
 }
 
-/// The image of a node that has stopped. It may have a gap only if the other members' disks have none.
+/// Checks the image of a node that has stopped. The image may lack a write only if the node was
+/// omitted and the other members' disks are complete.
 pub(crate) fn on_image(world: &mut World, evidence: &Evidence, image: &Image) -> Verdict {
     is_complete(evidence, image).or_else(|violation| {
         let config = evidence.membership(image.group).newest();
@@ -26,8 +31,8 @@ pub(crate) fn on_image(world: &mut World, evidence: &Evidence, image: &Image) ->
     })
 }
 
-/// Were every member to lose power now, each would have every acknowledged write. One omitted member
-/// may lack some, which leaves them at both sites.
+/// Checks that each member of the shard would have every acknowledged write if it lost power now.
+/// One omitted member may lack some, because both sites then still have them.
 fn check_shard(
     world: &mut World,
     evidence: &Evidence,
@@ -46,10 +51,11 @@ fn check_shard(
     Ok(())
 }
 
-/// A member's disk holds everything that was ever acknowledged or read.
+/// Checks that a member's disk holds everything that was ever acknowledged or read.
 ///
-/// A new member has it in its staged layer, which joins its image when it hears of its admission.
-/// That must be before any later write is acknowledged.
+/// A new member has that data in its staged layer, which becomes part of its image when it learns
+/// of its admission. It must do so before any later write is acknowledged, so the check applies
+/// only once there is such a write.
 fn is_complete(evidence: &Evidence, image: &Image) -> Verdict {
     let (group, placement) = (image.group, image.placement);
     let Some(admitted) = evidence.membership(group).member_since(placement.node) else {
@@ -60,7 +66,7 @@ fn is_complete(evidence: &Evidence, image: &Image) -> Verdict {
             && write.issued > admitted
             && write.acknowledged_before(NEVER)
     });
-    if !relied_on || evidence.harmed.contains(&(placement.node, group)) {
+    if !relied_on || evidence.damaged.contains(&(placement.node, group)) {
         return Ok(());
     }
     unless("P1 a member lacks an acknowledged write", image.gap(&evidence.history, NEVER))

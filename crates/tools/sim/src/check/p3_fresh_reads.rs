@@ -1,10 +1,13 @@
 //! P3: each sector is one linearizable register, whichever site it is read from.
+//!
+//! This module checks the shape of each answer, and passes the values that were read to the
+//! sectors' registers in `evidence/register.rs`, which hold the rules.
 
 use twinsite_protocol::gateway::Outcome;
 use twinsite_protocol::types::extent::{Content, Piece};
 
 use super::{Verdict, require, unless};
-use crate::agenda::Time;
+use crate::event_queue::Time;
 use crate::evidence::{Evidence, Request, Verb, sector};
 
 pub(crate) fn on_outcome(
@@ -26,7 +29,7 @@ pub(crate) fn on_outcome(
             );
             pieces.iter().try_for_each(|piece| observe(evidence, request, piece, now))
         }
-        // To call a range a hole is to say that it reads as zeros.
+        // Reporting a range as a hole is equivalent to reading zeros from it.
         (Verb::Map, Outcome::Map(runs)) => {
             let mut offset = request.extent.offset;
             for run in runs {
@@ -48,7 +51,7 @@ pub(crate) fn on_outcome(
 }
 
 fn observe(evidence: &mut Evidence, read: &Request, piece: &Piece, now: Time) -> Verdict {
-    // It was under way at a promotion, so it may have seen either history.
+    // A read that was under way at a promotion may have seen either timeline, so it is not checked.
     if read.issued < evidence.membership(read.address.group).timeline_began() {
         return Ok(());
     }

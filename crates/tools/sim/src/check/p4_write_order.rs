@@ -1,21 +1,25 @@
-//! P4: if B was issued after A was acknowledged, no copy of the group holds B without A.
+//! P4: if B was issued after A was acknowledged, no replica of the group holds B without A.
 
 use super::{Verdict, unless};
-use crate::evidence::{Evidence, History, Image, Inquest};
+use crate::evidence::{Evidence, History, Image, PromotionCheck};
 
-/// Any copy, member or not, and however its resync was cut short.
+/// Checks the order of the writes in one replica. The promise holds whether or not the replica is a
+/// member, and wherever its resync was interrupted.
 pub(crate) fn on_image(evidence: &Evidence, image: &Image) -> Verdict {
-    if evidence.harmed.contains(&(image.placement.node, image.group)) {
+    if evidence.damaged.contains(&(image.placement.node, image.group)) {
         return Ok(());
     }
     unless("P4 a copy is out of order", gap(&evidence.history, std::slice::from_ref(image)))
 }
 
-/// The copies that a promotion chose are one image of the whole group, unless the operator has
-/// accepted that they left at different times.
-pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
-    let together = if inquest.left_early { 1 } else { inquest.images.len() };
-    let gap = inquest.images.chunks(together).find_map(|images| gap(&inquest.history, images));
+/// Checks that the promoted replicas together form one ordered image of the group. If the operator
+/// has accepted that they dropped out at different times, each is checked alone.
+pub(crate) fn on_promotion(promotion_check: &PromotionCheck) -> Verdict {
+    let together = if promotion_check.left_early { 1 } else { promotion_check.images.len() };
+    let gap = promotion_check
+        .images
+        .chunks(together)
+        .find_map(|images| gap(&promotion_check.history, images));
     unless("P4 a promoted site is out of order", gap)
 }
 

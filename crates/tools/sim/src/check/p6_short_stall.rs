@@ -1,4 +1,5 @@
-//! P6: every request is answered within 10 seconds, and one clean fault stalls the winner for 2.
+//! P6: every request is answered within 10 seconds, and one clean fault stalls the winning site for
+//! at most 2 seconds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,19 +9,20 @@ use twinsite_protocol::types::ids::{GatewayId, GroupId, Site};
 use twinsite_protocol::types::layout::WhenStale;
 
 use super::{Verdict, require};
-use crate::agenda::{NEVER, Time, ms};
+use crate::event_queue::{NEVER, Time, ms};
 use crate::evidence::{Evidence, Request};
-use crate::scenario::{Fault, Weather};
+use crate::scenario::{Fault, FaultProfile};
 use crate::script::Demand;
 
 const ANSWER_TIME: Duration = ms(10_000);
 const CLEAN_STALL: Duration = ms(2000);
 
-/// When each gateway last woke from a pause, since nobody can answer in their sleep.
+/// The time at which each gateway last resumed from a pause. A paused gateway cannot answer, so its
+/// requests are timed from then.
 #[derive(Default)]
-pub(crate) struct Stopwatch(BTreeMap<GatewayId, Time>);
+pub(crate) struct ResumeTimes(BTreeMap<GatewayId, Time>);
 
-impl Stopwatch {
+impl ResumeTimes {
     pub(crate) fn pause(&mut self, gateway: GatewayId) {
         self.0.insert(gateway, NEVER);
     }
@@ -41,7 +43,8 @@ impl Stopwatch {
     }
 }
 
-/// A full disk refuses only data. A trim must work, since it is how a host makes room.
+/// Checks that a full disk refuses only requests that carry data. A trim must succeed, since that
+/// is how a host frees space.
 pub(crate) fn on_failure(request: &Request, failure: Failure) -> Verdict {
     require!(
         failure != Failure::NoSpace || request.has_payload,
@@ -51,15 +54,16 @@ pub(crate) fn on_failure(request: &Request, failure: Failure) -> Verdict {
     Ok(())
 }
 
-/// Judges the runs whose faults were mild.
+/// Checks the stalls and errors of a run whose faults were clean, benign or scripted. Random faults
+/// carry no promise of service.
 pub(crate) fn at_end(evidence: &Evidence) -> Verdict {
-    evidence.groups().try_for_each(|group| match &evidence.scenario.weather {
-        Weather::Clean(fault) => after_clean_fault(evidence, group, *fault),
-        Weather::Benign(fault) => after_benign_faults(evidence, group, *fault),
-        Weather::Scripted(script) => {
+    evidence.groups().try_for_each(|group| match &evidence.scenario.profile {
+        FaultProfile::Clean(fault) => after_clean_fault(evidence, group, *fault),
+        FaultProfile::Benign(fault) => after_benign_faults(evidence, group, *fault),
+        FaultProfile::Scripted(script) => {
             script.demands.iter().try_for_each(|it| meets(evidence, group, it))
         }
-        Weather::Stormy { .. } => Ok(()),
+        FaultProfile::Random { .. } => Ok(()),
     })
 }
 
@@ -88,6 +92,7 @@ fn meets(evidence: &Evidence, group: GroupId, demand: &Demand) -> Verdict {
                 .any(|(it, waited, succeeded)| it.is_write() && succeeded && waited < ms(2000));
             require!(is_served, "P6 neither site served", "during {during:.3?}");
         }
+        Demand::RotIsRepaired => {}
         Demand::AllMembers(at) => {
             let config = evidence.membership(group).since(*at).next();
             require!(
@@ -113,15 +118,16 @@ fn after_clean_fault(evidence: &Evidence, group: GroupId, fault: Fault) -> Verdi
         "P6 the preferred site lost a clean cut",
         "{group:?}"
     );
-    // After a clean stop even the hosts of a site that is out go on, if they may be forwarded.
+    // After a graceful shutdown, even the hosts of the site that left must be served, if the group
+    // forwards their requests.
     let forwarded =
-        fault == Fault::Departure && evidence.layout(group).when_stale == WhenStale::Forward;
+        fault == Fault::Shutdown && evidence.layout(group).when_stale == WhenStale::Forward;
     for (request, waited, succeeded) in
         answers(evidence, group).filter(|(request, ..)| forwarded || won(request.site()))
     {
         require!(succeeded, "P6 the winner gave an error", "{fault:?}: {request}");
         require!(
-            waited <= if fault == Fault::Departure { CLEAN_STALL / 4 } else { CLEAN_STALL },
+            waited <= if fault == Fault::Shutdown { CLEAN_STALL / 4 } else { CLEAN_STALL },
             "P6 the winner stalled",
             "{fault:?}: {request} took {waited:.3?}"
         );

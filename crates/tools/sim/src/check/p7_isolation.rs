@@ -1,28 +1,31 @@
-//! P7: a site that reaches neither its peer nor the witness refuses writes.
+//! P7: a site that reaches neither the other site nor the witness refuses writes.
 
 use std::time::Duration;
 
 use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::{Verdict, require};
-use crate::agenda::{Time, ms};
+use crate::event_queue::{Time, ms};
 use crate::evidence::Request;
 use crate::topology::site_of;
 use crate::world::{Route, World};
 
-/// No site can know at once that it is alone.
+/// The time that a site is given to notice that it is isolated.
 const GRACE: Duration = ms(1000);
 
-/// Since when each site has been mute, and since when deaf. A site that is each in turn can still
-/// pass messages along, so the two are timed apart.
+/// For each site, the time since when it has been unable to send, and the time since when it has
+/// been unable to receive. A site that alternates between the two can still exchange messages, so
+/// they are timed separately.
 #[derive(Default)]
 pub(crate) struct Isolation([[Option<Time>; 2]; 2]);
 
 impl Isolation {
-    /// To be called after every change to the network, and every start or stop.
-    pub(crate) fn survey(&mut self, world: &World) {
+    /// Updates which sites are isolated. It must be called after every change to the network, and
+    /// whenever a process starts or stops.
+    pub(crate) fn on_network_change(&mut self, world: &World) {
         for site in Site::BOTH {
-            let to_the_living = || ways_out(world, site).filter(|route| world.is_up(route.to));
+            let to_the_living =
+                || outbound_routes(world, site).filter(|route| world.is_up(route.to));
             let mute = to_the_living().all(|route| world.is_cut(route));
             let deaf = to_the_living().all(|route| world.is_cut(route.back()));
             for (since, alone) in self.0[site.index()].iter_mut().zip([mute, deaf]) {
@@ -33,11 +36,12 @@ impl Isolation {
 
     pub(crate) fn on_acknowledgement(&self, world: &World, write: &Request) -> Verdict {
         let [mute, deaf] = self.0[write.site().index()];
-        // A cut that heals delivers what it held, even from a sender that has died meanwhile. The
-        // site has then heard the outside up to the moment when that was sent.
+        // When a cut heals it delivers the messages that it held, even if their sender has died
+        // meanwhile. The site therefore counts as having heard from outside until the newest of
+        // them was sent.
         let heard = |route: Route| world.last_delivered(route.back());
-        let deaf =
-            deaf.map(|since| ways_out(world, write.site()).map(heard).fold(since, Time::max));
+        let deaf = deaf
+            .map(|since| outbound_routes(world, write.site()).map(heard).fold(since, Time::max));
         let since = mute.into_iter().chain(deaf).min();
         require!(
             since.is_none_or(|since| write.issued < since + GRACE),
@@ -49,7 +53,7 @@ impl Isolation {
 }
 
 /// The routes from a site to the nodes and witnesses elsewhere.
-fn ways_out(world: &World, site: Site) -> impl Iterator<Item = Route> {
+fn outbound_routes(world: &World, site: Site) -> impl Iterator<Item = Route> {
     let topology = world.topology;
     let others = topology.peers().filter(move |to| site_of(*to) != Some(site));
     let routes_to = move |to| topology.peers_at(Some(site)).map(move |from| Route { from, to });

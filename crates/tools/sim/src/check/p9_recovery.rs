@@ -1,4 +1,8 @@
-//! P9: faults cost time, never answers. Once they stop, everything comes right by itself.
+//! P9: faults cost time, but never cause a wrong answer. Once they stop, the system recovers by
+//! itself.
+//!
+//! During the run, the checks cover journal recovery, admissions, and the truth of each error. At
+//! its end, they require that all replicas are in sync, identical and readable.
 
 use std::collections::BTreeSet;
 
@@ -6,24 +10,28 @@ use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::types::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::types::layout::{Placement, Resume};
-use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::LEASE;
 
 use super::{Verdict, require, unless};
-use crate::agenda::NEVER;
 use crate::coverage::Mark;
+use crate::event_queue::NEVER;
 use crate::evidence::sector::Value;
 use crate::evidence::{Evidence, Image, Request};
+use crate::scenario::FaultProfile;
+use crate::script::Demand;
 use crate::topology::Name;
 use crate::world::{JournalWatch, World};
 
-/// A copy that came back with an old or empty disk has caught up by the time it serves.
+/// Checks that a replica which came back with an old or empty disk has caught up by the time it
+/// serves.
 pub(crate) fn on_return(evidence: &Evidence, image: &Image) -> Verdict {
     unless("P9 a copy serves from an old disk", image.gap(&evidence.history, NEVER))
 }
 
-/// Recovery finds every durable record or reports damage, invents no record, and raises no false
-/// alarm. If it reports damage, its last record is the one that says so.
+/// Checks a node's journal recovery. It must find every durable record or report damage, must
+/// invent no record, and must not report damage to a sound journal. When it reports damage, it
+/// appends one record that says so, which is not counted.
 pub(crate) fn on_recovery(
     node: NodeId,
     before: &JournalWatch,
@@ -41,19 +49,38 @@ pub(crate) fn on_recovery(
         "P9 recovery replayed records of another run",
         "{node} has {kept:?} of {before:?}"
     );
-    require!(!damaged || before.harmed, "P9 a sound journal was called damaged", "{node}");
+    require!(!damaged || before.damaged, "P9 a sound journal was called damaged", "{node}");
     Ok(())
 }
 
-/// Follows admissions, to see that resync spreads no rot.
+/// Tracks admissions, to check that a resync does not spread unreadable sectors.
 #[derive(Default)]
 pub(crate) struct Admissions {
-    /// Copies that were rightly given lost sectors, and may still have them when they next join.
-    scarred: BTreeSet<(GroupId, NodeId)>,
+    /// Replicas that were admitted with lost sectors, and may still have them when they next join.
+    with_lost_sectors: BTreeSet<(GroupId, NodeId)>,
 }
 
 impl Admissions {
-    /// A copy with a sound disk is admitted with no sector lost that an older member can read.
+    /// Records whether a replica that is out has lost sectors. It may have gained some through an
+    /// admission that recovery replayed, which [`Admissions::check`] does not see. It may also have
+    /// been repaired since its last admission.
+    pub(crate) fn on_replica_status(
+        &mut self,
+        world: &mut World,
+        evidence: &Evidence,
+        replica: &ReplicaStatus,
+    ) {
+        let key = (replica.group, replica.placement.node);
+        if replica.state == ReplicaState::Out && !evidence.rot.is_empty() {
+            match is_whole(world, replica) {
+                true => self.with_lost_sectors.remove(&key),
+                false => self.with_lost_sectors.insert(key),
+            };
+        }
+    }
+
+    /// Checks a replica that has just been admitted. Unless its own disk has rotted, it must have
+    /// every sector that an earlier member can read.
     pub(crate) fn check(
         &mut self,
         world: &mut World,
@@ -62,39 +89,41 @@ impl Admissions {
         node: NodeId,
     ) -> Verdict {
         let relevant = !evidence.rot.is_empty() && !evidence.is_deleted(group);
-        let Some(copy) = evidence.copy(group, node).filter(|_| relevant) else { return Ok(()) };
-        let Some(config) = &copy.config else { return Ok(()) };
+        let Some(replica) = evidence.replica(group, node).filter(|_| relevant) else {
+            return Ok(());
+        };
+        let Some(config) = &replica.config else { return Ok(()) };
         let seal = config.admission_of(node);
-        let is_excused = self.scarred.contains(&(group, node))
+        let is_excused = self.with_lost_sectors.contains(&(group, node))
             || evidence.rot.iter().any(|(_, rotten)| *rotten == node);
-        let reigns = evidence.membership(group).reigns.iter().map(|reign| &reign.config);
-        let before = reigns.take_while(|it| it.admission_of(node) != seal).last();
-        let elders: Vec<_> = config
-            .members_of(copy.placement.shard)
+        let configs = evidence.membership(group).configs.iter().map(|active| &active.config);
+        let before = configs.take_while(|it| it.admission_of(node) != seal).last();
+        let priors: Vec<_> = config
+            .members_of(replica.placement.shard)
             .map(|placement| placement.node)
             .filter(|it| before.is_some_and(|before| before.has(*it)))
-            .filter(|it| !evidence.harmed.contains(&(*it, group)))
-            .filter(|it| evidence.copy(group, *it).is_some())
+            .filter(|it| !evidence.damaged.contains(&(*it, group)))
+            .filter(|it| evidence.replica(group, *it).is_some())
             .collect();
-        let is_whole =
-            |&(volume, len): &(_, _)| world.is_readable(node, volume, Extent { offset: 0, len });
-        if copy.volumes.iter().all(is_whole) {
+        if is_whole(world, replica) {
             return Ok(());
         }
-        self.scarred.insert((group, node));
+        self.with_lost_sectors.insert((group, node));
         world.coverage.count(Mark::new("admission", "WithLostSectors"));
-        // One that hears of its admission only after it is out again has missed writes since.
+        // A replica that learns of its admission only after it has been removed again has missed
+        // writes since, so it is not checked.
         if is_excused || config != evidence.membership(group).newest() || !config.has(node) {
             return Ok(());
         }
-        // Its image, unlike its store, has the writes that came with the seal.
+        // The image is read instead of the store, because only the image includes the log entries
+        // that came with the seal.
         let image = evidence.image(world, group, node);
         for (volume, sector, _) in image.sectors().filter(|(.., value)| *value == Value::Lost) {
             let extent = Extent { offset: sector as u64 * SECTOR, len: SECTOR };
-            let elder = elders.iter().find(|elder| world.is_readable(**elder, volume, extent));
+            let prior = priors.iter().find(|prior| world.is_readable(**prior, volume, extent));
             unless(
                 "P9 resync passed rot on",
-                elder.map(|it| {
+                prior.map(|it| {
                     format!("{image} lacks {volume:?} {extent:?}, which {} has", Name::from(*it))
                 }),
             )?;
@@ -103,7 +132,7 @@ impl Admissions {
     }
 }
 
-/// An error must be true.
+/// Checks that the error which a request got has a real cause.
 pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failure) -> Verdict {
     let promoted = !evidence.membership(request.address.group).timeline_began().is_zero();
     let possible = match failure {
@@ -119,8 +148,8 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     Ok(())
 }
 
-/// Whether a member of the request's shard was full while it was open, or so shortly before that
-/// the lead may not have heard otherwise.
+/// Whether a member of the request's shard had a full disk while the request was open, or so
+/// shortly before that the site's leader may not have heard that it had room again.
 fn met_a_full_member(evidence: &Evidence, request: &Request) -> bool {
     let configs =
         evidence.membership(request.address.group).since(request.issued.saturating_sub(2 * LEASE));
@@ -128,8 +157,8 @@ fn met_a_full_member(evidence: &Evidence, request: &Request) -> bool {
     members.any(|placement| evidence.full.seemed_full_since(placement.node, request.issued))
 }
 
-/// A member that is full is sent no more data, once the leases that it gave before have run out.
-/// The write may have gone on without one such member, if that one was omitted.
+/// Checks that a full member is sent no more data, once the leases that it gave earlier have
+/// expired. One full member is excused if it was omitted, since the write then did not go to it.
 pub(crate) fn on_data_written(evidence: &Evidence, request: &Request) -> Verdict {
     let group = request.address.group;
     let membership = evidence.membership(group);
@@ -152,97 +181,126 @@ pub(crate) fn on_data_written(evidence: &Evidence, request: &Request) -> Verdict
     )
 }
 
-/// A comparison raises no false alarms.
-pub(crate) fn on_copy(evidence: &Evidence, copy: &ReplicaStatus) -> Verdict {
-    let verify = copy.verify.unwrap_or_default();
+/// Checks that a verification finds no replicas that differ, and that no damage is reported unless
+/// rot was injected.
+pub(crate) fn on_replica_status(evidence: &Evidence, replica: &ReplicaStatus) -> Verdict {
+    let verify = replica.verify.unwrap_or_default();
     let damage = verify.blocks_repaired
         + verify.blocks_unrepaired
         + verify.blocks_lost
-        + copy.repaired_bytes;
+        + replica.repaired_bytes;
     require!(
         verify.blocks_different == 0 && (damage == 0 || !evidence.rot.is_empty()),
         "P9 verify raised an alarm",
         "{:?} {:?} {verify:?}, repaired {}",
-        copy.group,
-        copy.placement,
-        copy.repaired_bytes
+        replica.group,
+        replica.placement,
+        replica.repaired_bytes
     );
     Ok(())
 }
 
-/// Whether every placement serves, has done all that the manager asked, and no site is held.
+/// Whether every replica serves and has applied the manager's latest layout, and no site waits for
+/// a manual resume.
 pub(crate) fn has_converged(evidence: &Evidence) -> bool {
-    let copies = evidence.copies.iter().flatten().map(|copy| copy.group);
-    let mut known = copies.chain(evidence.verdicts.iter().flatten().map(|status| status.group));
+    let replicas = evidence.replicas.iter().flatten().map(|replica| replica.group);
+    let mut known =
+        replicas.chain(evidence.witness_reports.iter().flatten().map(|status| status.group));
     known.all(|group| !evidence.is_deleted(group))
         && evidence.layouts.iter().all(|layout| {
             let losses = evidence.membership(layout.group).newest().last_unclean_exit;
             let is_held = matches!(layout.resume, Resume::Manual { acknowledged }
             if acknowledged[0] < losses[0] || acknowledged[1] < losses[1]);
-            let obeys = |copy: &ReplicaStatus| {
+            let obeys = |replica: &ReplicaStatus| {
                 let wanted =
-                    layout.volumes.iter().filter(|volume| volume.shard == copy.placement.shard);
-                copy.layout_revision == layout.revision
-                    && wanted.clone().count() == copy.volumes.len()
-                    && wanted.clone().all(|volume| copy.volumes.contains(&(volume.id, volume.size)))
+                    layout.volumes.iter().filter(|volume| volume.shard == replica.placement.shard);
+                replica.layout_revision == layout.revision
+                    && wanted.clone().count() == replica.volumes.len()
+                    && wanted
+                        .clone()
+                        .all(|volume| replica.volumes.contains(&(volume.id, volume.size)))
             };
-            // The manager's last move gives every node its placement back.
+            // The simulated manager's last move places a replica on every node again, so a layout
+            // with fewer placements is not the final one.
             let is_final = layout.placements.len() == evidence.scenario.topology.nodes().count();
             layout.founded
                 && is_final
                 && !is_held
                 && evidence.membership(layout.group).newest().prefer == layout.prefer
                 && evidence.is_in_sync(layout.group)
-                && layout
-                    .placements
-                    .iter()
-                    .all(|placement| evidence.copy(layout.group, placement.node).is_some_and(obeys))
+                && layout.placements.iter().all(|placement| {
+                    evidence.replica(layout.group, placement.node).is_some_and(obeys)
+                })
         })
 }
 
-/// Whether every shard has been compared since the manager last asked.
+/// Checks that no replica lacks a sector that another can read, if the script makes the demand
+/// [`Demand::RotIsRepaired`].
+pub(crate) fn after_convergence(world: &mut World, evidence: &Evidence) -> Verdict {
+    let FaultProfile::Scripted(script) = &evidence.scenario.profile else { return Ok(()) };
+    let volumes = evidence.history.live_volumes();
+    for volume in volumes.filter(|_| script.demands.contains(&Demand::RotIsRepaired)) {
+        let (id, whole) = (volume.address.volume, volume.whole());
+        for offset in (0..whole.len).step_by(SECTOR as usize) {
+            let (nodes, extent) = (world.topology.nodes(), Extent { offset, len: SECTOR });
+            let (have, lack): (Vec<_>, Vec<_>) =
+                nodes.partition(|node| world.is_readable(*node, id, extent));
+            require!(
+                have.is_empty() || lack.is_empty(),
+                "P9 a sector known to be lost was not repaired",
+                "{lack:?} lack {id:?} {extent:?}, which {have:?} have"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Whether every shard has been verified since the manager last asked for that.
 pub(crate) fn is_verified(evidence: &Evidence) -> bool {
     evidence.layouts.iter().all(|layout| {
         let config = evidence.membership(layout.group).newest();
         layout.placements.iter().all(|placement| {
-            let copy = config
+            let replica = config
                 .sequencer(placement.shard)
-                .and_then(|node| evidence.copy(layout.group, node));
-            let verify = copy.and_then(|copy| copy.verify);
+                .and_then(|node| evidence.replica(layout.group, node));
+            let verify = replica.and_then(|replica| replica.verify);
             verify.is_some_and(|verify| verify.request == layout.verify && verify.done)
         })
     })
 }
 
-/// A comparison that began after the last fault has repaired every block that had a good copy.
+/// Checks that a verification which began after the last fault has repaired every block that had a
+/// good replica.
 pub(crate) fn after_verify(evidence: &Evidence) -> Verdict {
-    let unrepaired = |copy: &&ReplicaStatus| copy.verify.is_some_and(|it| it.blocks_unrepaired > 0);
-    let copy = evidence.copies.iter().flatten().find(unrepaired);
+    let unrepaired =
+        |replica: &&ReplicaStatus| replica.verify.is_some_and(|it| it.blocks_unrepaired > 0);
+    let replica = evidence.replicas.iter().flatten().find(unrepaired);
     unless(
         "P9 verify left damage",
-        copy.map(|copy| format!("{:?} {:?}", copy.placement, copy.verify)),
+        replica.map(|replica| format!("{:?} {:?}", replica.placement, replica.verify)),
     )
 }
 
-/// Where each copy stands, for when they have not converged.
+/// Describes the state of each replica, for the message of a run that has not converged.
 pub(crate) fn describe(evidence: &Evidence) -> String {
     let mut words = Vec::new();
     for layout in &evidence.layouts {
         let config = evidence.membership(layout.group).newest();
         words.push(format!("G{} revision {}:", layout.group.0, layout.revision));
         for placement in &layout.placements {
-            let standing = if config.has(placement.node) { "member" } else { "absent" };
-            let copy = evidence.copy(layout.group, placement.node);
-            let state = copy.map_or("no status".into(), |copy| {
-                format!("{:?} r{}", copy.state, copy.layout_revision)
+            let role = if config.has(placement.node) { "member" } else { "absent" };
+            let replica = evidence.replica(layout.group, placement.node);
+            let state = replica.map_or("no status".into(), |replica| {
+                format!("{:?} r{}", replica.state, replica.layout_revision)
             });
-            words.push(format!("{} {standing} {state},", Name(Peer::Node(placement.node))));
+            words.push(format!("{} {role} {state},", Name(Peer::Node(placement.node))));
         }
     }
     words.join(" ")
 }
 
-/// A request made after convergence succeeds.
+/// Checks that a request made after convergence succeeded, unless its data was lost on every
+/// member.
 pub(crate) fn on_probe(evidence: &Evidence, probe: &Request) -> Verdict {
     let result = probe.answer.map(|(_, result)| result);
     let excused =
@@ -255,7 +313,7 @@ pub(crate) fn on_probe(evidence: &Evidence, probe: &Request) -> Verdict {
     Ok(())
 }
 
-/// The copies of each shard are the same, current and whole.
+/// Checks at the end of a run that the replicas of each shard are identical, current and readable.
 pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> Verdict {
     let nodes = world.topology.nodes();
     let images: Vec<Image> = nodes.map(|node| evidence.image(world, group, node)).collect();
@@ -267,8 +325,10 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
             "{image}"
         );
         for twin in images.iter().filter(|twin| twin.placement.shard == image.placement.shard) {
-            // The recovery that takes an image may write again what its node has lost for good.
-            let forgiven = evidence.calamity.is_some() && may_have_lost_data(evidence, group);
+            // Taking an image replays the journal, which may rewrite a sector that the running node
+            // has lost for good. So one image may have a sector that is lost in the other.
+            let forgiven =
+                evidence.multi_disk_loss.is_some() && may_have_lost_data(evidence, group);
             let difference = image.sectors().zip(twin.sectors()).find(|(one, other)| {
                 one != other && !(forgiven && [one.2, other.2].contains(&Value::Lost))
             });
@@ -282,23 +342,27 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
     Ok(())
 }
 
-/// Whether a node runs, has a copy of every group, and can read all their volumes from its own store.
+/// Whether a node runs, has a replica of every group, and can read all their volumes from its own
+/// store.
 pub(crate) fn is_readable(world: &mut World, evidence: &Evidence, node: NodeId) -> bool {
-    evidence.groups().all(|group| {
-        evidence.copy(group, node).is_some_and(|copy| {
-            let mut volumes = copy.volumes.iter();
-            volumes.all(|&(volume, len)| world.is_readable(node, volume, Extent { offset: 0, len }))
-        })
-    })
+    evidence
+        .groups()
+        .all(|group| evidence.replica(group, node).is_some_and(|it| is_whole(world, it)))
 }
 
-/// A deleted volume, or one of a deleted group, takes no space anywhere.
+/// Whether a replica can read all of its volumes from its own store.
+fn is_whole(world: &mut World, replica: &ReplicaStatus) -> bool {
+    let (node, mut volumes) = (replica.placement.node, replica.volumes.iter());
+    volumes.all(|&(volume, len)| world.is_readable(node, volume, Extent { offset: 0, len }))
+}
+
+/// Checks that no node still stores data of a deleted volume, or of a deleted group's volumes.
 pub(crate) fn after_deletions(world: &mut World, evidence: &Evidence) -> Verdict {
     let deleted = || evidence.history.volumes.iter().filter(|volume| volume.deleted);
     for node in world.topology.nodes().filter(|_| deleted().next().is_some()) {
-        let mut salvage = world.salvage(node);
+        let mut offline_read = world.offline_read(node);
         for volume in deleted().map(|volume| volume.address.volume) {
-            let pieces = salvage.read(volume, Extent { offset: 0, len: VOLUME_SIZE_MAX });
+            let pieces = offline_read.read(volume, Extent { offset: 0, len: VOLUME_SIZE_MAX });
             require!(
                 pieces.iter().all(|piece| matches!(piece.content, Content::Zero(_))),
                 "P9 a deleted volume takes space",
@@ -310,11 +374,18 @@ pub(crate) fn after_deletions(world: &mut World, evidence: &Evidence) -> Verdict
     Ok(())
 }
 
-/// Whether a shard has since had no members but those with rot in them.
+/// Whether rot may have destroyed data for good. It may have if, at one moment, every member of
+/// some later configuration of a shard rotted or lost its disk. Lost disks count because such a
+/// member may be omitted and rebuilt without a new configuration.
+/// One that never went out kept its image, so it can still supply the sectors.
 fn may_have_lost_data(evidence: &Evidence, group: GroupId) -> bool {
     evidence.rot.iter().any(|(at, node)| {
         let shard = evidence.placement(group, *node).shard;
-        let rotten = |placement: Placement| evidence.rot.contains(&(*at, placement.node));
-        evidence.membership(group).since(*at).any(|config| config.members_of(shard).all(rotten))
+        let is_hit = |placement: Placement| {
+            let event = (*at, placement.node);
+            let went_out = evidence.last_out.get(&(placement.node, group)) >= Some(at);
+            evidence.rot.contains(&event) || (evidence.replaced_disks.contains(&event) && went_out)
+        };
+        evidence.membership(group).since(*at).any(|config| config.members_of(shard).all(is_hit))
     })
 }

@@ -1,4 +1,5 @@
-//! Which states a run reached. A million seeds prove little about a state that none of them met.
+//! Counts the kinds of event that a run reached, which shows the states that a campaign did not
+//! test.
 
 mod variant;
 
@@ -19,9 +20,9 @@ pub(crate) struct Mark {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Coverage(BTreeMap<Mark, u64>);
 
-/// For each mark, the seeds that made it and the times that they did.
+/// For each mark, the number of seeds that made it and the total number of times that they did.
 #[derive(Debug, Default)]
-pub struct Reach(BTreeMap<Mark, (u64, u64)>);
+pub struct CoverageTotals(BTreeMap<Mark, (u64, u64)>);
 
 impl Mark {
     pub(crate) fn new(topic: &'static str, name: &'static str) -> Mark {
@@ -51,7 +52,7 @@ impl Coverage {
     }
 }
 
-impl Reach {
+impl CoverageTotals {
     pub(crate) fn add(&mut self, coverage: &Coverage) {
         for (mark, times) in &coverage.0 {
             let total = self.0.entry(*mark).or_default();
@@ -66,7 +67,7 @@ impl Reach {
     }
 }
 
-impl fmt::Display for Reach {
+impl fmt::Display for CoverageTotals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:>9} {:>12}  reached", "seeds", "times")?;
         self.0
@@ -75,16 +76,16 @@ impl fmt::Display for Reach {
     }
 }
 
-/// What has become true of a copy between two of its reports.
-pub(crate) fn news(old: Option<&ReplicaStatus>, new: &ReplicaStatus) -> Vec<Mark> {
+/// Returns a mark for each fact that has become true of a replica between two of its reports.
+pub(crate) fn status_changes(old: Option<&ReplicaStatus>, new: &ReplicaStatus) -> Vec<Mark> {
     let (old, mut new) = (old.map(facts).unwrap_or_default(), facts(new));
     new.retain(|fact| !old.contains(fact));
     new
 }
 
-fn facts(copy: &ReplicaStatus) -> Vec<Mark> {
-    let verify = copy.verify.unwrap_or_default();
-    let running = || copy.resyncs.iter().filter(|resync| resync.state != ResyncState::Away);
+fn facts(replica: &ReplicaStatus) -> Vec<Mark> {
+    let verify = replica.verify.unwrap_or_default();
+    let running = || replica.resyncs.iter().filter(|resync| resync.state != ResyncState::Away);
     let facts = [
         ("Resyncing", running().next().is_some()),
         ("ResyncingTwo", running().count() > 1),
@@ -94,13 +95,16 @@ fn facts(copy: &ReplicaStatus) -> Vec<Mark> {
         ("ResyncNearlyDone", running().any(|it| it.copied_bytes > 0 && it.remaining_bytes == 0)),
         (
             "ResyncCutShort",
-            copy.resyncs.iter().any(|it| it.state == ResyncState::Away && it.copied_bytes > 0),
+            replica.resyncs.iter().any(|it| it.state == ResyncState::Away && it.copied_bytes > 0),
         ),
-        ("Exposed", copy.at_risk.writes > 0),
-        ("Repaired", copy.repaired_bytes > 0),
+        ("Exposed", replica.at_risk.writes > 0),
+        ("Repaired", replica.repaired_bytes > 0),
         ("VerifyFoundDamage", verify.blocks_repaired > 0),
         ("VerifyFoundLoss", verify.blocks_lost > 0),
     ];
     let facts = facts.into_iter().filter(|(_, holds)| *holds);
-    facts.map(|(name, _)| Mark::new("copy", name)).chain([Mark::of("copy", &copy.state)]).collect()
+    facts
+        .map(|(name, _)| Mark::new("copy", name))
+        .chain([Mark::of("copy", &replica.state)])
+        .collect()
 }

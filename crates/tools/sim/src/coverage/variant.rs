@@ -1,6 +1,6 @@
-//! The names of a value's nested enum variants, such as `GroupMessage.Reply.Retry`.
+//! Finds the names of a value's nested enum variants, such as `GroupMessage.Reply.Retry`.
 //!
-//! Asking serde means that a new message or record is counted without a change here.
+//! The names come from serde, so a new message or record is counted without a change here.
 
 use std::fmt::Error;
 
@@ -10,16 +10,17 @@ pub(super) type Path = [&'static str; 4];
 
 pub(super) fn path(value: &impl Serialize) -> Path {
     let mut path = Path::default();
-    Namer(&mut path).visit(value);
+    VariantSerializer(&mut path).visit(value);
     path
 }
 
-/// Refuses everything but enums, which is what keeps it cheap.
-struct Namer<'a>(&'a mut Path);
+/// A serializer that records the names of variants. It stops at anything that is not an enum, which
+/// keeps it cheap.
+struct VariantSerializer<'a>(&'a mut Path);
 
-impl Namer<'_> {
+impl VariantSerializer<'_> {
     fn visit(&mut self, value: &(impl Serialize + ?Sized)) {
-        value.serialize(Namer(self.0)).unwrap_or_default();
+        value.serialize(VariantSerializer(self.0)).unwrap_or_default();
     }
 
     fn note(self, name: &'static str) -> Self {
@@ -41,7 +42,7 @@ macro_rules! refuse {
 type Never = Impossible<(), Error>;
 type Name = &'static str;
 
-impl Serializer for Namer<'_> {
+impl Serializer for VariantSerializer<'_> {
     type Ok = ();
     type Error = Error;
     type SerializeSeq = Never;
@@ -101,7 +102,7 @@ impl Serializer for Namer<'_> {
     }
 }
 
-impl SerializeTupleVariant for Namer<'_> {
+impl SerializeTupleVariant for VariantSerializer<'_> {
     type Ok = ();
     type Error = Error;
 

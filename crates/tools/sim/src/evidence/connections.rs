@@ -3,26 +3,28 @@
 use std::collections::BTreeMap;
 
 use twinsite_protocol::gateway::Tag;
-use twinsite_protocol::types::fence::{self, AttachmentEpoch, FencingToken, Revocations};
+use twinsite_protocol::types::fence::{
+    self, Attachment, FencingToken, Revocations, TakeoverNumber,
+};
 use twinsite_protocol::types::ids::{GatewayId, VolumeId};
 
 use super::Verb;
-use crate::agenda::{NEVER, Time};
+use crate::event_queue::{NEVER, Time};
 
 pub(crate) struct Connections {
-    /// Only these connections write to it.
+    /// The fenced volume. Only these connections write to it.
     pub(crate) volume: Option<VolumeId>,
     pub(crate) all: Vec<Connection>,
     /// The connection that each write came by.
     pub(crate) writes: BTreeMap<Tag, usize>,
-    /// Since when the current history is known to treat the volume as exclusive.
+    /// The time since when the current timeline is known to treat the volume as exclusive.
     pub(crate) exclusive_since: Time,
-    /// All that the operator has ever ordered revoked.
+    /// Every attachment that the operator has ever ordered revoked.
     pub(crate) revoked: Revocations,
     pub(crate) unfence_ordered: bool,
 }
 
-/// Each time is [`NEVER`] until that has happened.
+/// One host's connection to the fenced volume. Each time is [`NEVER`] until its event has happened.
 pub(crate) struct Connection {
     pub(crate) gateway: GatewayId,
     pub(crate) token: FencingToken,
@@ -32,11 +34,13 @@ pub(crate) struct Connection {
     /// When it ended, and whether its client ended it.
     pub(crate) ended: Time,
     pub(crate) by_client: bool,
-    /// When the log was known to have heard of its end. A gateway's death counts at once.
+    /// When the log was known to have recorded the connection's end. If its gateway died, this is
+    /// the time of death.
     pub(crate) end_logged: Time,
-    /// When a write that was issued to the exclusive volume was first acknowledged.
+    /// When its first write was acknowledged, counting only writes issued while the volume was
+    /// exclusive.
     pub(crate) became_writer: Time,
-    /// A promotion has made it uncertain what the log knows of it.
+    /// Whether a promotion has made it uncertain what the log knows of this connection.
     pub(crate) in_doubt: bool,
     pub(crate) fence: Option<Fence>,
 }
@@ -50,9 +54,10 @@ pub(crate) struct Fence {
 
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub(crate) enum Cause {
-    Detachment(AttachmentEpoch),
-    /// With the number of a takeover that includes it, if the manager is known to have heard.
-    Takeover(Option<u64>),
+    Detachment(Attachment),
+    /// Another host took the volume over. The number is that of a takeover which includes this
+    /// fence, if the manager is known to have learned of one.
+    Takeover(Option<TakeoverNumber>),
     Reconnection,
 }
 
@@ -70,7 +75,8 @@ impl Default for Connections {
 }
 
 impl Connections {
-    /// What any other client does, in place of `verb`.
+    /// Returns the request that an ordinary client sends instead of `verb`. Such a client only
+    /// reads the fenced volume.
     pub(crate) fn permitted(&self, volume: VolumeId, verb: Verb) -> Verb {
         if self.volume == Some(volume) { Verb::Read } else { verb }
     }

@@ -1,4 +1,4 @@
-//! Every request that a client made, and what came of it.
+//! The history of every request that a client made, with its answer.
 
 use std::fmt;
 
@@ -8,7 +8,7 @@ use twinsite_protocol::types::ids::{GatewayId, GroupId, Peer, ShardIndex, Site, 
 
 use super::register::Register;
 use super::sector::{Value, sectors};
-use crate::agenda::Time;
+use crate::event_queue::Time;
 use crate::topology::{Name, site_of_gateway};
 
 #[derive(Clone, Default)]
@@ -24,7 +24,7 @@ pub(crate) struct History {
 #[derive(Clone)]
 pub(crate) struct Volume {
     pub(crate) address: VolumeAddress,
-    /// The size that some copy has reported. Clients keep within it.
+    /// The size that some replica has reported. Clients keep within it.
     pub(crate) size: u64,
     pub(crate) deleted: bool,
     pub(crate) registers: Vec<Register>,
@@ -71,7 +71,7 @@ impl Request {
         self.is_write() && matches!(self.answer, Some((at, Ok(()))) if at < time)
     }
 
-    /// The size of the blocks that it touches.
+    /// Returns the total size, in bytes, of the blocks that the request touches.
     pub(crate) fn footprint(&self) -> u64 {
         self.extent.blocks().count() as u64 * BLOCK
     }
@@ -128,8 +128,8 @@ impl History {
         }
     }
 
-    /// Notes an answer. A write that was under way at a promotion may belong to either history,
-    /// so its acknowledgement proves nothing.
+    /// Records an answer. `timeline` is the time of the group's last promotion. A write that was
+    /// under way then may belong to either timeline, so its acknowledgement proves nothing.
     pub(crate) fn answer(
         &mut self,
         tag: Tag,
@@ -149,28 +149,40 @@ impl History {
         }
     }
 
-    /// The write's connection has been fenced since this time, or if it is `NEVER` is no longer.
+    /// Records that the write's connection has been fenced since this time. `NEVER` lifts the
+    /// fence.
     pub(crate) fn revoke(&mut self, tag: Tag, since: Time) {
         let request = *self.request(tag);
         self.written_by(request).iter_mut().for_each(|register| register.revoke(tag, since));
     }
 
-    /// A gateway died, so its open requests will never be answered.
-    pub(crate) fn orphan(&mut self, gateway: GatewayId, now: Time) {
+    /// Records that the request must come before the writes that its gateway is given from now on.
+    pub(crate) fn give_up(&mut self, tag: Tag, now: Time) {
+        let request = *self.request(tag);
+        self.written_by(request).iter_mut().for_each(|register| register.abandon(tag, now));
+    }
+
+    /// Records that a gateway died, so that its open requests will never be answered.
+    pub(crate) fn abandon(&mut self, gateway: GatewayId, now: Time) {
         for tag in std::mem::take(&mut self.open) {
-            let request = *self.request(tag);
-            if request.gateway == gateway {
-                self.written_by(request).iter_mut().for_each(|register| register.orphan(tag, now));
+            if self.request(tag).gateway == gateway {
+                self.give_up(tag, now);
             } else {
                 self.open.push(tag);
             }
         }
     }
 
-    pub(crate) fn forfeit(&mut self, group: GroupId, shard: ShardIndex, split: Time, now: Time) {
+    pub(crate) fn discard_since(
+        &mut self,
+        group: GroupId,
+        shard: ShardIndex,
+        split: Time,
+        now: Time,
+    ) {
         let is_in_shard = |it: &&mut Volume| (it.address.group, it.address.shard) == (group, shard);
         for volume in self.volumes.iter_mut().filter(is_in_shard) {
-            volume.registers.iter_mut().for_each(|register| register.forfeit(split, now));
+            volume.registers.iter_mut().for_each(|register| register.discard_since(split, now));
         }
     }
 

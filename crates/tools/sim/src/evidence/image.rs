@@ -1,4 +1,4 @@
-//! What a copy would hold if its node lost power now.
+//! The data that a replica would hold if its node lost power now.
 
 use std::fmt;
 
@@ -7,9 +7,9 @@ use twinsite_protocol::types::layout::Placement;
 
 use super::history::{History, Volume};
 use super::sector::{Value, values};
-use crate::agenda::Time;
+use crate::event_queue::Time;
 use crate::topology::Name;
-use crate::world::Salvage;
+use crate::world::OfflineReader;
 
 pub(crate) struct Image {
     pub(crate) group: GroupId,
@@ -19,15 +19,15 @@ pub(crate) struct Image {
 
 impl Image {
     pub(crate) fn of(
-        salvage: &mut Salvage,
+        offline_read: &mut OfflineReader,
         group: GroupId,
         placement: Placement,
         history: &History,
     ) -> Image {
-        salvage.settle(group);
+        offline_read.apply_log(group);
         let mut volumes = Vec::new();
-        // A deleted volume must stay whole for as long as the copy lists it.
-        let listed = salvage.volumes(group);
+        // A deleted volume must stay whole for as long as the replica lists it.
+        let listed = offline_read.volumes(group);
         let is_kept =
             |it: &&Volume| it.size > 0 && (!it.deleted || listed.contains(&it.address.volume));
         for volume in history.volumes.iter().filter(is_kept) {
@@ -35,7 +35,7 @@ impl Image {
                 continue;
             }
             let mut sectors = vec![Value::Zero; volume.registers.len()];
-            for piece in salvage.read(volume.address.volume, volume.whole()) {
+            for piece in offline_read.read(volume.address.volume, volume.whole()) {
                 values(&piece).for_each(|(sector, value)| sectors[sector] = value);
             }
             volumes.push((volume.address.volume, sectors));
@@ -49,7 +49,7 @@ impl Image {
         })
     }
 
-    /// When the newest write that it holds was issued.
+    /// Returns the time at which the newest write in the image was issued.
     pub(crate) fn horizon(&self, history: &History) -> Time {
         let issued = |(_, _, value)| match value {
             Value::Written(tag) => history.requests.get(tag.0 as usize).map(|write| write.issued),
@@ -58,8 +58,8 @@ impl Image {
         self.sectors().filter_map(issued).max().unwrap_or_default()
     }
 
-    /// Describes a sector that lacks a write which had taken effect before `horizon`, if any does.
-    /// Unreadable sectors are P9's business.
+    /// Describes a sector that lacks a write which had taken effect before `horizon`, if there is
+    /// one. Unreadable sectors are skipped, because P9 checks them.
     pub(crate) fn gap(&self, history: &History, horizon: Time) -> Option<String> {
         self.sectors().filter(|(_, _, value)| *value != Value::Lost).find_map(
             |(volume, sector, value)| {

@@ -1,17 +1,17 @@
-//! The configurations that one group has had active, as nodes and witnesses reported them.
+//! The sequence of a group's active configurations, as nodes and witnesses reported them.
 
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::layout::Layout;
 
-use crate::agenda::Time;
+use crate::event_queue::Time;
 
 pub(crate) struct Membership {
     /// Oldest first, and never empty.
-    pub(crate) reigns: Vec<Reign>,
+    pub(crate) configs: Vec<ActiveConfig>,
 }
 
-pub(crate) struct Reign {
+pub(crate) struct ActiveConfig {
     /// When anybody first reported it.
     pub(crate) since: Time,
     pub(crate) config: Config,
@@ -19,17 +19,19 @@ pub(crate) struct Reign {
 
 impl Membership {
     pub(crate) fn new(layout: &Layout) -> Membership {
-        Membership { reigns: vec![Reign { since: Time::ZERO, config: Config::first(layout) }] }
+        Membership {
+            configs: vec![ActiveConfig { since: Time::ZERO, config: Config::first(layout) }],
+        }
     }
 
     pub(crate) fn newest(&self) -> &Config {
-        &self.reigns[self.reigns.len() - 1].config
+        &self.configs[self.configs.len() - 1].config
     }
 
     /// The configurations that were active at some moment since `time`.
     pub(crate) fn since(&self, time: Time) -> impl Iterator<Item = &Config> {
-        let first = self.reigns.iter().rposition(|reign| reign.since <= time).unwrap_or(0);
-        self.reigns[first..].iter().map(|reign| &reign.config)
+        let first = self.configs.iter().rposition(|active| active.since <= time).unwrap_or(0);
+        self.configs[first..].iter().map(|active| &active.config)
     }
 
     /// Since when a site has had no members, if it has none now.
@@ -47,15 +49,17 @@ impl Membership {
         self.unbroken_since(|config| !config.has(node))
     }
 
-    /// When the group last began a new history: at its founding, or at a promotion.
+    /// Returns when the group's current timeline began: at its last promotion, or else at time
+    /// zero.
     pub(crate) fn timeline_began(&self) -> Time {
         self.unbroken_since(|config| config.id.timeline == self.newest().id.timeline)
             .unwrap_or_default()
     }
 
-    /// Since when every configuration has been one that `holds`, if the newest is.
+    /// Returns the time since when `holds` has been true of every configuration, or `None` if it is
+    /// false of the newest.
     pub(crate) fn unbroken_since(&self, holds: impl Fn(&Config) -> bool) -> Option<Time> {
-        let latest = self.reigns.iter().rev().take_while(|reign| holds(&reign.config));
-        latest.last().map(|reign| reign.since)
+        let latest = self.configs.iter().rev().take_while(|active| holds(&active.config));
+        latest.last().map(|active| active.since)
     }
 }

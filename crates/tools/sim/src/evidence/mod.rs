@@ -1,14 +1,15 @@
-//! What can be known from outside the machines: requests, reports and disks.
+//! The evidence that the checks use. It is everything that can be known from outside the state
+//! machines: requests and their answers, status reports, disk contents, and the injected faults.
 
 mod connections;
-mod departures;
-mod fullness;
+mod full_disks;
 mod history;
 mod image;
-mod inquest;
 mod membership;
+mod promotion_check;
 mod register;
 pub(crate) mod sector;
+mod shutdowns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,13 +19,13 @@ use twinsite_protocol::types::layout::{Layout, Placement};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 
 pub(crate) use self::connections::{Cause, Connection, Connections, Fence};
-use self::departures::Departures;
-use self::fullness::Fullness;
+use self::full_disks::FullDisks;
 pub(crate) use self::history::{History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
-pub(crate) use self::inquest::Inquest;
-pub(crate) use self::membership::{Membership, Reign};
-use crate::agenda::Time;
+pub(crate) use self::membership::{ActiveConfig, Membership};
+pub(crate) use self::promotion_check::PromotionCheck;
+use self::shutdowns::Shutdowns;
+use crate::event_queue::Time;
 use crate::scenario::Scenario;
 use crate::world::World;
 
@@ -37,26 +38,33 @@ pub(crate) struct Evidence {
     /// Indexed by group.
     pub(crate) memberships: Vec<Membership>,
     /// The latest report of each living node.
-    pub(crate) copies: Vec<Vec<ReplicaStatus>>,
+    pub(crate) replicas: Vec<Vec<ReplicaStatus>>,
     /// The latest report of each living witness.
-    pub(crate) verdicts: Vec<Vec<GroupStatus>>,
-    /// Copies whose disk was harmed, and which have not claimed to be serving since.
-    pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
-    /// Members that another copy says it has gone on without, and which have not claimed to be serving
-    /// since. The system decides who is in this set, so a checker may excuse at most one for each shard.
-    /// Each has the time when it was first omitted.
+    pub(crate) witness_reports: Vec<Vec<GroupStatus>>,
+    /// The replicas whose disk was damaged or replaced, and which have not reported that they serve
+    /// since.
+    pub(crate) damaged: BTreeSet<(NodeId, GroupId)>,
+    /// The members that another replica reports as omitted, and which have not reported that they
+    /// serve since, each with the time when it was first omitted. The system under test decides who
+    /// is in this set, so a check may excuse at most one for each shard.
     pub(crate) omitted: BTreeMap<(NodeId, GroupId), Time>,
-    /// Copies that are out, and have been rolled back by more than a witness could fail to see.
+    /// The replicas that are not members, and were rolled back so far that the witness must notice.
     pub(crate) old_candidates: BTreeSet<(NodeId, GroupId)>,
-    /// Each time that the operator accepted an older image: the group, and the newest timeline that was
-    /// active by then at any witness. The consent is for the first promotion after that timeline.
-    pub(crate) older_accepted: BTreeSet<(GroupId, Timeline)>,
-    pub(crate) departures: Departures,
-    pub(crate) full: Fullness,
+    /// Each time that the operator accepted an older image: the group, and the newest timeline that
+    /// was active by then at any witness. The consent is for the first promotion after that
+    /// timeline. It does not cover the listed replicas, whose images the operator was told are not
+    /// older.
+    pub(crate) older_accepted: Vec<(GroupId, Timeline, Vec<NodeId>)>,
+    pub(crate) shutdowns: Shutdowns,
+    pub(crate) full: FullDisks,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
-    /// When more disks were harmed than any system could survive.
-    pub(crate) calamity: Option<Time>,
+    /// Each time that a node was given an old or empty disk.
+    pub(crate) replaced_disks: Vec<(Time, NodeId)>,
+    /// When each copy last reported that it was out.
+    pub(crate) last_out: BTreeMap<(NodeId, GroupId), Time>,
+    /// The time of the multi-disk loss, if there was one.
+    pub(crate) multi_disk_loss: Option<Time>,
     pub(crate) first_fault: Option<Time>,
 }
 
@@ -67,24 +75,28 @@ impl Evidence {
             connections: Connections::default(),
             layouts: scenario.layouts.clone(),
             memberships: scenario.layouts.iter().map(Membership::new).collect(),
-            copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
-            verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
-            harmed: BTreeSet::new(),
+            replicas: scenario.topology.nodes().map(|_| Vec::new()).collect(),
+            witness_reports: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
+            damaged: BTreeSet::new(),
             omitted: BTreeMap::new(),
             old_candidates: BTreeSet::new(),
-            older_accepted: BTreeSet::new(),
-            departures: Departures::default(),
-            full: Fullness::default(),
+            older_accepted: Vec::new(),
+            shutdowns: Shutdowns::default(),
+            full: FullDisks::default(),
             rot: Vec::new(),
-            calamity: None,
+            replaced_disks: Vec::new(),
+            last_out: BTreeMap::new(),
+            multi_disk_loss: None,
             first_fault: None,
             scenario,
         }
     }
 
-    /// Whether the operator accepted an older image for the promotion that began `timeline`.
-    pub(crate) fn accepted_older(&self, group: GroupId, timeline: Timeline) -> bool {
-        self.older_accepted.iter().any(|(of, after)| *of == group && *after < timeline)
+    /// Whether the operator accepted an older image at `node`, for the promotion that began `timeline`.
+    pub(crate) fn accepted_older(&self, group: GroupId, timeline: Timeline, node: NodeId) -> bool {
+        self.older_accepted
+            .iter()
+            .any(|(of, after, except)| *of == group && *after < timeline && !except.contains(&node))
     }
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
@@ -101,7 +113,7 @@ impl Evidence {
 
     pub(crate) fn delete_last_group(&mut self) {
         let Some(Layout { group, .. }) = self.layouts.pop() else { return };
-        self.harmed.retain(|(_, harmed)| *harmed != group);
+        self.damaged.retain(|(_, damaged)| *damaged != group);
         let doomed = self.history.volumes.iter_mut().filter(|it| it.address.group == group);
         doomed.for_each(|volume| volume.deleted = true);
     }
@@ -118,15 +130,20 @@ impl Evidence {
         self.scenario.placements[group.0 as usize][node.0 as usize]
     }
 
-    pub(crate) fn copy(&self, group: GroupId, node: NodeId) -> Option<&ReplicaStatus> {
-        self.copies[node.0 as usize].iter().find(|copy| copy.group == group)
+    pub(crate) fn replica(&self, group: GroupId, node: NodeId) -> Option<&ReplicaStatus> {
+        self.replicas[node.0 as usize].iter().find(|replica| replica.group == group)
     }
 
-    pub(crate) fn verdict(&self, group: GroupId, witness: WitnessId) -> Option<&GroupStatus> {
-        self.verdicts[usize::from(witness.0)].iter().find(|status| status.group == group)
+    pub(crate) fn witness_report(
+        &self,
+        group: GroupId,
+        witness: WitnessId,
+    ) -> Option<&GroupStatus> {
+        self.witness_reports[usize::from(witness.0)].iter().find(|status| status.group == group)
     }
 
-    /// Whether the member is said to be omitted, from a configuration that has enough members for that.
+    /// Whether the member is reported as omitted, and its shard has the two members a site that
+    /// omission requires.
     pub(crate) fn is_omitted(&self, group: GroupId, config: &Config, placement: Placement) -> bool {
         let has_two =
             |site| config.members_of(placement.shard).filter(|it| it.site == site).count() >= 2;
@@ -136,19 +153,20 @@ impl Evidence {
     /// Whether every placement is a member, knows it, and serves.
     pub(crate) fn is_in_sync(&self, group: GroupId) -> bool {
         let newest = self.membership(group).newest();
-        let serves = |copy: &ReplicaStatus| {
-            copy.state == ReplicaState::Serving && copy.config.as_ref() == Some(newest)
+        let serves = |replica: &ReplicaStatus| {
+            replica.state == ReplicaState::Serving && replica.config.as_ref() == Some(newest)
         };
         let mut nodes = self.scenario.topology.nodes();
-        nodes.all(|node| newest.has(node) && self.copy(group, node).is_some_and(serves))
+        nodes.all(|node| newest.has(node) && self.replica(group, node).is_some_and(serves))
     }
 
     pub(crate) fn is_all_in_sync(&self) -> bool {
         self.groups().all(|group| self.is_in_sync(group))
     }
 
-    /// Recovers a twin of the node's disk after a power loss, and reads one copy from it.
+    /// Returns a replica's image. It clones the node's disk as after a power loss, and recovers the
+    /// clone.
     pub(crate) fn image(&self, world: &mut World, group: GroupId, node: NodeId) -> Image {
-        Image::of(&mut world.salvage(node), group, self.placement(group, node), &self.history)
+        Image::of(&mut world.offline_read(node), group, self.placement(group, node), &self.history)
     }
 }

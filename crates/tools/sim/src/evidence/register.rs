@@ -1,15 +1,15 @@
-//! What clients know about the order of the writes to one sector.
+//! A linearizability checker for one sector, which is updated as each request is answered.
 //!
-//! Values are unique, so each read names the write that it saw. A write and its reads are one
-//! **version**, which in any linearization is an unbroken stretch. The history is linearizable
-//! unless two versions must each come before the other (Gibbons and Korach, 1997). Zeros are not
-//! unique, so a read of zeros needs only some write of zeros to explain it.
+//! Values are unique, so each read identifies the write that it saw. A write and its reads form one
+//! **version**, and in any linearization they are consecutive. The history is linearizable unless
+//! two versions must each come before the other (Gibbons and Korach, 1997). Zeros are not unique,
+//! so a read of zeros is accepted if any write of zeros explains it.
 
 use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::ids::GatewayId;
 
 use super::sector::Value;
-use crate::agenda::{NEVER, Time};
+use crate::event_queue::{NEVER, Time};
 
 #[derive(Clone)]
 pub(crate) struct Register {
@@ -18,21 +18,24 @@ pub(crate) struct Register {
 
 #[derive(Clone, Copy)]
 struct Version {
-    /// A new volume's zeros have none.
+    /// The write that made this version, or `None` for a new volume's zeros.
     write: Option<Tag>,
     value: Value,
     gateway: GatewayId,
     issued: Time,
     /// The first moment by which it is known to have taken effect.
     known: Time,
-    /// The last moment after which it is known to have been current.
+    /// The latest time at or after which this version is known to have been the current one.
     current: Time,
-    /// If it takes effect at all, it does so before every write issued after this.
+    /// When the write failed. If it takes effect at all, it does so before every write issued
+    /// later.
     fenced: Time,
-    /// The same, because its connection was fenced. A promotion may take that back.
+    /// When the write's connection was fenced. This acts like `fenced`, but a promotion may undo
+    /// it.
     revoked: Time,
-    /// The same, but only for writes through its own gateway.
-    orphaned: Time,
+    /// When the write's gateway died, or was told that the host may have given up on it. This acts
+    /// like `fenced`, but only against later writes through the same gateway.
+    abandoned: Time,
     /// If it takes effect at all, it has done so by this time.
     deadline: Time,
 }
@@ -47,7 +50,7 @@ pub(crate) enum Anomaly {
 
 impl Version {
     fn new(write: Option<Tag>, value: Value, gateway: GatewayId, issued: Time) -> Version {
-        let [known, fenced, revoked, orphaned, deadline] = [NEVER; 5];
+        let [known, fenced, revoked, abandoned, deadline] = [NEVER; 5];
         Version {
             write,
             value,
@@ -57,17 +60,17 @@ impl Version {
             current: issued,
             fenced,
             revoked,
-            orphaned,
+            abandoned,
             deadline,
         }
     }
 
     /// Whether it must come before `other`, given that both take effect.
     fn precedes(&self, other: &Version) -> bool {
-        let orphaned = if self.gateway == other.gateway { self.orphaned } else { NEVER };
+        let abandoned = if self.gateway == other.gateway { self.abandoned } else { NEVER };
         self.write != other.write
             && (self.known < other.current
-                || self.fenced.min(self.revoked).min(orphaned) < other.issued)
+                || self.fenced.min(self.revoked).min(abandoned) < other.issued)
     }
 
     fn seen(mut self, from: Time, until: Time) -> Version {
@@ -93,7 +96,8 @@ impl Register {
         version.deadline = now;
     }
 
-    /// The write failed: it may yet take effect, but not on top of one issued from now on.
+    /// Records that the write failed. It may still take effect, but not after a write issued from
+    /// now on.
     pub(crate) fn fence(&mut self, write: Tag, now: Time) {
         self.version(write).fenced = now;
     }
@@ -102,12 +106,13 @@ impl Register {
         self.version(write).revoked = since;
     }
 
-    /// The write's gateway died. It may not land on top of a write of that gateway's next run.
-    pub(crate) fn orphan(&mut self, write: Tag, now: Time) {
-        self.version(write).orphaned = now;
+    /// The write may not land on top of one that is issued through its gateway from now on.
+    pub(crate) fn abandon(&mut self, write: Tag, now: Time) {
+        let version = self.version(write);
+        version.abandoned = version.abandoned.min(now);
     }
 
-    /// Takes in a read that ran between two times.
+    /// Checks and records a read that began at `from` and ended at `until`.
     pub(crate) fn read(&mut self, value: Value, from: Time, until: Time) -> Result<(), Anomaly> {
         let explanations = self.explain(value, |version, other| {
             let version = version.seen(from, until);
@@ -119,14 +124,15 @@ impl Register {
         Ok(())
     }
 
-    /// Whether a copy with this value holds everything that had taken effect before `horizon`.
+    /// Whether a replica with this value holds everything that had taken effect before `horizon`.
     pub(crate) fn is_current(&self, value: Value, horizon: Time) -> Result<(), Anomaly> {
         self.explain(value, |version, other| other.known < horizon && version.precedes(other))?;
         Ok(())
     }
 
-    /// A promotion: whatever took effect since `split` may be gone, and if so is gone for good.
-    pub(crate) fn forfeit(&mut self, split: Time, now: Time) {
+    /// Records a promotion. Any write that took effect since `split` may have been lost, and a
+    /// write that was lost must not reappear.
+    pub(crate) fn discard_since(&mut self, split: Time, now: Time) {
         for version in self.versions.iter_mut().filter(|version| version.known >= split) {
             if version.deadline < NEVER {
                 version.fenced = version.fenced.min(version.deadline);
@@ -137,7 +143,8 @@ impl Register {
         }
     }
 
-    /// Looks for versions with `value` that no other rules out. Names the one, if there is just one.
+    /// Looks for the versions with `value` that no other version rules out. Returns the index if
+    /// there is exactly one, `None` if there are several, and an anomaly if there is none.
     fn explain(
         &self,
         value: Value,
@@ -167,7 +174,7 @@ impl Register {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::agenda::ms;
+    use crate::event_queue::ms;
 
     const X: Value = Value::Written(Tag(0));
     const Y: Value = Value::Written(Tag(1));
@@ -206,10 +213,10 @@ mod tests {
     }
 
     #[test]
-    fn a_promotion_forfeits_only_what_came_after_the_split() {
+    fn a_promotion_discards_only_what_came_after_the_split() {
         let mut register = two_writes();
         register.acknowledge(Tag(0), ms(2));
-        register.forfeit(ms(3), ms(7));
+        register.discard_since(ms(3), ms(7));
         assert!(register.is_current(Value::Zero, NEVER).is_err());
         assert_eq!(register.read(X, ms(8), ms(9)), Ok(()));
         assert!(register.read(Y, ms(10), ms(11)).is_err(), "a lost write came back");

@@ -1,6 +1,7 @@
-//! What clients write. Every sector of every write is unique, and says where it belongs.
+//! The data that clients write. Each sector has a label with its write's tag and its own number, so
+//! a read shows which write it saw and whether the data is in the right place.
 //!
-//! The rest of a sector is a [`Pattern`], and most of those are chosen to mislead the storage layer.
+//! The rest of a sector is a [`Pattern`]. Most patterns are chosen to mislead the storage layer.
 
 use std::sync::LazyLock;
 

@@ -1,10 +1,10 @@
-//! Faults of the network.
+//! Network faults: cuts, delays, flapping links and reset connections.
 
 use twinsite_protocol::gateway::GatewayInput;
 use twinsite_protocol::types::ids::{Peer, Site};
 
-use super::{Blow, Nemesis, Step};
-use crate::agenda::{Time, ms};
+use super::{Injection, Nemesis, Step};
+use crate::event_queue::{Time, ms};
 use crate::evidence::Evidence;
 use crate::scenario::Fault;
 use crate::topology::{Name, Topology};
@@ -12,60 +12,63 @@ use crate::trace::trace;
 use crate::world::{Input, Obstacle, Route, World};
 
 impl Nemesis {
-    pub(super) fn disturb_network(&mut self, world: &mut World, blow: Blow) {
-        let (site, topology) = (Some(blow.site), world.topology);
-        let link = between(topology, site, Some(blow.site.other()));
+    pub(super) fn inject_network_fault(&mut self, world: &mut World, injection: Injection) {
+        let (site, topology) = (Some(injection.site), world.topology);
+        let link = between(topology, site, Some(injection.site.other()));
         let to_witness = between(topology, site, None);
-        let (routes, obstacle) = match blow.fault {
+        let (routes, obstacle) = match injection.fault {
             Fault::LinkCut => (both_ways(link), Obstacle::Cut),
             Fault::OneWayCut => (link, Obstacle::Cut),
-            Fault::PairCut => (some_ways(pair(world, blow), world), Obstacle::Cut),
+            Fault::PairCut => (some_ways(pair(world, injection), world), Obstacle::Cut),
             Fault::Blip => {
-                let from = Peer::Node(blow.node(world));
+                let from = Peer::Node(injection.node(world));
                 let others = topology.peers().filter(|to| *to != from && is_node(*to));
                 let route = world.rng.pick(others).map(|to| Route { from, to });
                 (some_ways(route.into_iter().collect(), world), Obstacle::Cut)
             }
             Fault::WitnessCut => (some_ways(to_witness, world), Obstacle::Cut),
             Fault::Isolation => (some_ways([link, to_witness].concat(), world), Obstacle::Cut),
-            Fault::StuckDataLane => (some_ways(pair(world, blow), world), Obstacle::StuckDataLane),
+            Fault::StuckDataLane => {
+                (some_ways(pair(world, injection), world), Obstacle::StuckDataLane)
+            }
             Fault::Lag => {
-                let longest = if self.scenario.is_stormy() { ms(1000) } else { ms(100) };
+                let longest = if self.scenario.has_random_faults() { ms(1000) } else { ms(100) };
                 let lag = Obstacle::Lag(world.rng.spread(ms(10)..=longest));
-                let choices = [link, to_witness, pair(world, blow)];
+                let choices = [link, to_witness, pair(world, injection)];
                 (both_ways(world.rng.pick(choices).unwrap_or_default()), lag)
             }
             Fault::Flapping => {
                 let routes = some_ways(link, world);
-                return self.flap(world, &routes, blow.until);
+                return self.flap(world, &routes, injection.until);
             }
-            Fault::Stragglers => return self.hold_up_writes(world, link, blow.site),
+            Fault::Stragglers => return self.hold_up_writes(world, link, injection.site),
             Fault::Reset => {
-                let routes = if world.rng.chance(0.7) { pair(world, blow) } else { link };
+                let routes = if world.rng.chance(0.7) { pair(world, injection) } else { link };
                 return routes.into_iter().for_each(|route| world.reset(route));
             }
             other => unreachable!("{other:?} is not a fault of the network"),
         };
         obstruct(world, &routes, obstacle);
-        self.agenda.add(blow.until, Step::Clear(routes, obstacle));
+        self.queue.add(injection.until, Step::Clear(routes, obstacle));
     }
 
-    /// For longer than a write lives, but not so long that the connection is given up.
+    /// Delays writes between the sites for longer than their deadline, but not so long that the
+    /// connection is closed.
     fn hold_up_writes(&mut self, world: &mut World, mut routes: Vec<Route>, site: Site) {
         routes.retain(|route| is_node(route.from) && is_node(route.to));
         obstruct(world, &routes, Obstacle::StuckDataLane);
-        let [desertion, end] = [ms(100)..=ms(600), ms(1800)..=ms(2900)]
-            .map(|span| self.within_storm(world.now + world.rng.within(span)));
-        self.agenda.add(desertion, Step::Desert(site));
-        self.agenda.add(end, Step::Clear(routes, Obstacle::StuckDataLane));
+        let [abandoned_at, end] = [ms(100)..=ms(600), ms(1800)..=ms(2900)]
+            .map(|span| self.within_fault_window(world.now + world.rng.within(span)));
+        self.queue.add(abandoned_at, Step::AbandonRequests(site));
+        self.queue.add(end, Step::Clear(routes, Obstacle::StuckDataLane));
     }
 
     fn flap(&mut self, world: &mut World, routes: &[Route], until: Time) {
         let mut cut = world.now;
         while cut < until {
             let heal = until.min(cut + world.rng.spread(ms(100)..=ms(1600)));
-            self.agenda.add(cut, Step::Obstruct(routes.to_vec(), Obstacle::Cut));
-            self.agenda.add(heal, Step::Clear(routes.to_vec(), Obstacle::Cut));
+            self.queue.add(cut, Step::Obstruct(routes.to_vec(), Obstacle::Cut));
+            self.queue.add(heal, Step::Clear(routes.to_vec(), Obstacle::Cut));
             cut = heal + world.rng.spread(ms(10)..=ms(800));
         }
     }
@@ -81,13 +84,14 @@ pub(super) fn clear(world: &mut World, routes: &[Route], obstacle: Obstacle) {
     routes.iter().for_each(|route| world.clear(*route, obstacle));
 }
 
-/// The gateways lose their connections as well, so they need not wait for answers.
-pub(super) fn desert(world: &mut World, evidence: &Evidence, site: Site) {
+/// Makes a site's hosts abandon their open requests. The site's gateways also lose their
+/// connections to its nodes, so they do not wait for the answers.
+pub(super) fn abandon_requests(world: &mut World, evidence: &Evidence, site: Site) {
     trace!(world, "fault", "the hosts at {site} give up");
     let open = evidence.history.open.iter().map(|tag| evidence.history.request(*tag));
     for request in open.filter(|request| request.site() == site) {
         let abandon = Input::Gateway(GatewayInput::Abandon(request.tag));
-        world.tell(Peer::Gateway(request.gateway), abandon);
+        world.send_input(Peer::Gateway(request.gateway), abandon);
     }
     let routes = between(world.topology, Some(site), Some(site));
     routes.into_iter().filter(|route| !is_node(route.from)).for_each(|route| world.reset(route));
@@ -98,15 +102,16 @@ fn describe(routes: &[Route]) -> String {
     routes.iter().map(name).collect::<Vec<_>>().join(" ")
 }
 
-/// Only nodes are talked to, so routes without one are left out.
+/// Returns the routes from one site to another. Every connection has a node at one end, so routes
+/// without one are left out.
 pub(super) fn between(topology: Topology, from: Option<Site>, to: Option<Site>) -> Vec<Route> {
     let from_one = |from| topology.peers_at(to).map(move |to| Route { from, to });
     let is_used = |route: &Route| is_node(route.from) || is_node(route.to);
     topology.peers_at(from).flat_map(from_one).filter(is_used).collect()
 }
 
-fn pair(world: &mut World, blow: Blow) -> Vec<Route> {
-    let from = blow.victim(world, |_| true);
+fn pair(world: &mut World, injection: Injection) -> Vec<Route> {
+    let from = injection.victim(world, |_| true);
     let partners =
         world.topology.peers().filter(|to| *to != from && (is_node(from) || is_node(*to)));
     world.rng.pick(partners).map(|to| Route { from, to }).into_iter().collect()

@@ -5,10 +5,10 @@ use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::layout::{Placement, ResyncLimit};
 
-use super::harm::swap_disk;
+use super::data_loss::{decay, swap_disk};
 use super::{Nemesis, Step, network};
-use crate::agenda::ms;
 use crate::coverage::Mark;
+use crate::event_queue::ms;
 use crate::evidence::Evidence;
 use crate::script::{Action, Disk, Outage};
 use crate::topology::Topology;
@@ -34,13 +34,19 @@ impl Nemesis {
                 }
             }
             Action::Wipe(node) => swap_disk(world, evidence, node, None),
+            Action::Decay(node) => decay(world, evidence, node),
+            Action::WipeAndDecayOthers(wiped) => {
+                swap_disk(world, evidence, wiped, None);
+                let others = world.topology.nodes().filter(|node| *node != wiped);
+                others.for_each(|node| decay(world, evidence, node));
+            }
             Action::ReplaceWitnessDisk(disk) => {
                 let snapshot = self.snapshots.len().checked_sub(1).filter(|_| disk == Disk::Old);
                 self.swap_witness_disk(world, WitnessId(0), snapshot);
             }
             Action::PauseResync(node, paused) => {
                 let limit = ResyncLimit { paused, bytes_per_second: None };
-                world.tell(Peer::Node(node), Input::Node(NodeInput::ResyncLimit(limit)));
+                world.send_input(Peer::Node(node), Input::Node(NodeInput::ResyncLimit(limit)));
             }
             Action::PromoteRegardless(site) => {
                 for group in evidence.groups() {
@@ -61,10 +67,11 @@ impl Nemesis {
         self.outages.push(outage);
         match outage {
             Outage::Stopped(peer, death) => world.stop(peer, death),
-            Outage::Departed(node) => {
-                evidence.departures.begin(node, evidence.groups());
-                world.tell(Peer::Node(node), Input::Node(NodeInput::Shutdown));
-                self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), world.now));
+            Outage::ShutDown(node) => {
+                evidence.shutdowns.begin(node, evidence.groups());
+                world.send_input(Peer::Node(node), Input::Node(NodeInput::Shutdown));
+                self.queue
+                    .add(world.now, Step::FinishShutdown(node, world.now + ms(2000), world.now));
             }
             Outage::Paused(peer) => {
                 let before_poll = world.rng.chance(0.5);
@@ -78,8 +85,8 @@ impl Nemesis {
         let index = self.outages.iter().position(|open| *open == outage);
         self.outages.remove(index.expect("an outage begins before it ends"));
         match outage {
-            Outage::Stopped(peer, _) => self.agenda.add(world.now, Step::Start(peer)),
-            Outage::Departed(node) => self.agenda.add(world.now, Step::Start(Peer::Node(node))),
+            Outage::Stopped(peer, _) => self.queue.add(world.now, Step::Start(peer)),
+            Outage::ShutDown(node) => self.queue.add(world.now, Step::Start(Peer::Node(node))),
             Outage::Paused(peer) => world.resume(peer),
             _ => network::clear(world, &routes_cut_by(world.topology, outage), Obstacle::Cut),
         }
@@ -89,7 +96,7 @@ impl Nemesis {
     pub(super) fn is_kept_down(&self, peer: Peer) -> bool {
         self.outages.iter().any(|outage| match *outage {
             Outage::Stopped(stopped, _) => stopped == peer,
-            Outage::Departed(node) => Peer::Node(node) == peer,
+            Outage::ShutDown(node) => Peer::Node(node) == peer,
             _ => false,
         })
     }
@@ -104,14 +111,14 @@ fn routes_cut_by(topology: Topology, outage: Outage) -> Vec<Route> {
         Outage::OneWayCut(from, to) => return vec![Route { from, to }],
         Outage::LinkCut => network::between(topology, Some(Site::A), Some(Site::B)),
         Outage::WitnessCut(site) => network::between(topology, Some(site), None),
-        Outage::Stopped(..) | Outage::Departed(_) | Outage::Paused(_) => Vec::new(),
+        Outage::Stopped(..) | Outage::ShutDown(_) | Outage::Paused(_) => Vec::new(),
     })
 }
 
 /// Whether the node's shard has another member with a sound disk, as far as anybody has decided.
 fn is_spare(world: &World, evidence: &Evidence, group: GroupId, node: NodeId) -> bool {
     let is_sound = |placement: Placement| {
-        placement.node != node && !evidence.harmed.contains(&(placement.node, group))
+        placement.node != node && !evidence.damaged.contains(&(placement.node, group))
     };
     let has_other =
         |config: &Config| config.members_of(evidence.placement(group, node).shard).any(is_sound);
@@ -126,7 +133,7 @@ fn lacks_a_shard(world: &World, evidence: &Evidence, group: GroupId) -> bool {
     let config = evidence.membership(group).newest();
     let is_sound = |placement: Placement| {
         world.is_up(Peer::Node(placement.node))
-            && !evidence.harmed.contains(&(placement.node, group))
+            && !evidence.damaged.contains(&(placement.node, group))
     };
     config.members.iter().any(|member| !config.members_of(member.shard).any(is_sound))
 }

@@ -1,7 +1,7 @@
-//! Resyncs against hosts that write as fast as they are answered, on a narrow link.
+//! Tests of resyncs that race against hosts which write as fast as they can, on a narrow link.
 //!
-//! Site a goes on alone through a cut, and then the race is on. It measures only what resync costs.
-//! Whether the copies are right is for the seeds with a referee.
+//! Site a continues alone during a cut, and the resync begins when the cut heals. These tests
+//! measure only the cost of the resync. The ordinary seeds check that the replicas are right.
 
 mod tests;
 
@@ -15,13 +15,13 @@ use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::types::status::{ReplicaStatus, ResyncStatus};
 
-use crate::agenda::ms;
+use crate::event_queue::ms;
 use crate::evidence::sector;
 use crate::rng::Rng;
 use crate::scenario::plain_layout;
 use crate::topology::Topology;
 use crate::trace::Trace;
-use crate::world::{Input, Medium, Notice, Obstacle, Route, World};
+use crate::world::{Input, Medium, Observation, Obstacle, Route, World};
 
 const MIB: u64 = 1 << 20;
 const LINK: u64 = 16 * MIB;
@@ -29,7 +29,8 @@ const WRITE: u64 = 8 * BLOCK;
 const TOPOLOGY: Topology = Topology { nodes: 6, gateways: 1, witnesses: 1 };
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
 
-/// Each has one volume, to which one host writes at random, two at a time.
+/// A shard in a test. It has one volume, to which one host writes at random with two writes in
+/// flight.
 #[derive(Clone, Copy)]
 struct Shard {
     group: u64,
@@ -55,7 +56,8 @@ struct Race {
 }
 
 impl Race {
-    /// Returns just as the link has been healed.
+    /// Sets up the shards, cuts the link and starts the hosts. Returns just after the link is
+    /// healed.
     fn begin(seed: u64, shards: &[Shard]) -> Race {
         Race::begin_with(seed, shards, |race, volumes| {
             for (address, size) in volumes.iter().flat_map(|volume| [*volume; 2]) {
@@ -78,7 +80,7 @@ impl Race {
             (0..).zip(shards).map(|(id, it)| race.add(VolumeId(id), *it)).collect();
         TOPOLOGY.peers().for_each(|peer| race.world.start(peer));
         for node in TOPOLOGY.nodes() {
-            race.tell(node, NodeInput::FreeSpace(u64::MAX));
+            race.send_input(node, NodeInput::FreeSpace(u64::MAX));
         }
         race.publish();
         race.run_for(ms(2000));
@@ -120,15 +122,15 @@ impl Race {
             layout.revision += 1;
             for placement in &layout.placements {
                 let input = Input::Node(NodeInput::Layout(layout.clone()));
-                self.world.tell(Peer::Node(placement.node), input);
+                self.world.send_input(Peer::Node(placement.node), input);
             }
             let placements = GatewayInput::Placements(layout.group, layout.placements.clone());
-            self.world.tell(GATEWAY, Input::Gateway(placements));
+            self.world.send_input(GATEWAY, Input::Gateway(placements));
         }
     }
 
-    fn tell(&mut self, node: NodeId, input: NodeInput) {
-        self.world.tell(Peer::Node(node), Input::Node(input));
+    fn send_input(&mut self, node: NodeId, input: NodeInput) {
+        self.world.send_input(Peer::Node(node), Input::Node(input));
     }
 
     /// Starts a host that writes to the first `size` bytes of a volume for ever.
@@ -152,7 +154,7 @@ impl Race {
             Command::Write(piece(tag), Default::default()),
             Duration::ZERO,
         );
-        self.world.tell(GATEWAY, Input::Gateway(input));
+        self.world.send_input(GATEWAY, Input::Gateway(input));
         tag
     }
 
@@ -161,22 +163,22 @@ impl Race {
         while self.world.now < end {
             self.world.advance(self.world.next_at());
             self.world.step();
-            while let Some(notice) = self.world.notices.pop_front() {
-                self.take(notice);
+            while let Some(observation) = self.world.observations.pop_front() {
+                self.take(observation);
             }
         }
     }
 
-    fn take(&mut self, notice: Notice) {
-        match notice {
-            Notice::Answer { tag, result, .. } => {
+    fn take(&mut self, observation: Observation) {
+        match observation {
+            Observation::Answer { tag, result, .. } => {
                 assert!(result.is_ok(), "a write failed: {result:?}");
                 if let Some((address, size)) = self.open.remove(&tag) {
                     self.write(address, size);
                 }
             }
-            Notice::Copies(node, copies) => {
-                for ReplicaStatus { group, resyncs, .. } in copies {
+            Observation::Replicas(node, replicas) => {
+                for ReplicaStatus { group, resyncs, .. } in replicas {
                     self.resyncs.extend(resyncs.into_iter().map(|it| ((group, node), it)));
                 }
             }
@@ -194,8 +196,9 @@ impl Race {
 
     fn is_in_sync(&self, group: u64) -> bool {
         let layout = &self.layouts[&GroupId(group)];
-        let copies = self.world.copies(layout.placements[0].node);
-        let config = copies.into_iter().find(|copy| copy.group == layout.group).unwrap().config;
+        let replicas = self.world.replicas(layout.placements[0].node);
+        let config =
+            replicas.into_iter().find(|replica| replica.group == layout.group).unwrap().config;
         config.is_some_and(|config| config.sole_site().is_none())
     }
 

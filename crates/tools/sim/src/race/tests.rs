@@ -1,5 +1,7 @@
-//! The volumes are so small that the hosts keep nearly all of each dirty, so what is left of one
-//! that is not being copied is its size.
+//! Tests that resyncs end, and copy a bounded amount, however fast the hosts write.
+//!
+//! The volumes are so small that the hosts keep nearly all of each dirty. So a shard that is not
+//! being copied has about its whole size left to copy.
 
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::Extent;
@@ -7,12 +9,13 @@ use twinsite_protocol::types::ids::{GroupId, NodeId};
 use twinsite_protocol::types::status::ResyncState;
 
 use super::{MIB, Race, Shard};
-use crate::agenda::ms;
+use crate::event_queue::ms;
 
 const SEEDS: std::ops::Range<u64> = 0..2;
 
-/// A shard takes a pass to find that it is outrun, and then copies four times what is left. One that
-/// gets more of the link than the others keeps up with its hosts until they have done so too.
+/// The most that a group may copy, as a multiple of its size. A shard takes one pass to find that
+/// writes outpace it, and then copies four times what is left. A shard that gets more of the link
+/// than the others must keep up with its hosts until the others have caught up too.
 const TIMES_MAX: u64 = 8;
 
 fn shard(group: u64, pair: u32, mib: u64) -> Shard {
@@ -109,6 +112,6 @@ fn writes_go_on_while_a_large_trim_is_copied() {
 #[test]
 fn rewrites_beside_a_trim_need_room_only_once() {
     let mut race = race_after_a_trim(1024, 1);
-    race.tell(NodeId(1), NodeInput::FreeSpace(2 * MIB));
+    race.send_input(NodeId(1), NodeInput::FreeSpace(2 * MIB));
     race.finish(0);
 }

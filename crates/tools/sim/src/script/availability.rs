@@ -1,16 +1,17 @@
-//! The faults that `journal/two-faults.md` and `journal/crossed-shards.md` say cost only a stall.
-//! Each script demands service while its faults last.
+//! Scripts of the faults that must cost only a stall, as `journal/two-faults.md` and
+//! `journal/crossed-shards.md` describe. Each script demands service while its faults last.
 
 use std::time::Duration;
 
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
-use crate::agenda::ms;
+use crate::event_queue::ms;
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 
-/// The target for one lost node, which also holds for these faults.
+/// The longest that a request may wait. It is the target for one lost node, which also holds for
+/// these faults.
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
@@ -36,12 +37,13 @@ pub(crate) fn draw(rng: &mut Rng) -> Scenario {
 
 /// The witness stays away while nodes are lost or restart, one at a time.
 fn witness_then_nodes(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let since = script.now;
     script.act(Action::Snapshot);
     script.lose_witness_until_noticed();
     for _ in 0..script.rng.within(1..=2) {
-        // The first node opens a view when the logs are level.
+        // Node 0 is favoured, because the node with the lowest id opens the view when the logs are
+        // equal.
         let node = if script.rng.chance(0.4) { NodeId(0) } else { script.any_node() };
         let outage = script.lose(Peer::Node(node));
         let length = script.rng.one_of(&[1..=300, 300..=2000, 3000..=4000].each_ref()).clone();
@@ -73,9 +75,10 @@ fn witness_then_node_loses_the_link(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
-/// The node stays out until the witness is back. The witness then goes again, and so does another node.
+/// A node is lost, and then the witness. The node cannot be admitted until the witness is back.
+/// Once it has been, the witness is lost again, and then another node.
 fn node_then_witness(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let (since, [first, second]) = (script.now, [script.any_node(), script.any_node()]);
     let outage = script.lose(Peer::Node(first));
     script.wait(1800..=3000);
@@ -93,9 +96,9 @@ fn node_then_witness(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
-/// The witness loses one node or one site, and any node is then lost.
+/// The witness is cut off from one node or one site, and then any node stops.
 fn witness_partly_cut_then_node(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let (since, [first, second]) = (script.now, [script.any_node(), script.any_node()]);
     let site = script.any_site();
     let cuts = [Outage::PairCut(Peer::Node(first), WITNESS), Outage::WitnessCut(site)];
@@ -108,9 +111,9 @@ fn witness_partly_cut_then_node(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
-/// The node dies before, during or after the restart.
+/// The witness restarts, and a node stops just before, during or just after that.
 fn node_dies_as_witness_restarts(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let (since, node) = (script.now, script.any_node());
     script.wait(1500..=1500);
     let stopped = script.now;
@@ -124,15 +127,17 @@ fn node_dies_as_witness_restarts(rng: &mut Rng) -> Scenario {
     script.stop(Peer::Node(node));
     script.now = restarted;
     script.wait(4000..=4000);
-    // If both fail within the window that the journal states, hosts get errors after a second.
+    // If the two fail before the members have logged that they may omit one, hosts get errors after
+    // a second. So after a long downtime, service is demanded only once the witness is back.
     let since = if downtime < ms(500) { since } else { restarted + ms(1000) };
     script.demand_service(since, STALL);
     script.finish()
 }
 
-/// The witness and a node fail too close together for the others to go on. The node's return is enough.
+/// The witness and a node fail too close together for the others to omit the node. Service must
+/// resume when the node returns, even without the witness.
 fn both_fail_and_node_returns(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let node = script.any_node();
     let outage = script.stop(Peer::Node(node));
     script.wait(0..=300);
@@ -145,7 +150,7 @@ fn both_fail_and_node_returns(rng: &mut Rng) -> Scenario {
 
 /// The witness and a node pause at about the same time, and the link is cut before they resume.
 fn both_pause_and_return_to_a_split(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let node = script.any_node();
     let witness = script.begin(Outage::Paused(WITNESS));
     script.wait(0..=1200);
@@ -162,7 +167,7 @@ fn both_pause_and_return_to_a_split(rng: &mut Rng) -> Scenario {
 
 /// The link is cut while the witness is away, for so long that every member suspects every other.
 fn witness_returns_to_a_long_split(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let witness = script.lose(WITNESS);
     script.wait(0..=3000);
     script.begin(Outage::LinkCut);
@@ -198,7 +203,7 @@ fn witness_loses_a_site_then_node_is_cut_off(rng: &mut Rng) -> Scenario {
 
 /// Both sites lose power, and one stays off.
 fn one_site_returns(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let first = script.any_site();
     let mut sites = vec![script.cut_power(first)];
     script.wait(0..=300);
@@ -214,10 +219,11 @@ fn one_site_returns(rng: &mut Rng) -> Scenario {
 
 /// The witness is cut off or paused, a site is lost, and the witness returns.
 fn witness_returns_to_one_site(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let outage = script.rng.one_of(&[Outage::Isolated(WITNESS), Outage::Paused(WITNESS)]);
     script.begin(outage);
-    // The members log the smaller quorum within the shorter span.
+    // The members log that they may omit one between 650 and 800 ms after the witness goes, so half
+    // of the runs lose the site in that period.
     let delay = script.rng.one_of(&[0..=3000, 650..=800].each_ref()).clone();
     script.wait(delay);
     let site = script.any_site();
@@ -230,7 +236,7 @@ fn witness_returns_to_one_site(rng: &mut Rng) -> Scenario {
 
 /// The witness is cut off, and some nodes reach it again for a while. A site is then lost.
 fn witness_flaps_then_site(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let cuts: Vec<_> =
         script.topology.nodes().map(|node| Outage::PairCut(Peer::Node(node), WITNESS)).collect();
     cuts.iter().for_each(|cut| _ = script.begin(*cut));
@@ -250,6 +256,7 @@ fn witness_flaps_then_site(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
+/// Three of the four members are lost, with time for the witness to remove each before the next.
 fn three_of_four_in_turn(rng: &mut Rng) -> Scenario {
     let mut script = Writer::new(rng, 1, 2);
     let (since, mut nodes) = (script.now, script.topology.nodes().collect::<Vec<_>>());
@@ -264,8 +271,8 @@ fn three_of_four_in_turn(rng: &mut Rng) -> Scenario {
 
 /// Each site loses a different shard in the same moment. The nodes may return with other disks.
 fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
-    let copies = rng.one_of(&[1, 1, 2]);
-    let mut script = Writer::new(rng, 2, copies);
+    let replicas = rng.one_of(&[1, 1, 2]);
+    let mut script = Writer::new(rng, 2, replicas);
     script.act(Action::Snapshot);
     script.wait(0..=2000);
     let (since, site) = (script.now, script.any_site());

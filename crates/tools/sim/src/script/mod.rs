@@ -5,6 +5,7 @@
 //! [`Demand`]s that the run must meet. The seed still draws the victims, the offsets and the load.
 
 pub(crate) mod availability;
+pub(crate) mod lost_sectors;
 pub(crate) mod safety;
 
 use std::ops::{Range, RangeInclusive};
@@ -13,15 +14,15 @@ use std::time::Duration;
 use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::types::layout::{Layout, Resume, WhenStale};
 
-use crate::agenda::{Time, ms};
+use crate::event_queue::{Time, ms};
 use crate::rng::Rng;
-use crate::scenario::{Scenario, Weather, draw_layout};
+use crate::scenario::{FaultProfile, Scenario, draw_layout};
 use crate::topology::{Topology, site_of};
 use crate::world::Death;
 
 const WITNESS: Peer = Peer::Witness(WitnessId(0));
 
-/// By then the group has been founded, and its hosts have begun to write.
+/// When a script starts. By then the group has been founded, and its hosts have begun to write.
 const START: Time = ms(3500);
 
 #[derive(Clone, Debug, Default)]
@@ -36,19 +37,24 @@ pub(crate) enum Action {
     End(Outage),
     /// Resets the connection between two nodes.
     Reset(NodeId, NodeId),
-    /// Copies every disk, for a later action to roll one back to.
+    /// Saves a copy of every disk, so that a later action can roll one back.
     Snapshot,
-    /// Stops a node and gives it another disk, unless it holds a shard's only current copy.
+    /// Stops a node and gives it another disk, unless it holds a shard's only current replica.
     ReplaceSpareDisk(NodeId, Disk),
     /// Stops a node and empties its disk, whatever that loses.
     Wipe(NodeId),
+    /// Flips many bits in a node's data, whatever that loses.
+    Decay(NodeId),
+    /// Empties a stopped node's disk, and has every other node's data decay at the same moment.
+    WipeAndDecayOthers(NodeId),
     /// Stops the witness and gives it another disk.
     ReplaceWitnessDisk(Disk),
     /// Pauses or resumes the resyncs that a node is the source of.
     PauseResync(NodeId, bool),
     /// The operator promotes a site, if some shard has no sound member that is running.
     Promote(Site),
-    /// The same, by an operator who takes a node that is only cut off for one that is down.
+    /// The operator promotes a site even if members are running, as one would who mistakes a node
+    /// that is cut off for one that is down.
     PromoteRegardless(Site),
 }
 
@@ -57,12 +63,12 @@ pub(crate) enum Action {
 pub(crate) enum Outage {
     Stopped(Peer, Death),
     /// The node was shut down cleanly.
-    Departed(NodeId),
+    ShutDown(NodeId),
     Paused(Peer),
-    /// The process reaches no other.
+    /// The process is cut off from all the others.
     Isolated(Peer),
     PairCut(Peer, Peer),
-    /// Nothing passes from the first to the second.
+    /// Messages from the first process to the second are lost.
     OneWayCut(Peer, Peer),
     LinkCut,
     /// The site does not reach the witness.
@@ -72,21 +78,24 @@ pub(crate) enum Outage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Disk {
     Empty,
-    /// The latest snapshot.
+    /// The disk as it was at the latest [`Action::Snapshot`].
     Old,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Demand {
     /// A write that is issued in this time succeeds, at either site.
     OneSiteServes(Range<Time>),
     /// Every request that a running gateway takes in this time succeeds within `stall`.
     Serves { during: Range<Time>, stall: Duration },
-    /// Every copy is a member at this time.
+    /// Every replica is a member at this time.
     AllMembers(Time),
+    /// Once the group has converged, and before it is verified, no replica lacks a sector that
+    /// another can read. The script must make the members come across all of the rot.
+    RotIsRepaired,
 }
 
-/// Writes a script from start to end.
+/// Builds a script, one step after another.
 struct Writer<'a> {
     rng: &'a mut Rng,
     topology: Topology,
@@ -98,16 +107,17 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    /// One group with so many shards, and so many copies of each in a site.
-    fn new(rng: &'a mut Rng, shards: u32, copies: u32) -> Writer<'a> {
-        let topology = Topology { nodes: 2 * shards * copies, gateways: 2, witnesses: 1 };
+    /// Starts a script for one group, with `shards` shards and `replicas` replicas of each in each
+    /// site.
+    fn new(rng: &'a mut Rng, shards: u32, replicas: u32) -> Writer<'a> {
+        let topology = Topology { nodes: 2 * shards * replicas, gateways: 2, witnesses: 1 };
         let layout = draw_layout(rng, 0, topology, shards);
         let now = START + rng.within(ms(0)..=ms(1000));
         Writer { rng, topology, layout, now, script: Script::default(), open: Vec::new() }
     }
 
-    /// Two copies a site, of one shard or of two.
-    fn with_two_copies(rng: &'a mut Rng) -> Writer<'a> {
+    /// Starts a script for a group of one or two shards, with two replicas of each in each site.
+    fn with_two_replicas(rng: &'a mut Rng) -> Writer<'a> {
         let shards = rng.one_of(&[1, 1, 2]);
         Writer::new(rng, shards, 2)
     }
@@ -162,12 +172,12 @@ impl<'a> Writer<'a> {
         self.begin(Outage::Stopped(peer, death))
     }
 
-    /// Takes a process away in any of the ways in which one can be lost.
+    /// Begins an outage of `peer`, of a randomly chosen kind.
     fn lose(&mut self, peer: Peer) -> Outage {
         match (self.rng.within(0..=5), peer) {
             (0, _) => self.begin(Outage::Paused(peer)),
             (1, _) => self.begin(Outage::Isolated(peer)),
-            (2, Peer::Node(node)) => self.begin(Outage::Departed(node)),
+            (2, Peer::Node(node)) => self.begin(Outage::ShutDown(node)),
             _ => self.stop(peer),
         }
     }
@@ -205,13 +215,14 @@ impl<'a> Writer<'a> {
         self.script.demands.push(Demand::AllMembers(self.now));
     }
 
-    /// Ends every outage. Where service is demanded, no setting of the group may refuse it.
+    /// Ends every outage, and returns the scenario. If the script demands service, the group gets
+    /// no setting that would refuse it.
     fn finish(mut self) -> Scenario {
         self.end_each(self.open.clone());
         let Writer { topology, mut layout, now, script, .. } = self;
         if !script.demands.is_empty() {
             (layout.when_stale, layout.resume) = (WhenStale::Forward, Resume::Auto);
         }
-        Scenario::of_one_group(topology, layout, Weather::Scripted(script), START..now + ms(1))
+        Scenario::of_one_group(topology, layout, FaultProfile::Scripted(script), START..now + ms(1))
     }
 }

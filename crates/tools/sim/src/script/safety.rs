@@ -1,13 +1,14 @@
-//! Faults that may stop a group, but must never make it give a wrong answer.
+//! Scripts of faults that may stop a group, but must never make it give a wrong answer.
 
 use twinsite_protocol::types::ids::{NodeId, Peer, Site, WitnessId};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
-use crate::agenda::ms;
+use crate::event_queue::ms;
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 
-/// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
+/// Draws one of the fault sequences with which `journal/two-faults.md` shows that a weaker quorum
+/// would give a wrong answer, or a variation of one.
 pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
     let scripts: [fn(&mut Rng) -> Scenario; 11] = [
         witness_forgets_a_survivor,
@@ -20,12 +21,13 @@ pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
         removed_site_meets_an_old_disk,
         view_is_opened_unheard,
         member_is_suspected_while_it_serves,
-        omitted_copy_is_promoted,
+        omitted_replica_is_promoted,
     ];
     rng.one_of(&scripts)(rng)
 }
 
-/// Counterexample A. Few members are left, then the witness is rolled back and the others return.
+/// Counterexample A. All the members but one are lost, and that one is then lost too. The witness
+/// gets an old disk, and the others return.
 fn witness_forgets_a_survivor(rng: &mut Rng) -> Scenario {
     let mut script = Writer::new(rng, 1, 2);
     script.act(Action::Snapshot);
@@ -45,7 +47,7 @@ fn witness_forgets_a_survivor(rng: &mut Rng) -> Scenario {
 
 /// One site is cut off and loses. The witness is then rolled back, and reaches only that site.
 fn witness_forgets_a_split(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let loser = script.any_site();
     script.act(Action::Snapshot);
     script.begin(Outage::LinkCut);
@@ -61,8 +63,8 @@ fn witness_forgets_a_split(rng: &mut Rng) -> Scenario {
 /// Counterexamples B and C. The group goes on without the witness, and perhaps without a node. Then
 /// the witness returns to that node's site alone, where one disk has been rolled back.
 fn site_returns_with_an_old_disk(rng: &mut Rng) -> Scenario {
-    let (shards, copies) = rng.one_of(&[(1, 1), (1, 2), (1, 2), (2, 2)]);
-    let mut script = Writer::new(rng, shards, copies);
+    let (shards, replicas) = rng.one_of(&[(1, 1), (1, 2), (1, 2), (2, 2)]);
+    let mut script = Writer::new(rng, shards, replicas);
     let site = script.any_site();
     let mut nodes = script.nodes_of(0, site);
     let old = nodes.swap_remove(script.rng.within(0..=nodes.len() - 1));
@@ -111,7 +113,7 @@ fn witness_returns_after_a_standby(rng: &mut Rng) -> Scenario {
 
 /// The link is cut while the members have no witness, and the witness returns to one site.
 fn witness_returns_to_a_split(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let cuts = Site::BOTH.map(|site| script.begin(Outage::WitnessCut(site)));
     script.wait(500..=3000);
     script.begin(Outage::LinkCut);
@@ -122,8 +124,9 @@ fn witness_returns_to_a_split(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
-/// A member is cut off with the witness, or after it, and keeps running. It and the witness then return
-/// to nobody but its sibling, whose disk has been rolled back to before the cut.
+/// A member is cut off, together with the witness or after it, and keeps running while the others
+/// omit it. The other site then loses power. The member and the witness return, and find only the
+/// member's sibling, whose disk has been rolled back to the time of the cut.
 fn omitted_member_meets_an_old_disk(rng: &mut Rng) -> Scenario {
     let mut script = Writer::new(rng, 1, 2);
     let site = script.any_site();
@@ -194,8 +197,9 @@ fn view_is_opened_unheard(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
-/// A member restarts and waits to be confirmed. One peer never hears that it was, so it suspects the
-/// member just after giving it a lease. The member is cut off before it hears that the view has ended.
+/// A member restarts, and waits for its peers to confirm its configuration. One peer never hears
+/// that they have, so it suspects the member just after giving it a lease. The member is then cut
+/// off before it hears that the view has ended.
 fn member_is_suspected_while_it_serves(rng: &mut Rng) -> Scenario {
     let mut script = Writer::new(rng, 1, 2);
     let [member, others @ ..] = script.four_members().map(Peer::Node);
@@ -219,7 +223,7 @@ fn member_is_suspected_while_it_serves(rng: &mut Rng) -> Scenario {
 
 /// A node is omitted just before the witness removes its site. The other site is then lost, and
 /// the operator promotes that node.
-fn omitted_copy_is_promoted(rng: &mut Rng) -> Scenario {
+fn omitted_replica_is_promoted(rng: &mut Rng) -> Scenario {
     let mut script = Writer::new(rng, 1, 2);
     let site = script.any_site();
     let [omitted, sibling] = script.shuffled(script.nodes_of(0, site)).map(Peer::Node);
@@ -236,18 +240,19 @@ fn omitted_copy_is_promoted(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
-/// With two copies a site, the witness comes and goes among other faults, and one disk is replaced.
+/// With two replicas a site, the witness comes and goes among other faults, and one disk is
+/// replaced.
 pub(crate) fn witness_outages(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
+    let mut script = Writer::with_two_replicas(rng);
     let steps = script.rng.within(5..=16);
-    let harm_at = script.rng.within(1..=steps);
-    let snapshot_at = script.rng.within(0..=harm_at - 1);
+    let replace_at = script.rng.within(1..=steps);
+    let snapshot_at = script.rng.within(0..=replace_at - 1);
     let mut witness = None;
     for step in 0..steps {
         if step == snapshot_at {
             script.act(Action::Snapshot);
         }
-        if step == harm_at {
+        if step == replace_at {
             script.replace_any_disk();
         }
         if step == 0 || script.rng.chance(0.25) {
@@ -263,14 +268,14 @@ pub(crate) fn witness_outages(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
-/// Each site loses a different shard, at once or apart. More is lost after that, and the operator
-/// promotes what is left.
+/// Each site loses a different shard, at the same moment or one after the other. Further faults
+/// follow, and the operator promotes what is left.
 pub(crate) fn crossed_shards(rng: &mut Rng) -> Scenario {
     if rng.chance(0.1) {
         return promotion_over_a_running_shard(rng);
     }
-    let copies = rng.one_of(&[1, 1, 1, 2]);
-    let mut script = Writer::new(rng, 2, copies);
+    let replicas = rng.one_of(&[1, 1, 1, 2]);
+    let mut script = Writer::new(rng, 2, replicas);
     let site = script.any_site();
     script.lose_shard(0, site);
     script.wait_any_time();
@@ -296,8 +301,8 @@ pub(crate) fn crossed_shards(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
-/// The only current copy of a shard reaches nothing but the other shard and its gateway. The
-/// operator promotes the other site, which must stop that copy.
+/// The only current replica of a shard reaches nothing but the other shard and its gateway. The
+/// operator promotes the other site, which must stop that replica.
 fn promotion_over_a_running_shard(rng: &mut Rng) -> Scenario {
     let mut script = Writer::new(rng, 2, 1);
     let site = script.any_site();
@@ -334,7 +339,8 @@ impl Writer<'_> {
         }
     }
 
-    /// The more outages there are, the likelier it is that one ends.
+    /// Begins a random outage, or ends one. The more outages are open, the likelier it is that one
+    /// ends.
     fn begin_or_end_any_outage(&mut self) {
         if self.rng.within(0..=2) < self.open.len().min(2) {
             let outage = self.rng.one_of(&self.open);
@@ -384,7 +390,8 @@ impl Writer<'_> {
         self.end(outage);
     }
 
-    /// The site's nodes of the shard stop. They may lose their disks, and may then start again.
+    /// Stops the nodes that hold `shard` at `site`. They may lose their disks, and may then start
+    /// again.
     fn lose_shard(&mut self, shard: u16, site: Site) {
         let (wiped, restarted) = self.rng.one_of(&[(false, false), (true, false), (true, true)]);
         for node in self.nodes_of(shard, site) {

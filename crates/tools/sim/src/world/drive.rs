@@ -11,10 +11,10 @@ use twinsite_storage::{
 };
 
 use super::engine::{Engine, WORKERS, Worker};
-use super::salvage::{Salvage, read};
-use super::{Death, DiskHealth, Happening, Input, JournalWatch, Notice, World};
-use crate::agenda::{Time, ms};
+use super::offline_read::{OfflineReader, read};
+use super::{Death, DiskHealth, Input, JournalWatch, Observation, World, WorldEvent};
 use crate::coverage::Mark;
+use crate::event_queue::{Time, ms};
 use crate::rng::Rng;
 use crate::topology::Name;
 use crate::trace::trace;
@@ -41,8 +41,8 @@ pub(crate) struct FileDamage {
 }
 
 impl Drive {
-    /// A tiny journal takes only one part of a long write in each sync. A `roomy` one has batches
-    /// of the real size.
+    /// Creates an empty drive. Its journal is normally tiny, and takes only one part of a long
+    /// write in each sync. A `roomy` journal has batches of the production size.
     pub(super) fn new(rng: &mut Rng, roomy: bool) -> Drive {
         let ring = rng.one_of(&[16, 32, 64, 128]) << 10;
         let batch_bytes = Geometry::PRODUCTION.batch_bytes;
@@ -65,12 +65,13 @@ impl Drive {
 impl World {
     pub(super) fn boot_node(&mut self, id: NodeId, seed: u64, now: Instant) -> Node {
         let drive = &mut self.drives[id.0 as usize];
-        if let Some(damage) = drive.damage_at_start.take().filter(|_| !drive.watch.harmed) {
+        if let Some(damage) = drive.damage_at_start.take().filter(|_| !drive.watch.damaged) {
             self.damage_redundant_file(id, &damage);
         }
         let (drive, rng) = (&mut self.drives[id.0 as usize], &mut self.rng);
         drive.disk.set_full(false);
-        // An attempt that is cut short may record the damage, and then the next one finds none.
+        // Sometimes a first recovery is interrupted by a crash. It may already have recorded the
+        // damage, and the second then finds none, so the first one's finding is kept.
         let mut first_verdict = None;
         if rng.chance(0.15) {
             let whole = recover_or_format(&mut drive.disk.clone(), drive.geometry, id, rng.seed());
@@ -83,11 +84,12 @@ impl World {
             recover_or_format(&mut drive.disk, drive.geometry, id, rng.seed());
         let damaged = damaged || first_verdict == Some((last, true));
         let mut before = std::mem::replace(&mut drive.watch, JournalWatch::new(last, self.now));
-        // A node that starts empty hides nothing.
-        if last == Lsn(0) && before.harmed {
+        // A node that starts with an empty disk does not claim to have any records, so it is judged
+        // as if its disk had been replaced.
+        if last == Lsn(0) && before.damaged {
             before.on_swap();
         }
-        self.notices.push_back(Notice::Recovered { node: id, before, last, damaged });
+        self.observations.push_back(Observation::Recovered { node: id, before, last, damaged });
         drive.engine = Some(Engine::new(journal, store));
         trace!(self, "disk", "{} recovers to {last:?}, damaged: {damaged}", Name::from(id));
         if damaged {
@@ -104,7 +106,8 @@ impl World {
         match output {
             NodeOutput::Journal(lsn, record) => {
                 trace!(self, "record", "{} {} {record:?}", Name::from(node), lsn.0);
-                self.notices.push_back(Notice::Did(Peer::Node(node), Mark::of("record", &record)));
+                self.observations
+                    .push_back(Observation::Acted(Peer::Node(node), Mark::of("record", &record)));
                 engine.journal.append(lsn, &record);
                 engine.last_record = self.now;
                 watch.appended = Some(lsn);
@@ -114,24 +117,24 @@ impl World {
                     trace!(self, "disk", "{} checkpoints {lsn:?}", Name::from(node));
                     watch.on_checkpoint_begun(self.now);
                     let mark = Mark::new("disk", "Checkpoint");
-                    self.notices.push_back(Notice::Did(Peer::Node(node), mark));
+                    self.observations.push_back(Observation::Acted(Peer::Node(node), mark));
                 } else {
                     trace!(self, "store", "{} {op:?}", Name::from(node));
                 }
                 if let StoreOp::Change(Change::AdmitStaged { group }) = op {
-                    self.notices.push_back(Notice::Admitted(node, group));
+                    self.observations.push_back(Observation::Admitted(node, group));
                 }
                 engine.perform(op);
             }
             NodeOutput::GroupDeleted(_) | NodeOutput::Refused(..) => return,
-            NodeOutput::GiveUp(id, diverged) => {
+            NodeOutput::SaveDiverged(id, diverged) => {
                 trace!(self, "disk", "{} keeps {diverged:?}", Name::from(node));
-                self.notices
-                    .push_back(Notice::Did(Peer::Node(node), Mark::new("disk", "Diverged")));
+                self.observations
+                    .push_back(Observation::Acted(Peer::Node(node), Mark::new("disk", "Diverged")));
                 engine.replies.push(NodeInput::DivergedSaved(id));
             }
         }
-        self.rouse(node);
+        self.wake_workers(node);
     }
 
     pub(super) fn work(&mut self, node: NodeId, worker: Worker) {
@@ -159,13 +162,14 @@ impl World {
                 (drive.sync_fails_until, drive.engine) = (Time::ZERO, None);
                 trace!(self, "disk", "{} aborts: {error}", Name::from(node));
                 self.stop(Peer::Node(node), Death::Kill);
-                return self.notices.push_back(Notice::Aborted(node));
+                return self.observations.push_back(Observation::Aborted(node));
             }
         }
         self.reply(node);
     }
 
-    /// The storage threads' own timers.
+    /// Runs the timers of the storage threads: sealing an idle journal, checkpoints, and detecting
+    /// a stalled disk.
     pub(super) fn watch_drive(&mut self, node: NodeId) {
         let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
         if self.now > engine.last_record + IDLE {
@@ -184,7 +188,7 @@ impl World {
         self.reply(node);
     }
 
-    /// Often the end comes in the middle of a step.
+    /// Crashes a node's storage, often in the middle of a worker's step.
     pub(super) fn crash_drive(&mut self, node: NodeId, death: Death) {
         let (drive, rng) = (&mut self.drives[node.0 as usize], &mut self.rng);
         if let Some(mut engine) = drive.engine.take()
@@ -208,12 +212,12 @@ impl World {
             if let NodeInput::Synced(lsn) = input {
                 self.drives[node.0 as usize].watch.durable = lsn;
             }
-            self.tell(Peer::Node(node), Input::Node(input));
+            self.send_input(Peer::Node(node), Input::Node(input));
         }
-        self.rouse(node);
+        self.wake_workers(node);
     }
 
-    fn rouse(&mut self, node: NodeId) {
+    fn wake_workers(&mut self, node: NodeId) {
         for worker in WORKERS {
             let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
             if engine.busy_since[worker as usize].is_none() && engine.has_work(worker) {
@@ -227,11 +231,11 @@ impl World {
         let peer = Peer::Node(node);
         let (run, delay) = (self.process(peer).run, self.disk_latency(peer));
         // A batch takes two steps.
-        self.after(delay / 2, Happening::Disk(node, run, worker));
+        self.after(delay / 2, WorldEvent::Disk(node, run, worker));
     }
 }
 
-/// What faults and checkers do with it.
+/// The operations that faults and checks perform on a node's disk.
 impl World {
     pub(crate) fn fail_next_sync(&mut self, node: NodeId, until: Time) {
         self.drives[node.0 as usize].sync_fails_until = until;
@@ -245,16 +249,16 @@ impl World {
         disk
     }
 
-    pub(crate) fn salvage(&mut self, node: NodeId) -> Salvage {
-        Salvage::new(self.copy_disk(node), self.drives[node.0 as usize].geometry, node)
+    pub(crate) fn offline_read(&mut self, node: NodeId) -> OfflineReader {
+        OfflineReader::new(self.copy_disk(node), self.drives[node.0 as usize].geometry, node)
     }
 
     pub(crate) fn log_end_on(&self, disk: &SimDisk, node: NodeId, group: GroupId) -> Option<Index> {
-        Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).log_end(group)
+        OfflineReader::new(disk.clone(), self.drives[node.0 as usize].geometry, node).log_end(group)
     }
 
     pub(crate) fn groups_on(&self, disk: &SimDisk, node: NodeId) -> Vec<GroupId> {
-        Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).into_groups()
+        OfflineReader::new(disk.clone(), self.drives[node.0 as usize].geometry, node).into_groups()
     }
 
     /// Gives a stopped node an old disk, or an empty one.
@@ -305,7 +309,8 @@ impl World {
         trace!(self, "fault", "{} rots in {file:?}, unreadable: {unreadable}", Name::from(node));
     }
 
-    /// Whether a running node could read all of an extent. Recovery can hide rot, by writing again.
+    /// Whether a running node could read all of an extent from its store. An offline read is no
+    /// substitute, because replaying the journal can overwrite rot.
     pub(crate) fn is_readable(&mut self, node: NodeId, volume: VolumeId, extent: Extent) -> bool {
         let Drive { disk, engine: Some(engine), .. } = &mut self.drives[node.0 as usize] else {
             return false;

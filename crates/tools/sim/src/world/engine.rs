@@ -1,4 +1,4 @@
-//! Stands in for a node's storage threads, as three [`Worker`]s whose steps are delayed separately.
+//! A model of a node's storage threads, as three [`Worker`]s whose steps are delayed independently.
 
 use std::collections::VecDeque;
 
@@ -6,7 +6,7 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::store::{Asker, QueryId, StoreOp};
 use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, PendingRead, SimDisk, Store};
 
-use crate::agenda::Time;
+use crate::event_queue::Time;
 use crate::rng::Rng;
 
 #[derive(Clone, Copy, Debug)]
@@ -23,7 +23,8 @@ pub(super) struct Engine {
     pub(super) journal: Journal,
     pub(super) store: Store,
     readings: VecDeque<(QueryId, PendingRead, Asker)>,
-    /// Each of these is done in two steps, and says whether the first is over.
+    /// The batch and the checkpoint under way. Each takes two steps, and its flag says whether the
+    /// first is done.
     batch: Option<(Batch, bool)>,
     checkpoint: Option<(Checkpoint, bool)>,
     /// When each worker began its present step.

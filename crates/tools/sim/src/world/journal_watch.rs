@@ -1,9 +1,10 @@
-//! What a node's journal has been given and has made durable, by which each recovery is judged.
+//! Tracks what a node has appended to its journal and made durable, so that each recovery can be
+//! checked.
 
 use twinsite_protocol::types::ids::Lsn;
 use twinsite_storage::{FileFault, FileId, FileKind};
 
-use crate::agenda::Time;
+use crate::event_queue::Time;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct JournalWatch {
@@ -12,7 +13,7 @@ pub(crate) struct JournalWatch {
     /// No record after this one was ever written. It is `None` once another disk has been put in.
     pub(crate) appended: Option<Lsn>,
     /// Whether a fault has struck that recovery may report as damage.
-    pub(crate) harmed: bool,
+    pub(crate) damaged: bool,
     /// Whether the checkpoint has been replaced with an old one. That may be from before the disk
     /// was last replaced or damaged, and so cover more records than the journal has now.
     pub(crate) old_checkpoint: bool,
@@ -28,7 +29,7 @@ impl JournalWatch {
         JournalWatch {
             durable: last,
             appended: Some(last),
-            harmed: false,
+            damaged: false,
             old_checkpoint: false,
             checkpointed,
             checkpoint_began,
@@ -43,14 +44,16 @@ impl JournalWatch {
         self.checkpointed = self.checkpoint_began;
     }
 
-    /// Nothing on a disk can show that all of it has been replaced.
+    /// Records that the whole disk was replaced. Recovery cannot detect that, so nothing is
+    /// expected of it.
     pub(super) fn on_swap(&mut self) {
-        (self.durable, self.appended, self.harmed) = (Lsn(0), None, true);
+        (self.durable, self.appended, self.damaged) = (Lsn(0), None, true);
     }
 
-    /// Rot in the last batch cannot be told from a torn write.
+    /// Records bit rot. Rot in the journal's last batch looks like a torn write, so recovery may
+    /// then lose records without reporting it.
     pub(super) fn on_rot(&mut self, kind: FileKind) {
-        self.harmed |= matches!(kind, FileKind::Journal | FileKind::Checkpoint);
+        self.damaged |= matches!(kind, FileKind::Journal | FileKind::Checkpoint);
         if kind == FileKind::Journal {
             self.durable = Lsn(0);
         }
@@ -60,7 +63,7 @@ impl JournalWatch {
     pub(super) fn on_file_fault(&mut self, file: FileId, fault: FileFault, taken: Time) {
         // Recovery does not read the store, but it does see a file that is missing or too short.
         let in_store = matches!(file.kind(), FileKind::Data | FileKind::Index);
-        self.harmed |= !(in_store && fault.is_in_one_write());
+        self.damaged |= !(in_store && fault.is_in_one_write());
         self.old_checkpoint |= file.kind() == FileKind::Checkpoint;
         let may_take_only_the_last_batches = match fault {
             FileFault::RolledBack => taken >= self.checkpointed,

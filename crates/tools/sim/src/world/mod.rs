@@ -1,22 +1,23 @@
-//! The deployment: the real machines, on a simulated network, disks and clocks.
+//! The simulated deployment: the real state machines, with a simulated network, disks and clocks.
 //!
-//! The world judges nothing and plans nothing. It runs, takes orders, and posts [`Notice`]s.
+//! The world checks nothing and plans no faults. It runs events, carries out what the actors and
+//! the nemesis ask, and emits [`Observation`]s.
 
-mod cabinet;
-mod clock;
 mod drive;
 mod engine;
 mod journal_watch;
 mod network;
+mod offline_read;
 mod process;
 mod program;
-mod salvage;
 mod wire;
+mod witness_disk;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
+use twinsite_protocol::membership::{Announcement, Report};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
@@ -24,16 +25,16 @@ use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::wire::message::Lane;
 use twinsite_protocol::witness::PromotionRefused;
 
-pub(crate) use self::cabinet::GroupRecords;
 pub(crate) use self::drive::FileDamage;
 pub(crate) use self::journal_watch::JournalWatch;
 pub(crate) use self::network::{Obstacle, Route};
+pub(crate) use self::offline_read::OfflineReader;
 pub(crate) use self::process::Death;
 pub(crate) use self::program::Input;
-pub(crate) use self::salvage::Salvage;
 pub(crate) use self::wire::Medium;
-use crate::agenda::{Agenda, Time, ms, us};
+pub(crate) use self::witness_disk::GroupRecords;
 use crate::coverage::{Coverage, Mark};
+use crate::event_queue::{EventQueue, Time, ms, us};
 use crate::rng::Rng;
 use crate::topology::Topology;
 use crate::trace::Trace;
@@ -42,22 +43,22 @@ pub(crate) struct World {
     pub(crate) now: Time,
     pub(crate) rng: Rng,
     pub(crate) topology: Topology,
-    pub(crate) notices: VecDeque<Notice>,
+    pub(crate) observations: VecDeque<Observation>,
     pub(crate) coverage: Coverage,
     pub(crate) trace: Trace,
     pub(crate) trace_heartbeats: bool,
-    /// What the witnesses' wall clocks showed when the run began, had they always been as now.
+    /// The witnesses' wall time at true time zero. A jump of the wall clock changes it.
     pub(crate) wall_origin: WallTime,
-    agenda: Agenda<Happening>,
+    queue: EventQueue<WorldEvent>,
     network: network::Network,
     processes: Vec<process::Process>,
     disk_health: Vec<DiskHealth>,
     drives: Vec<drive::Drive>,
-    cabinets: Vec<cabinet::Cabinet>,
+    witness_disks: Vec<witness_disk::WitnessDisk>,
 }
 
 /// Something that can be seen from outside a machine.
-pub(crate) enum Notice {
+pub(crate) enum Observation {
     Started(Peer),
     Stopped(Peer),
     Paused(Peer),
@@ -72,10 +73,16 @@ pub(crate) enum Notice {
         damaged: bool,
     },
     /// A process sent a message or wrote a record.
-    Did(Peer, Mark),
+    Acted(Peer, Mark),
     /// A witness or a member sent an announcement with this proposal in it.
-    Granted(GroupId, Config),
-    Copies(NodeId, Vec<ReplicaStatus>),
+    Proposed(GroupId, Config),
+    /// A witness sent an announcement whose proposal needs both sites.
+    ProposedCrossed(GroupId, Box<Announcement>),
+    /// A witness took in a replica's report.
+    Reported(WitnessId, GroupId, Box<Report>),
+    /// A witness has a new connection to a node, so the node's earlier reports no longer count.
+    Reconnected(WitnessId, NodeId),
+    Replicas(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),
     Groups(WitnessId, Vec<GroupStatus>),
@@ -105,8 +112,9 @@ impl DiskHealth {
     }
 }
 
-/// A number after a process is the run that the happening belongs to.
-enum Happening {
+/// An event in the world's queue. The `u32` is the run of the process that scheduled it, so that
+/// the event is dropped if the process has restarted.
+enum WorldEvent {
     Tick(Peer, u32),
     Poll(Peer, u32),
     Disk(NodeId, u32, engine::Worker),
@@ -127,23 +135,23 @@ impl World {
         World {
             now: Time::ZERO,
             topology,
-            notices: VecDeque::new(),
+            observations: VecDeque::new(),
             coverage: Coverage::default(),
             trace,
             trace_heartbeats: false,
             wall_origin: WallTime(1 << 40),
-            agenda: Agenda::default(),
+            queue: EventQueue::default(),
             network: network::Network::new(topology, medium),
             processes: topology.peers().map(|_| Default::default()).collect(),
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
             drives: topology.nodes().map(|_| drive::Drive::new(&mut rng, roomy)).collect(),
-            cabinets: topology.witnesses().map(|_| Default::default()).collect(),
+            witness_disks: topology.witnesses().map(|_| Default::default()).collect(),
             rng,
         }
     }
 
     pub(crate) fn next_at(&self) -> Time {
-        self.agenda.next_at()
+        self.queue.next_at()
     }
 
     /// Moves to `at`, or to just after the last event if that is later.
@@ -152,21 +160,21 @@ impl World {
     }
 
     pub(crate) fn step(&mut self) {
-        match self.agenda.pop() {
-            Some(Happening::Tick(peer, run)) if self.process(peer).run == run => self.tick(peer),
-            Some(Happening::Poll(peer, run)) if self.process(peer).run == run => self.poll(peer),
-            Some(Happening::Disk(node, run, worker))
+        match self.queue.pop() {
+            Some(WorldEvent::Tick(peer, run)) if self.process(peer).run == run => self.tick(peer),
+            Some(WorldEvent::Poll(peer, run)) if self.process(peer).run == run => self.poll(peer),
+            Some(WorldEvent::Disk(node, run, worker))
                 if self.process(Peer::Node(node)).run == run =>
             {
                 self.work(node, worker);
             }
-            Some(Happening::Save(witness, run))
+            Some(WorldEvent::Save(witness, run))
                 if self.process(Peer::Witness(witness)).run == run =>
             {
                 self.save(witness);
             }
-            Some(Happening::Handshake(route)) => self.handshake(route),
-            Some(Happening::Arrival(route, lane)) => self.arrive(route, lane),
+            Some(WorldEvent::Handshake(route)) => self.handshake(route),
+            Some(WorldEvent::Arrival(route, lane)) => self.arrive(route, lane),
             _ => {}
         }
     }
@@ -189,7 +197,7 @@ impl World {
         }
     }
 
-    fn after(&mut self, delay: Duration, happening: Happening) {
-        self.agenda.add(self.now + delay, happening);
+    fn after(&mut self, delay: Duration, due: WorldEvent) {
+        self.queue.add(self.now + delay, due);
     }
 }

@@ -1,7 +1,8 @@
-//! Connections, as [`twinsite_protocol::Machine`] defines them.
+//! The simulated network, which gives connections the behaviour that [`twinsite_protocol::Machine`]
+//! defines.
 //!
-//! A cut holds traffic and releases it at the heal, as TCP's retransmission does. An end that
-//! was never told of a close learns of it when something it sends reaches a live host.
+//! A cut holds traffic and releases it when it heals, as TCP's retransmission does. An end that was
+//! never told of a close learns of it when something that it sends reaches a live host.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,8 +12,8 @@ use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::wire::message::{Lane, Message};
 
 use super::wire::{Medium, Wire};
-use super::{Happening, World};
-use crate::agenda::{Time, ms, us};
+use super::{World, WorldEvent};
+use crate::event_queue::{Time, ms, us};
 use crate::topology::{Name, Topology, site_of};
 use crate::trace::trace;
 
@@ -31,7 +32,7 @@ impl Route {
     }
 }
 
-/// Something wrong with a route. They add up, and each is lifted by itself.
+/// A fault on a route. A route may have several, and each is cleared separately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Obstacle {
     Cut,
@@ -66,7 +67,7 @@ struct Path {
 #[derive(Default)]
 struct Pipe {
     packets: VecDeque<Packet>,
-    /// Whether an arrival is on the agenda.
+    /// Whether an arrival is on the event queue.
     moving: bool,
 }
 
@@ -113,7 +114,7 @@ impl Path {
     }
 }
 
-/// What faults do to the network.
+/// The operations that faults perform on the network.
 impl World {
     pub(crate) fn obstruct(&mut self, route: Route, obstacle: Obstacle) {
         self.network.path(route).obstacles.push(obstacle);
@@ -129,14 +130,14 @@ impl World {
         if let Obstacle::Lag(lag) = obstacle
             && self.network.path(route).dialling
         {
-            self.after(lag, Happening::Handshake(route));
+            self.after(lag, WorldEvent::Handshake(route));
         }
         for lane in LANES {
             let pipe = &mut self.network.path(route).lanes[lane as usize];
             if !pipe.moving && !pipe.packets.is_empty() {
                 pipe.moving = true;
                 let retransmission = self.rng.spread(us(100)..=ms(200));
-                self.after(retransmission, Happening::Arrival(route, lane));
+                self.after(retransmission, WorldEvent::Arrival(route, lane));
             }
         }
     }
@@ -151,7 +152,7 @@ impl World {
     }
 
     /// Whether the two ends have been free to talk ever since `time`.
-    pub(crate) fn is_in_touch(&self, route: Route, time: Time) -> bool {
+    pub(crate) fn is_connected_since(&self, route: Route, time: Time) -> bool {
         [route, route.back()].into_iter().all(|way| {
             let path = &self.network.paths[self.network.index(way)];
             let open = path.connection.is_some() && path.obstacles.is_empty();
@@ -169,7 +170,7 @@ impl World {
     }
 }
 
-/// What processes do with it.
+/// The operations that processes perform on the network.
 impl World {
     pub(super) fn dial(&mut self, route: Route) {
         self.network.path(route).wants_connection = true;
@@ -204,14 +205,14 @@ impl World {
     }
 
     /// Closes all the ends of a process that has died.
-    pub(super) fn unplug(&mut self, from: Peer, tell: bool) {
+    pub(super) fn close_connections_of(&mut self, from: Peer, tell: bool) {
         for to in self.topology.peers() {
             self.network.path(Route { from, to }).wants_connection = false;
             self.hang_up(Route { from, to }, tell);
         }
     }
 
-    /// A process has woken from a pause.
+    /// Records that a process has resumed from a pause.
     pub(super) fn unfreeze(&mut self, from: Peer) {
         for to in self.topology.peers() {
             self.network.path(Route { from, to }).disturbed = self.now;
@@ -222,7 +223,7 @@ impl World {
         let path = self.network.path(route);
         if path.wants_connection && path.connection.is_none() && !path.dialling {
             path.dialling = true;
-            self.after(pause, Happening::Handshake(route));
+            self.after(pause, WorldEvent::Handshake(route));
         }
     }
 
@@ -261,7 +262,7 @@ impl World {
         let pipe = &mut self.network.path(route).lanes[lane as usize];
         pipe.packets.push_back(Packet { sent: self.now, due, connection, message });
         if !std::mem::replace(&mut pipe.moving, true) {
-            self.agenda.add(due, Happening::Arrival(route, lane));
+            self.queue.add(due, WorldEvent::Arrival(route, lane));
         }
     }
 
@@ -285,7 +286,7 @@ impl World {
         let next = pipe.packets.front().filter(|_| !blocked);
         pipe.moving = next.is_some();
         if let Some(next) = next {
-            self.agenda.add(next.due, Happening::Arrival(route, lane));
+            self.queue.add(next.due, WorldEvent::Arrival(route, lane));
         }
         if let Some(packet) = packet {
             self.receive(route, lane, packet);

@@ -1,20 +1,20 @@
-//! The life of a process: it starts, takes events, pauses and dies.
+//! The life cycle of a simulated process: it starts, handles events, pauses and dies.
 
 use std::collections::VecDeque;
 
 use twinsite_protocol::gateway::{Gateway, GatewayOutput};
 use twinsite_protocol::types::ids::{NodeId, Peer};
 use twinsite_protocol::types::status::ReplicaStatus;
-use twinsite_protocol::types::time::{TICK, WallTime};
+use twinsite_protocol::types::time::{Instant, TICK, WallTime};
 use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
 use twinsite_protocol::witness::WitnessInput;
 use twinsite_protocol::{Effect, Event};
 
-use super::clock::Clock;
 use super::program::{Input, Output, Program};
-use super::{Happening, Notice, Route, World};
-use crate::agenda::{ms, us};
+use super::{Observation, Route, World, WorldEvent};
 use crate::coverage::Mark;
+use crate::event_queue::{Time, ms, us};
+use crate::rng::Rng;
 use crate::topology::{Name, site_of_gateway};
 use crate::trace::trace;
 
@@ -27,6 +27,30 @@ pub(crate) enum Death {
     Kill,
     /// Nobody is told, and unsynced writes are lost, torn or reordered.
     PowerLoss,
+}
+
+/// A process's monotonic clock.
+#[derive(Clone, Copy, Default)]
+struct Clock {
+    offset_us: u64,
+    /// Microseconds that it counts in a true second.
+    rate: u64,
+}
+
+impl Clock {
+    /// Draws a clock for a process that starts. Lease bugs show at the limits of the allowed drift,
+    /// so most clocks run at those limits.
+    fn draw(rng: &mut Rng, now: Time) -> Clock {
+        let between = rng.within(990_000..=1_010_000);
+        let rate = rng.one_of(&[990_000, 1_010_000, between]);
+        let reading = if rng.chance(0.3) { 0 } else { rng.within(0..=1u64 << 40) };
+        let from_zero = Clock { offset_us: 0, rate }.read(now).0;
+        Clock { offset_us: reading.wrapping_sub(from_zero), rate }
+    }
+
+    fn read(self, now: Time) -> Instant {
+        Instant(self.offset_us.wrapping_add(now.as_micros() as u64 * self.rate / 1_000_000))
+    }
 }
 
 #[derive(Default)]
@@ -77,8 +101,8 @@ impl World {
         self.is_up(peer) && self.processes[self.topology.index(peer)].pause != Pause::Yes
     }
 
-    /// What a node would say of its copies at this very moment, even if it is paused.
-    pub(crate) fn copies(&self, node: NodeId) -> Vec<ReplicaStatus> {
+    /// What a node would say of its replicas at this very moment, even if it is paused.
+    pub(crate) fn replicas(&self, node: NodeId) -> Vec<ReplicaStatus> {
         let process = &self.processes[self.topology.index(Peer::Node(node))];
         match &process.program {
             Some(Program::Node(node)) => node.status(process.clock.read(self.now)),
@@ -98,9 +122,9 @@ impl World {
         if let Peer::Node(node) = peer
             && self.disk_health(peer).is_stuck()
         {
-            return self.notices.push_back(Notice::Aborted(node));
+            return self.observations.push_back(Observation::Aborted(node));
         }
-        let clock = Clock::incarnation(&mut self.rng, self.now);
+        let clock = Clock::draw(&mut self.rng, self.now);
         let (seed, now) = (self.rng.seed(), clock.read(self.now));
         trace!(self, "process", "{} starts at {now:?}", Name(peer));
         let program = match peer {
@@ -112,29 +136,29 @@ impl World {
         };
         let run = self.process(peer).run + 1;
         *self.process(peer) = Process { program: Some(program), run, clock, ..Process::default() };
-        self.after(us(1), Happening::Tick(peer, run));
-        self.notices.push_back(Notice::Started(peer));
+        self.after(us(1), WorldEvent::Tick(peer, run));
+        self.observations.push_back(Observation::Started(peer));
     }
 
     pub(crate) fn stop(&mut self, peer: Peer, death: Death) {
         match peer {
             Peer::Node(node) => self.crash_drive(node, death),
-            Peer::Witness(witness) => self.crash_cabinet(witness),
+            Peer::Witness(witness) => self.crash_witness_disk(witness),
             Peer::Gateway(_) => {}
         }
         if self.is_up(peer) {
             trace!(self, "process", "{} stops: {death:?}", Name(peer));
             let run = self.process(peer).run + 1;
             *self.process(peer) = Process { run, ..Process::default() };
-            self.unplug(peer, death == Death::Kill);
-            self.notices.push_back(Notice::Stopped(peer));
+            self.close_connections_of(peer, death == Death::Kill);
+            self.observations.push_back(Observation::Stopped(peer));
         }
     }
 
     pub(crate) fn pause(&mut self, peer: Peer, before_poll: bool) {
         if self.is_awake(peer) {
             self.process(peer).pause = if before_poll { Pause::Soon } else { Pause::Yes };
-            self.notices.push_back(Notice::Paused(peer));
+            self.observations.push_back(Observation::Paused(peer));
         }
     }
 
@@ -142,7 +166,7 @@ impl World {
         if std::mem::take(&mut self.process(peer).pause) == Pause::No {
             return;
         }
-        self.notices.push_back(Notice::Resumed(peer));
+        self.observations.push_back(Observation::Resumed(peer));
         self.unfreeze(peer);
         self.poll(peer);
         while let Some(event) = self.process(peer).inbox.pop_front() {
@@ -151,14 +175,14 @@ impl World {
     }
 
     /// Gives a process an input from outside. A dead one misses it.
-    pub(crate) fn tell(&mut self, peer: Peer, input: Input) {
+    pub(crate) fn send_input(&mut self, peer: Peer, input: Input) {
         self.deliver(peer, Event::Local(input));
     }
 
     pub(super) fn tick(&mut self, peer: Peer) {
         let run = self.process(peer).run;
         let lateness = us(self.rng.within(0..=2000));
-        self.after(TICK + lateness, Happening::Tick(peer, run));
+        self.after(TICK + lateness, WorldEvent::Tick(peer, run));
         if !self.is_awake(peer) {
             return;
         }
@@ -190,6 +214,16 @@ impl World {
         if process.pause == Pause::Soon && matches!(event, Event::Message(..)) {
             process.pause = Pause::Yes;
         }
+        self.observations.extend(match (peer, &event) {
+            (Peer::Witness(id), Event::Connected(Peer::Node(node))) => {
+                Some(Observation::Reconnected(id, *node))
+            }
+            (
+                Peer::Witness(id),
+                Event::Message(_, Message::Group(group, GroupMessage::Report(_, it))),
+            ) => Some(Observation::Reported(id, *group, it.clone())),
+            _ => None,
+        });
         process.batch.add(&event);
         program.handle(process.clock.read(self.now), event);
         let (run, first) = (process.run, process.batch.events == 1);
@@ -197,7 +231,7 @@ impl World {
             self.poll(peer);
         } else if first {
             let delay = self.rng.spread(us(5)..=ms(1));
-            self.after(delay, Happening::Poll(peer, run));
+            self.after(delay, WorldEvent::Poll(peer, run));
         }
     }
 
@@ -211,10 +245,12 @@ impl World {
         let now = process.clock.read(self.now);
         let effects = program.poll(now);
         if batch.eventful || effects.iter().any(is_eventful) {
-            self.notices.extend(match (peer, &*program) {
-                (Peer::Node(id), Program::Node(node)) => Some(Notice::Copies(id, node.status(now))),
+            self.observations.extend(match (peer, &*program) {
+                (Peer::Node(id), Program::Node(node)) => {
+                    Some(Observation::Replicas(id, node.status(now)))
+                }
                 (Peer::Witness(id), Program::Witness(witness)) => {
-                    Some(Notice::Groups(id, witness.status()))
+                    Some(Observation::Groups(id, witness.status()))
                 }
                 _ => None,
             });
@@ -235,22 +271,26 @@ impl World {
             (Effect::Send(to, message), _) => {
                 if message.lane() == Lane::Data {
                     trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
-                    self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
+                    self.observations
+                        .push_back(Observation::Acted(from, Mark::of("message", &message)));
                 }
                 if let Message::Group(group, GroupMessage::Announcement(announcement)) = &message
-                    && let Some(grant) = &announcement.proposal
+                    && let Some(proposal) = &announcement.proposal
                 {
-                    self.notices.push_back(Notice::Granted(*group, grant.clone()));
+                    self.observations.push_back(Observation::Proposed(*group, proposal.clone()));
+                    let crossed = || Observation::ProposedCrossed(*group, announcement.clone());
+                    self.observations.extend(proposal.is_crossed().then(crossed));
                 }
                 self.send(Route { from, to }, message);
             }
             (Effect::Local(Output::Node(output)), Peer::Node(node)) => self.submit(node, output),
             (Effect::Local(Output::Witness(output)), Peer::Witness(witness)) => {
-                self.file(witness, output);
+                self.persist(witness, output);
             }
             (Effect::Local(Output::Gateway(GatewayOutput::Done(tag, result))), _) => {
-                self.notices.push_back(Notice::Answer { tag, result, from: cause });
+                self.observations.push_back(Observation::Answer { tag, result, from: cause });
             }
+            (Effect::Local(Output::Gateway(GatewayOutput::Timed(_))), _) => {}
             (Effect::Local(_), _) => unreachable!("an output came from a process of another role"),
         }
     }

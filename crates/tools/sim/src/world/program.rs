@@ -1,4 +1,4 @@
-//! The three machines behind one face, so that one driver serves them all.
+//! One type for the node, the witness and the gateway, so that one driver can run all three.
 
 use twinsite_protocol::gateway::{Gateway, GatewayInput, GatewayOutput};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput};

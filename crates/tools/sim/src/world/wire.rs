@@ -1,19 +1,21 @@
-//! What the bytes of a message cost: encoding, and room on the link between the sites.
+//! Models the encoding of messages, and the bandwidth of the link between the sites.
 
 use std::time::Duration;
 
 use twinsite_protocol::wire::message::{Lane, Message};
 
 use super::Route;
-use crate::agenda::Time;
+use crate::event_queue::Time;
 use crate::topology::site_of;
 
-/// Most seeds hand messages over as they are, which is much cheaper.
+/// How messages are carried. Most seeds pass them as values without encoding, which is much
+/// cheaper.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Medium {
     Values,
     Bytes,
-    /// Bytes, and only this many a second in each direction between the sites.
+    /// Messages are encoded, and the link between the sites carries this many bytes a second each
+    /// way.
     Narrow(u64),
 }
 

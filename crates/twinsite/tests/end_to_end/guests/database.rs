@@ -28,15 +28,16 @@ COMMIT;
 \endpipeline
 ";
 
-/// Frequent checkpoints make the order of writes between the two volumes matter: each one lets go
-/// of WAL on the strength of what the other volume has acknowledged.
+/// PostgreSQL's settings. Frequent checkpoints make the order of writes between the two volumes
+/// matter, because each checkpoint recycles WAL once the data volume has acknowledged its pages.
 const SETTINGS: &str = "-c listen_addresses=10.0.2.15 -c unix_socket_directories=/tmp -c jit=off \
     -c shared_buffers=4MB -c min_wal_size=2MB -c max_wal_size=4MB -c dynamic_shared_memory_type=mmap";
 
 const MOUNT: &str = "mount -t tmpfs mnt /mnt; cd /mnt; mkdir data wal;
     mount /dev/vdb data; mount /dev/vdc wal";
 
-/// Which run of pgbench, which of its clients, and which of that client's transactions.
+/// Committed transactions, each identified by the run of pgbench, the client, and the client's
+/// count.
 type Receipts = BTreeSet<[u32; 3]>;
 
 #[test]
@@ -89,7 +90,8 @@ fn postgresql_recovers_at_the_other_site_and_from_a_promoted_image() {
     database.wait_for_work();
 }
 
-/// Enough that copying in place would have spoilt the old image, and so slowly that it cannot end.
+/// Lets the resync copy part of the changes: enough that copying in place would have corrupted the
+/// old image. It is capped so that it cannot finish.
 fn resync_part_of_the_way(lab: &Lab) {
     lab.admin("resync pause").succeeds();
     lab.control("heal").succeeds();
@@ -135,7 +137,8 @@ impl Database {
         database
     }
 
-    /// Starts it after a crash, and checks its pages, its indexes and its books.
+    /// Starts the database after a crash, and checks its pages, its indexes and that its accounts
+    /// balance.
     fn recover(lab: &Lab, site: &str) -> Database {
         let mut guest = Guest::boot(lab, site, &["data", "wal"]);
         guest.run(&format!("{MOUNT}; cd /; umount /mnt/data /mnt/wal /mnt"));
@@ -180,7 +183,7 @@ impl Database {
         rows.lines().map(|row| numbers(row.split(' '))).collect()
     }
 
-    /// Some hundreds of transactions, with a checkpoint among them.
+    /// Waits for some hundreds of transactions, with a checkpoint among them.
     #[track_caller]
     fn wait_for_work(&self) {
         let count = || self.query("SELECT count(*) FROM receipts").trim().parse::<u32>().unwrap();
@@ -209,7 +212,8 @@ struct Bench {
 }
 
 impl Bench {
-    /// pgbench ends by itself once it has lost the database, and has logged each commit.
+    /// Returns the transactions that pgbench logged as committed. It first waits for pgbench to
+    /// exit, which it does once it has lost the database.
     fn confirmed(mut self) -> Receipts {
         eventually("pgbench has ended", || self.process.try_wait().unwrap().is_some());
         let log = self.folder.path().join(format!("pgbench_log.{}", self.process.id()));

@@ -20,7 +20,8 @@ fn wait_for_files(guest: &mut Guest) {
     eventually("the guest has written more files", || count() >= goal);
 }
 
-/// Pulls the guest's plug. Then a new one at each site has to find every file, in a sound ext4.
+/// Syncs the guest and kills it. A new guest at each site must then find every file, in a
+/// consistent ext4.
 fn stop_and_verify(lab: &Lab, mut guest: Guest) {
     guest.run(
         "touch /run/stop; until [ -e /run/stopped ]; do test ! -e /run/failed; sleep 0.1; done",
@@ -51,7 +52,8 @@ fn a_guest_writes_through_a_cut_a_kill_and_a_migration_to_the_other_site() {
     lab.control("heal").succeeds();
     lab.wait_in_sync();
 
-    // It is the only node of the guest's own site, so its gateway has to forward.
+    // This is the only node of the guest's own site, so the guest's gateway has to forward to site
+    // b.
     lab.control("kill a-node-0").succeeds();
     lab.wait_alone_at("g", "b");
     wait_for_files(&mut guest);
@@ -109,7 +111,7 @@ fn a_guest_outlasts_its_gateway_and_is_paused_while_its_site_is_fenced() {
     stop_and_verify(&lab, guest);
 }
 
-/// The kernel's own client, which the guest has even where this machine has not.
+/// Tests the kernel's NBD client, which the guest has even if this machine does not.
 #[test]
 fn nbd_client_writes_through_a_cut_and_a_kill() {
     let lab = Lab::with_volume("2GiB");

@@ -11,9 +11,9 @@ use tempfile::TempDir;
 
 use super::image;
 use super::monitor::Monitor;
-use crate::harness::{Lab, PATIENCE, eventually};
+use crate::harness::{Lab, TIMEOUT, eventually};
 
-/// Volumes are attached by the very options that this page recommends.
+/// The guide to attaching hosts. Guests use the QEMU options that it recommends.
 const PAGE: &str = include_str!("../../../../../docs/attaching.md");
 
 pub(super) struct Guest {
@@ -24,17 +24,18 @@ pub(super) struct Guest {
 }
 
 impl Guest {
-    /// The volumes appear as /dev/vdb and onwards.
+    /// Boots a guest at `site`. The volumes appear in it as /dev/vdb and onwards.
     pub(super) fn boot(lab: &Lab, site: &str, volumes: &[&str]) -> Guest {
         let mut guest = Guest::start(lab, site, volumes.iter().map(|&it| it.into()).collect(), "");
         guest.answer("booting");
         guest
     }
 
-    /// One that systemd runs, with a root that it can write to, and a file as /dev/vdb.
+    /// Boots a guest that runs systemd and has a writable root. `file` appears in it as /dev/vdb.
     pub(super) fn boot_with_systemd(file: &Path) -> Guest {
         let disk = format!("file={},format=raw,if=none,id=file,readonly=on", file.display());
-        // It stands for three sites. Emulated, their five processes fill one CPU while idle.
+        // The guest gets four CPUs, because it runs all three sites. Emulated, their five processes
+        // fill one CPU while idle.
         let more = ["-smp", "4", "-drive", &disk, "-device", "virtio-blk-pci,drive=file"];
         let mut guest = Guest::new(Qemu::start(SYSTEMD, more), Vec::new());
         guest.answer("booting");
@@ -85,7 +86,7 @@ impl Guest {
         eventually("the migration has begun", || self.monitor.migration() == "active");
         meanwhile(self);
         assert_eq!(self.monitor.migration(), "active");
-        // The generous pause lets it end however slowly this machine copies.
+        // The long limit on downtime lets the migration end however slowly this machine copies.
         let unleashed = json!({"max-bandwidth": 1u64 << 40, "downtime-limit": 5000});
         self.monitor.call("migrate-set-parameters", unleashed);
         eventually("the migration has ended", || self.monitor.migration() == "completed");
@@ -118,17 +119,20 @@ struct System {
     root_options: &'static str,
 }
 
-/// Its root is read-only, so that two QEMUs can share it in a migration.
+/// A guest with no init system. Its root is read-only, so that two QEMUs can share it in a
+/// migration.
 const BARE: System = System { kernel_options: "next=/bin/obey", root_options: "readonly=on" };
 const SYSTEMD: System = System {
-    // With several CPUs the kernel would turn to a clock that is far dearer to emulate.
+    // Without `tsc=reliable`, a kernel with several CPUs would use a clock that is far slower to
+    // emulate.
     kernel_options: "next=/lib/systemd/systemd mode=rw systemd.unit=obey.service tsc=reliable",
     root_options: "snapshot=on",
 };
 
 struct Qemu {
     process: Child,
-    /// Not in the lab's folder, whose path can be too long for a socket's.
+    /// The folder for QEMU's sockets. It is not inside the lab's folder, whose path can be too long
+    /// for a socket's.
     folder: TempDir,
 }
 
@@ -168,8 +172,8 @@ impl Qemu {
             socket = UnixStream::connect(self.folder.path().join(name)).ok();
             socket.is_some()
         });
-        // Emulation is many times slower than what the patience is meant for.
-        socket.inspect(|socket| socket.set_read_timeout(Some(3 * PATIENCE)).unwrap()).unwrap()
+        // An emulated guest is many times slower than the processes that the timeout is meant for.
+        socket.inspect(|socket| socket.set_read_timeout(Some(3 * TIMEOUT)).unwrap()).unwrap()
     }
 }
 

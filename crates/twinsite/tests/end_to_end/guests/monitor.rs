@@ -33,7 +33,8 @@ impl Monitor {
         }
     }
 
-    /// Such as `running`, or `io-error` for a guest that an error has paused.
+    /// Returns the guest's run state, such as `running`, or `io-error` for a guest that an error
+    /// has paused.
     pub(super) fn state(&mut self) -> Value {
         self.call("query-status", json!({}))["status"].take()
     }
@@ -44,7 +45,7 @@ impl Monitor {
         migration["status"].clone()
     }
 
-    /// Those that QEMU has been given, whether or not it passed them on.
+    /// How many disk errors QEMU has got, whether or not it passed them on to the guest.
     pub(super) fn disk_errors(&mut self) -> usize {
         self.state();
         self.disk_errors

@@ -12,7 +12,7 @@ const ATTACHING: &str = include_str!("../../../../../docs/attaching.md");
 
 const UNITS: [&str; 5] = ["node@1", "node@2", "gateway", "witness", "manager"];
 
-/// Runs the first command on a page that has these words.
+/// Runs in the guest the first command of the document `page` that contains `words`.
 #[track_caller]
 fn follow(guest: &mut Guest, page: &str, words: &str) {
     let page = page.replace("\\\n", "");
@@ -33,7 +33,8 @@ fn the_package_deploys_as_documented_and_its_units_have_no_privileges() {
     let package = scratch.path(package.trim());
     let mut guest = Guest::boot_with_systemd(&package);
     guest.run(&format!("head -c {} /dev/vdb >/tmp/deb", fs::metadata(&package).unwrap().len()));
-    // What it depends on is there, but was only unpacked.
+    // The package's dependencies are in the image, but were only unpacked, so dpkg does not know of
+    // them.
     guest.run("dpkg --force-depends --install /tmp/deb; test -z \"$(dpkg --verify twinsite)\"");
     for file in ["doc/twinsite/runbook.md", "man/man1/twinsite.1.gz", "bash-completion/*/twinsite"]
     {
@@ -50,7 +51,8 @@ fn the_package_deploys_as_documented_and_its_units_have_no_privileges() {
     assert_eq!(guest.run("pidof twinsite || true"), "");
 }
 
-/// They are in the guest's journal, and would go with it.
+/// Runs `steps`, and prints the services' logs if they fail. The logs are in the guest's systemd
+/// journal, and would be lost with the guest.
 fn with_logs_on_failure(guest: &mut Guest, steps: impl FnOnce(&mut Guest)) {
     if let Err(failure) = panic::catch_unwind(AssertUnwindSafe(|| steps(guest))) {
         let logs = "journalctl --no-pager --no-hostname -o short-monotonic -n 200 -u 'twinsite-*'";
@@ -59,7 +61,7 @@ fn with_logs_on_failure(guest: &mut Guest, steps: impl FnOnce(&mut Guest)) {
     }
 }
 
-/// All three sites are this one guest.
+/// Deploys all three sites in this one guest.
 fn deploy(guest: &mut Guest) {
     guest.run(
         "echo 127.0.0.1 w.example a1.example >/etc/hosts; echo 127.0.0.2 b2.example >>/etc/hosts",
@@ -83,7 +85,7 @@ fn deploy(guest: &mut Guest) {
     }
 }
 
-/// Its output, whether or not it succeeds.
+/// Runs an operator's command in the guest, and returns its output whether or not it succeeds.
 fn admin(guest: &mut Guest, args: &str) -> String {
     guest.run(&format!(
         "twinsite --api https://w.example:7400 --credential /root/pki/alice.pem {args} || true"
@@ -92,7 +94,7 @@ fn admin(guest: &mut Guest, args: &str) -> String {
 
 fn expect_confined(guest: &mut Guest, unit: &str) {
     assert_eq!(guest.run(&format!("systemd-analyze verify --man=no {unit}")), "");
-    // An exposure of at most 2.0, where a unit with no hardening has 9.6.
+    // systemd must rate the unit's exposure at 2.0 or less. A unit with no hardening has 9.6.
     guest.run(&format!("systemd-analyze security --no-pager --threshold=20 {unit}"));
     let process = format!("/proc/$(systemctl show --value -p MainPID {unit})");
     assert_eq!(guest.run(&format!("stat -c %U {process}")), "twinsite");

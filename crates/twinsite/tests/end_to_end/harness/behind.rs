@@ -4,9 +4,9 @@ use serde_json::Value;
 
 use super::{Expect, Lab, MIB, SITES, eventually, noise};
 
-/// Under this cap a resync of some tens of megabytes lasts longer than any test's patience, so a
-/// test can act in the middle of it however slow the machine is.
-pub(crate) const CRAWL: &str = "resync cap 128KiB/s";
+/// The command that caps resyncs at a very low rate. A resync of some tens of megabytes then
+/// outlasts any test's timeout, so a test can act in the middle of it however slow the machine is.
+pub(crate) const SLOW_RESYNC: &str = "resync cap 128KiB/s";
 
 impl Lab {
     /// Cuts the link, and waits until each group has gone to its site.
@@ -16,11 +16,11 @@ impl Lab {
         groups.iter().for_each(|(group, site)| self.wait_alone_at(group, site));
     }
 
-    /// Writes noise from an offset on, and returns it.
+    /// Writes `len` random bytes at `offset`, and returns them.
     pub(crate) fn fill(&self, site: &str, volume: &str, offset: u64, len: u64) -> Vec<u8> {
         let (data, mut host) = (noise(rand::random(), len), self.connect(site, volume));
         for (index, part) in (0..).zip(data.chunks(MIB as usize)) {
-            // The gateway may be the last to learn who serves.
+            // The write is retried, because the gateway may not know yet which copy serves.
             eventually("a write is taken", || host.write(offset + index * MIB, part).is_ok());
         }
         data

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::web::{Server, agent};
-use super::{Lab, PATIENCE};
+use super::{Lab, TIMEOUT};
 
 pub(crate) struct Browser {
     session: String,
@@ -27,7 +27,7 @@ impl Browser {
             "--disable-component-update",
             "--disable-sync",
         ];
-        // It refuses to run as root with its sandbox.
+        // Chromium refuses to run as root unless its sandbox is off.
         args.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
         let wanted =
             json!({"goog:chromeOptions": {"args": args}, "goog:loggingPrefs": {"browser": "ALL"}});
@@ -45,7 +45,7 @@ impl Browser {
         self.order("execute/sync", json!({"script": format!("return {expression}"), "args": []}))
     }
 
-    /// What a person can see of the elements that match.
+    /// Returns the visible text of the elements that match `selector`.
     pub(crate) fn text(&self, selector: &str) -> String {
         let all = format!("[...document.querySelectorAll({selector:?})]");
         let seen = format!("{all}.filter(it => it.checkVisibility()).map(it => it.innerText)");
@@ -57,7 +57,7 @@ impl Browser {
         let start = std::time::Instant::now();
         while !self.text(selector).contains(words) {
             let page = || format!("{}\n{:?}", self.text("body"), self.complaints());
-            assert!(start.elapsed() < PATIENCE, "{selector} lacks {words:?}:\n{}", page());
+            assert!(start.elapsed() < TIMEOUT, "{selector} lacks {words:?}:\n{}", page());
             std::thread::sleep(std::time::Duration::from_millis(100));
         }
     }
@@ -70,7 +70,8 @@ impl Browser {
         self.order(&format!("element/{}/value", self.find(selector)), json!({"text": keys}));
     }
 
-    /// Exceptions, failed requests and breaches of the page's policy, since it was last asked.
+    /// Returns the exceptions, failed requests and violations of the content security policy that
+    /// the browser has logged since the last call.
     pub(crate) fn complaints(&self) -> Vec<Value> {
         serde_json::from_value(self.order("se/log", json!({"type": "browser"}))).unwrap()
     }

@@ -9,20 +9,24 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::nbd::Connection;
-use super::{Expect, PATIENCE, command, eventually};
+use super::{Expect, TIMEOUT, command, eventually};
 
 pub(crate) const TWINSITE: &str = env!("CARGO_BIN_EXE_twinsite");
 pub(crate) const SMALL_JOURNAL: &str = "--journal-size 64MiB";
 
-/// Commands run in a scratch folder, and name the lab inside it by the relative path `lab`.
+/// A lab for one test. Commands run in a scratch folder, and name the lab inside it by the relative
+/// path `lab`.
 pub(crate) struct Lab {
     scratch: TempDir,
-    _turn: Turn,
+    _permit: Permit,
 }
 
 impl Lab {
     pub(crate) fn unstarted() -> Lab {
-        Lab { _turn: Turn::wait(), scratch: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap() }
+        Lab {
+            _permit: Permit::wait(),
+            scratch: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+        }
     }
 
     pub(crate) fn up(flags: &str) -> Lab {
@@ -73,7 +77,7 @@ impl Lab {
 
     #[track_caller]
     pub(crate) fn wait_in_sync(&self) {
-        self.admin(&format!("wait in-sync --timeout {}s", PATIENCE.as_secs())).succeeds();
+        self.admin(&format!("wait in-sync --timeout {}s", TIMEOUT.as_secs())).succeeds();
     }
 
     #[track_caller]
@@ -92,7 +96,7 @@ impl Lab {
         named(&self.manifest()["processes"], name)
     }
 
-    /// A string at the top level of the process's settings.
+    /// Returns the string setting `key` from the top level of a process's settings file.
     pub(crate) fn setting(&self, process: &str, key: &str) -> String {
         let text = fs::read_to_string(self.path(&format!("lab/config/{process}.toml"))).unwrap();
         text.parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned()
@@ -132,7 +136,7 @@ impl Drop for Lab {
         if std::thread::panicking() {
             self.print_logs();
         }
-        // It fails only where the test never made a lab.
+        // `lab down` fails only if the test never started its lab.
         let _ = self.control("down").output();
     }
 }
@@ -143,22 +147,22 @@ fn named(list: &Value, name: &str) -> Value {
     found.unwrap_or_else(|| panic!("no {name} in {list}")).clone()
 }
 
-/// Leave to run a lab. More labs than the cores can bear would miss their leases.
-struct Turn;
+/// A permit to run one lab. With more labs than the cores can run, the nodes' leases would expire.
+struct Permit;
 
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ENDED: Condvar = Condvar::new();
 
-impl Turn {
-    fn wait() -> Turn {
+impl Permit {
+    fn wait() -> Permit {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let most = (cores / 4).clamp(1, 4);
         *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
-        Turn
+        Permit
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
         *RUNNING.lock().unwrap() -= 1;
         ENDED.notify_one();

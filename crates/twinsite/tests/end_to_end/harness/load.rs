@@ -27,7 +27,8 @@ struct Counts {
 }
 
 impl Load {
-    /// The two sites' hosts use the first and the second 4 MiB of the volume.
+    /// Starts a host that reads and writes `volume` at `site`. Site a's host uses the first 4 MiB
+    /// of the volume, and site b's the second.
     pub(crate) fn start(lab: &Lab, site: &str, volume: &str) -> Load {
         let model = Model {
             volume: volume.to_owned(),
@@ -40,7 +41,7 @@ impl Load {
         Load { name: format!("{volume} at {site}"), counts, thread }
     }
 
-    /// Reads and writes that succeeded.
+    /// How many reads and writes have succeeded.
     pub(crate) fn served(&self) -> u64 {
         self.counts.reads.load(SeqCst) + self.counts.writes.load(SeqCst)
     }
@@ -58,7 +59,7 @@ impl Load {
         self.wait_for("writes", &self.counts.writes, 200);
     }
 
-    /// Long enough for both a write and a read to have failed.
+    /// Waits for two more errors, so that both a write and a read have failed.
     #[track_caller]
     pub(crate) fn wait_for_errors(&self) {
         self.wait_for("gets EIO", &self.counts.errors, 2);
@@ -73,7 +74,8 @@ impl Load {
         });
     }
 
-    /// Stops, and checks that both sites hold the same, and all that was acknowledged.
+    /// Stops the host, and checks that both sites have the same data, with every acknowledged write
+    /// in it.
     pub(crate) fn finish(mut self, lab: &Lab) {
         self.counts.stop.store(true, SeqCst);
         let model = self.thread.take().unwrap().join().expect("the host got no wrong answer");

@@ -11,7 +11,7 @@ pub(crate) mod web;
 
 use std::time::{Duration, Instant};
 
-pub(crate) use behind::{CRAWL, copied};
+pub(crate) use behind::{SLOW_RESYNC, copied};
 pub(crate) use browser::Browser;
 pub(crate) use lab::{Lab, SMALL_JOURNAL, TWINSITE};
 pub(crate) use load::Load;
@@ -21,14 +21,15 @@ pub(crate) const KIB: u64 = 1 << 10;
 pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const SITES: [&str; 2] = ["a", "b"];
 
-/// Not a judgement of speed: it only turns a hang into a failure.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+/// How long a test waits for anything. It is not a limit on speed, and serves only to turn a hang
+/// into a failure.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[track_caller]
 pub(crate) fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let start = Instant::now();
     while !holds() {
-        assert!(start.elapsed() < PATIENCE, "waited in vain until {what}");
+        assert!(start.elapsed() < TIMEOUT, "waited in vain until {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

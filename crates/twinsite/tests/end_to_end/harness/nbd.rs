@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 
-use super::PATIENCE;
+use super::TIMEOUT;
 
 pub(crate) const READ: u16 = 0;
 pub(crate) const WRITE: u16 = 1;
@@ -40,12 +40,12 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Stops just after the server's greeting.
+    /// Connects and reads the server's greeting, but goes no further with the handshake.
     pub(crate) fn greeted(address: &str) -> Result<Connection, Failure> {
         let socket = TcpStream::connect(address)?;
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(PATIENCE))?;
-        socket.set_write_timeout(Some(PATIENCE))?;
+        socket.set_read_timeout(Some(TIMEOUT))?;
+        socket.set_write_timeout(Some(TIMEOUT))?;
         let mut connection = Connection { socket, size: 0, cookie: 0 };
         assert!(connection.take(18)?.starts_with(b"NBDMAGICIHAVEOPT"));
         Ok(connection)
@@ -98,7 +98,7 @@ impl Connection {
         Ok((number(&reply[8..]), number(&reply[4..8]) as u32))
     }
 
-    /// For another thread to take the replies.
+    /// Returns a second handle on the connection, so that another thread can read the replies.
     pub(crate) fn duplicate(&self) -> Connection {
         Connection { socket: self.socket.try_clone().unwrap(), ..*self }
     }

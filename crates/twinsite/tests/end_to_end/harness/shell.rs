@@ -2,7 +2,7 @@
 
 use std::process::{Command, Stdio};
 
-/// A program that is ended if it hangs. Arguments are separated by spaces.
+/// Returns a command that is killed if it hangs. `args` is split at spaces.
 pub(crate) fn command(program: &str, args: &str) -> Command {
     let mut command = Command::new("timeout");
     command.args(["--kill-after=10", "300", program]).args(args.split_whitespace());
@@ -11,11 +11,11 @@ pub(crate) fn command(program: &str, args: &str) -> Command {
 }
 
 pub(crate) trait Expect {
-    /// Returns its standard output.
+    /// Runs the command, asserts that it succeeds, and returns its standard output.
     #[track_caller]
     fn succeeds(&mut self) -> String;
 
-    /// It has to exit with an error of its own, and mention `words` in it.
+    /// Runs the command, and asserts that it exits with an error of its own that contains `words`.
     #[track_caller]
     fn fails_saying(&mut self, words: &str);
 }

@@ -30,7 +30,7 @@ impl Lab {
 }
 
 impl Terminal {
-    /// Waits for the words, and takes all that has been shown so far.
+    /// Waits until the terminal shows `words`, and returns all that it has shown so far.
     #[track_caller]
     pub(crate) fn expect(&self, words: &str) -> String {
         let mut text = String::new();
@@ -53,7 +53,7 @@ impl Terminal {
 
 impl Drop for Terminal {
     fn drop(&mut self) {
-        // It fails only if the command has ended.
+        // Sending Ctrl-C fails only if the command has already ended.
         let _ = self.script.stdin.as_mut().map(|keys| keys.write_all(b"\x03"));
         let _ = self.script.wait();
     }

@@ -6,27 +6,28 @@ use std::process::{Child, Command};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::{PATIENCE, eventually};
+use super::{TIMEOUT, eventually};
 
 pub(crate) fn agent() -> ureq::Agent {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-    config.timeout_global(Some(PATIENCE)).build().into()
+    config.timeout_global(Some(TIMEOUT)).build().into()
 }
 
-/// The status and the body. The status is 0 if nobody listens.
+/// Returns the status and the body of a GET request. The status is 0 if nothing listens.
 pub(crate) fn get(url: &str) -> (u16, String) {
     let Ok(mut response) = agent().get(url).call() else { return (0, String::new()) };
     (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
 }
 
-/// Runs until it is dropped.
+/// An HTTP server's process, which is stopped when this is dropped.
 pub(crate) struct Server {
     process: Child,
     pub(crate) url: String,
 }
 
 impl Server {
-    /// The program chooses a port, and prints it after `announcement`.
+    /// Starts a server that chooses its own port, and reads the port from its log, after the text
+    /// `announcement`.
     pub(crate) fn start(command: &mut Command, log: &Path, announcement: &str) -> Server {
         let output = File::create(log).unwrap();
         let process = command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap();
@@ -44,7 +45,7 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        // It runs under `timeout`, which passes this on to the whole group.
+        // The server runs under `timeout`, which passes this signal on to the whole process group.
         let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
         let _ = self.process.wait();
     }

@@ -27,7 +27,7 @@ impl Client {
     }
 
     pub fn metrics(&self) -> Result<Vec<MetricsView>, Error> {
-        self.get("vitals")
+        self.get("process-metrics")
     }
 
     pub fn group(&self, group: &Name) -> Result<GroupView, Error> {
@@ -94,6 +94,18 @@ impl Client {
     /// Starts to rebalance the nodes. It returns before the copies have moved.
     pub fn rebalance(&self) -> Result<Nodes, Error> {
         self.post("rebalance", &(), Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn load_balancing(&self) -> Result<LoadBalancing, Error> {
+        self.get("load-balancing")
+    }
+
+    pub fn set_load_balancing(&self, request: SetLoadBalancing) -> Result<LoadBalancing, Error> {
+        self.post("load-balancing", &request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn top_volumes(&self) -> Result<TopVolumes, Error> {
+        self.get("top-volumes")
     }
 
     pub fn resyncs(&self) -> Result<Resyncs, Error> {

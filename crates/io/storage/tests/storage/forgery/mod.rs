@@ -35,19 +35,30 @@ fn a_batch_that_is_longer_than_its_file_is_a_torn_tail() {
 
 #[test]
 fn an_invalid_checkpoint_is_refused() {
-    let inputs: [(&str, &[u8]); 12] = [
+    let inputs: [(&str, &[u8]); 17] = [
         ("the ring has no size", &[1, 1, 1, 0]),
         ("batches have no alignment", &[3, 1, 1, 0]),
-        ("a volume has no layer", &[28, 2, 1, 0]),
-        ("a layer is used twice", &[34, 1, 1, 2]),
-        ("the next layer exists already", &[35, 1, 1, 2]),
-        ("a leaf reaches beyond its zone", &[40, 1, 1, 8]),
-        ("a page is used twice", &[42, 1, 1, 2]),
-        ("a page is free", &[42, 1, 1, 100]),
-        ("segments have no blocks", &[73, 1, 1, 0]),
-        ("blocks lie beyond their segment", &[73, 1, 1, 1]),
-        ("files have no segments", &[74, 1, 1, 0]),
-        ("folding would never end", &[90, 1, 1, 0]),
+        ("segments have no blocks", &[28, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[28, 1, 1, 1]),
+        ("files have no segments", &[29, 1, 1, 0]),
+        ("merging would never end", &[33, 1, 1, 0]),
+        ("folding would never end", &[34, 1, 1, 0]),
+        ("a volume has no layer", &[38, 2, 1, 0]),
+        ("a layer is used twice", &[44, 1, 1, 2]),
+        ("the next layer exists already", &[45, 1, 1, 2]),
+        ("a leaf lies before its section", &[48, 1, 1, 8]),
+        ("a leaf reaches beyond its zone", &[51, 1, 1, 8]),
+        ("a page is used twice", &[53, 1, 1, 1]),
+        ("a page is free", &[53, 1, 1, 100]),
+        ("an entry would not fit in a page", &[64, 1, 12, 1, 0, 0, 9, 9, 9, 9, 9, 9, 9, 9, 0]),
+        (
+            "a buffered block would make a leaf that ends too late",
+            &[
+                84, 1, 12, 1, 0, 0, 9, 9, 9, 9, 9, 9, 9, 0, 0, 85, 1, 8, 255, 255, 255, 255, 255,
+                255, 255, 1,
+            ],
+        ),
+        ("a section starts within a zone", &[66, 1, 1, 1]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");

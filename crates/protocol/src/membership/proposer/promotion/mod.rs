@@ -1,11 +1,11 @@
-//! Forced promotion, by which the operator restarts a group that has no usable current copy.
+//! Forced promotion, by which the operator restarts a group that has no usable current replica.
 
 use serde::{Deserialize, Serialize};
 
 use super::candidates::{Candidate, shards_without};
 use super::{Proposer, StepContext};
-use crate::membership::Fitness;
 use crate::types::config::{ConfigInner, Timeline};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{NodeId, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::status::{OlderImage, Rule};
@@ -19,8 +19,8 @@ pub struct Promotion {
     pub known: Timeline,
     /// Whether the operator accepts an [`OlderImage`].
     pub accept_older: bool,
-    /// Empty copies whose layout deletes every volume of their shard. A shard that has no image
-    /// may start again on one of these. Any other empty copy would serve its volumes as zeros.
+    /// Empty replicas whose layout deletes every volume of their shard. A shard that has no image
+    /// may start again on one of these. Any other empty replica would serve its volumes as zeros.
     pub emptied: Vec<NodeId>,
 }
 
@@ -48,16 +48,19 @@ impl Proposer {
         context: &StepContext,
     ) -> Result<(), PromotionRefused> {
         let base = self.active_config.as_ref().ok_or(PromotionRefused::UnknownGroup)?;
-        let fitness = |placement: Placement| self.live(placement.node).map(|report| report.fitness);
+        let disk_state =
+            |placement: Placement| self.live(placement.node).map(|report| report.disk_state);
         let is_omitted = |node| {
             let mut reports = base.members.iter().filter_map(|placement| self.live(placement.node));
             reports.any(|report| report.omissions.omitted.contains(&node))
         };
         let trusted = |placement: Placement| {
-            fitness(placement) == Some(Fitness::Trusted) && !is_omitted(placement.node)
+            disk_state(placement) == Some(DiskState::Trusted) && !is_omitted(placement.node)
         };
-        let current =
-            |placement| trusted(placement) || fitness(placement) == Some(Fitness::Unvouched);
+        let current = |placement| {
+            trusted(placement)
+                || matches!(disk_state(placement), Some(DiskState::Unverified | DiskState::Damaged))
+        };
 
         // A site that is whole still waits for a member whose last incarnation never promised this
         // term.
@@ -66,12 +69,12 @@ impl Proposer {
             let winners: Vec<_> = at_site.filter(|placement| trusted(*placement)).collect();
             // Any other member that is present makes up the quorum, even if it is then removed.
             base.is_current_in(&winners, |node| self.live(node))
-                && base.could_go_on_with(|node| self.present(node).is_some())
+                && base.could_go_on_with(|node| self.report_in_term(node).is_some())
                 && self.promises_cover(&winners, |_| true)
         };
         let serves_crossed = |placement: Placement| {
             trusted(placement)
-                && self.present(placement.node).is_some_and(|it| it.reaches_other_site)
+                && self.report_in_term(placement.node).is_some_and(|it| it.reaches_other_site)
         };
         let crossed: Vec<_> =
             base.members.iter().copied().filter(|it| serves_crossed(*it)).collect();
@@ -90,7 +93,7 @@ impl Proposer {
             return Err(PromotionRefused::NoImage);
         }
         let lost = shards_without(base, &candidates);
-        let restart = |shard| self.empty_copy(shard, site, &emptied);
+        let restart = |shard| self.empty_replica(shard, site, &emptied);
         let Some(empty) = lost.iter().copied().map(restart).collect::<Option<Vec<_>>>() else {
             return Err(PromotionRefused::ShardsWithoutImage(lost));
         };

@@ -1,6 +1,7 @@
 use super::*;
-use crate::membership::{Acceptor, AcceptorStep, HealthCheck, Image, Report, Timeout};
+use crate::membership::{Acceptor, AcceptorStep, HealthCheck, Report, Timeout};
 use crate::types::config::{Config, ConfigId, ConfigInner, LogPoint, RemovedReplica, Term};
+use crate::types::disk_state::DiskState;
 use crate::types::ids::{Incarnation, ShardIndex, WitnessId};
 use crate::types::log::Index;
 use crate::types::status::ImageAge;
@@ -16,7 +17,7 @@ fn log_point(index: u64) -> LogPoint {
     LogPoint { timeline: Timeline::default(), index: Index(index) }
 }
 
-/// A removed copy whose time of leaving equals its log index.
+/// A removed replica whose time of leaving equals its log index.
 fn removed_replica(node: u32, index: u64) -> RemovedReplica {
     RemovedReplica {
         node: NodeId(node),
@@ -42,12 +43,13 @@ fn base() -> Config {
         last_unclean_exit: [0; 2],
         exposed: SmallVec::new(),
         started_empty: SmallVec::new(),
+        proposed_to: SmallVec::new(),
         restarts: SmallVec::new(),
     })
 }
 
 fn left_behind(node: u32) -> Acceptor {
-    Acceptor { image: Image::Stale, ..Acceptor::founder(NodeId(node), base()) }
+    Acceptor { disk_state: DiskState::Stale, ..Acceptor::founder(NodeId(node), base()) }
 }
 
 fn context(witness: u8, nonce: u32) -> StepContext<'static> {
@@ -61,15 +63,16 @@ fn context(witness: u8, nonce: u32) -> StepContext<'static> {
     }
 }
 
-fn report(copy: &Acceptor, index: u64) -> Report {
+fn report(replica: &Acceptor, index: u64) -> Report {
     Report {
-        placement: placement(copy.node.0),
+        placement: placement(replica.node.0),
         incarnation: Incarnation(1),
-        promised: copy.promised,
+        reaccepted: None,
+        promised: replica.promised,
         omissions: Default::default(),
-        active_config: copy.active_config.clone(),
-        accepted: copy.accepted.clone(),
-        fitness: Fitness::Stale,
+        active_config: replica.active_config.clone(),
+        accepted: replica.accepted.clone(),
+        disk_state: DiskState::Stale,
         damaged: false,
         log_point: log_point(index),
         sealed: None,
@@ -86,11 +89,11 @@ fn report(copy: &Acceptor, index: u64) -> Report {
     }
 }
 
-/// A witness that hears only `copy` is told to promote it, and the copy accepts the proposal.
-fn promote(copy: &mut Acceptor, witness: u8, nonce: u32, known: Timeline) -> Timeline {
-    let (mut proposer, node) = (Proposer::restored(base()), copy.node);
+/// A witness that hears only `replica` is told to promote it, and the replica accepts the proposal.
+fn promote(replica: &mut Acceptor, witness: u8, nonce: u32, known: Timeline) -> Timeline {
+    let (mut proposer, node) = (Proposer::restored(base()), replica.node);
     let context = context(witness, nonce);
-    proposer.hear(node, report(copy, 20));
+    proposer.hear(node, report(replica, 20));
     proposer
         .promote(
             Promotion { site: Site::A, known, accept_older: false, emptied: Vec::new() },
@@ -98,17 +101,17 @@ fn promote(copy: &mut Acceptor, witness: u8, nonce: u32, known: Timeline) -> Tim
         )
         .unwrap();
     let announcement = proposer.announcement(node, context.connected).unwrap();
-    copy.apply(&copy.promise(&announcement).unwrap());
-    let proposal = copy.proposal_to_accept(&announcement).unwrap().clone();
-    copy.apply(&AcceptorStep::Accept(proposal.clone()));
+    replica.apply(&replica.answer(&announcement).unwrap());
+    let proposal = replica.proposal_to_accept(&announcement, Incarnation(1)).unwrap().clone();
+    replica.apply(&AcceptorStep::Accept(proposal.clone()));
     proposal.id.timeline
 }
 
 #[test]
-fn of_two_promotions_of_one_copy_the_later_wins_whatever_the_nonces() {
-    let mut copy = left_behind(1);
-    let first = promote(&mut copy, 1, u32::MAX, Timeline::default());
-    assert!(promote(&mut copy, 0, 0, Timeline::default()) > first);
+fn of_two_promotions_of_one_replica_the_later_wins_whatever_the_nonces() {
+    let mut replica = left_behind(1);
+    let first = promote(&mut replica, 1, u32::MAX, Timeline::default());
+    assert!(promote(&mut replica, 0, 0, Timeline::default()) > first);
 }
 
 #[test]
@@ -171,7 +174,7 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
 
 /// Admitting the other shards alone would leave nothing that could be promoted in order.
 #[test]
-fn a_report_from_before_a_copy_joined_does_not_show_that_its_image_is_gone() {
+fn a_report_from_before_a_replica_joined_does_not_show_that_its_image_is_gone() {
     let before_joining = base();
     let mut active_config = base();
     active_config.id.epoch += 2;
@@ -181,7 +184,7 @@ fn a_report_from_before_a_copy_joined_does_not_show_that_its_image_is_gone() {
         let stale = report(&left_behind(1), 0);
         proposer.hear(
             NodeId(1),
-            Report { active_config: Some(known), fitness: Fitness::Blank, ..stale },
+            Report { active_config: Some(known), disk_state: DiskState::Blank, ..stale },
         );
         assert_eq!(proposer.has_ordered_image(&active_config), has_ordered_image);
     }
@@ -197,11 +200,11 @@ fn four_members() -> Config {
     config
 }
 
-fn member_report(node: u32, fitness: Fitness, omitted: &[NodeId]) -> Report {
+fn member_report(node: u32, disk_state: DiskState, omitted: &[NodeId]) -> Report {
     let config = four_members();
     let placement = config.placements().find(|placement| placement.node == NodeId(node)).unwrap();
     let mut report =
-        Report { placement, fitness, ..report(&Acceptor::founder(placement.node, config), 20) };
+        Report { placement, disk_state, ..report(&Acceptor::founder(placement.node, config), 20) };
     report.omissions.may_be_omitted = true;
     report.omissions.omitted = SmallVec::from_slice(omitted);
     report
@@ -213,9 +216,9 @@ fn images_at_a(proposer: &Proposer) -> Vec<(u32, ImageAge)> {
 }
 
 #[test]
-fn a_copy_that_was_omitted_before_its_site_left_is_an_older_image() {
+fn a_replica_that_was_omitted_before_its_site_left_is_an_older_image() {
     let mut proposer = Proposer::restored(four_members());
-    let winner = member_report(0, Fitness::Trusted, &[NodeId(1)]);
+    let winner = member_report(0, DiskState::Trusted, &[NodeId(1)]);
     let mut next = four_members().keeping(four_members().members[2..].to_vec());
     let mut unaware = next.clone();
     proposer.note_removed_replicas(&mut unaware, &context(0, 0));
@@ -237,10 +240,10 @@ fn a_copy_that_was_omitted_before_its_site_left_is_an_older_image() {
 fn one_sibling_that_may_have_been_rolled_back_does_not_rule_out_an_omission() {
     let mut proposer = Proposer::restored(four_members());
     for node in [1, 2] {
-        proposer.hear(NodeId(node), member_report(node, Fitness::Unvouched, &[]));
+        proposer.hear(NodeId(node), member_report(node, DiskState::Unverified, &[]));
     }
     assert_eq!(images_at_a(&proposer), [(1, ImageAge::Unknown)]);
-    proposer.hear(NodeId(0), member_report(0, Fitness::Unvouched, &[]));
+    proposer.hear(NodeId(0), member_report(0, DiskState::Unverified, &[]));
     assert_eq!(images_at_a(&proposer), [(1, ImageAge::Current), (2, ImageAge::Current)]);
 }
 
@@ -249,9 +252,9 @@ fn an_omitted_member_is_passed_over_however_long_its_log_is() {
     let mut proposer = Proposer::restored(four_members());
     proposer.hear(
         NodeId(1),
-        Report { log_point: log_point(30), ..member_report(1, Fitness::Unvouched, &[]) },
+        Report { log_point: log_point(30), ..member_report(1, DiskState::Unverified, &[]) },
     );
-    proposer.hear(NodeId(2), member_report(2, Fitness::Unvouched, &[NodeId(1)]));
+    proposer.hear(NodeId(2), member_report(2, DiskState::Unverified, &[NodeId(1)]));
     assert_eq!(images_at_a(&proposer), [(2, ImageAge::Unknown)]);
 }
 
@@ -261,7 +264,7 @@ fn one_trusted_member_that_may_have_been_omitted_does_not_prevent_a_promotion() 
     let (mut proposer, context) = (Proposer::restored(four_members()), context(0, 0));
     proposer.start_term(&context);
     proposer.phase = crate::membership::proposer::Phase::Stable;
-    let trusted = member_report(1, Fitness::Trusted, &[]);
+    let trusted = member_report(1, DiskState::Trusted, &[]);
     proposer
         .hear(NodeId(1), Report { promised: proposer.term, reaches_other_site: true, ..trusted });
     let order = Promotion {
@@ -272,4 +275,24 @@ fn one_trusted_member_that_may_have_been_omitted_does_not_prevent_a_promotion() 
     };
     assert!(proposer.decides());
     assert_eq!(proposer.promote(order, &context), Ok(()));
+}
+
+/// Node 2 may have an old disk, and node 3 may have lost its record of the omission. Node 0 would know.
+#[test]
+fn a_damaged_log_does_not_help_to_rule_out_an_omission_while_a_member_is_unheard() {
+    let config = four_members();
+    let is_current = |damaged: &[u32], heard: &[u32]| {
+        let report = |node: &u32| {
+            let state = if *node == 1 { DiskState::Trusted } else { DiskState::Unverified };
+            Report { damaged: damaged.contains(node), ..member_report(*node, state, &[]) }
+        };
+        let reports = Vec::from_iter(heard.iter().map(report));
+        config.is_current_in(&config.members[..2], |node| {
+            reports.iter().find(|report| report.placement.node == node)
+        })
+    };
+    assert!(is_current(&[], &[1, 2, 3]));
+    assert!(!is_current(&[3], &[1, 2, 3]));
+    assert!(is_current(&[0, 3], &[0, 1, 2, 3]));
+    assert!(!is_current(&[0, 2, 3], &[0, 1, 2, 3]));
 }

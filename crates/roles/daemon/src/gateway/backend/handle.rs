@@ -2,17 +2,19 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use twinsite_api::sync::Listing;
 use twinsite_protocol::gateway::{Failure, VolumeAddress};
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, AttachmentEpoch, Connection, Ending, FencingToken, SessionNumber,
+    Access, AccessEpoch, Attachment, Connection, Ending, FencingToken, SessionNumber,
 };
 
 use super::queue::InputQueue;
 use super::sessions::Session;
+use crate::gateway::permits::GroupPermits;
 
 /// How long opening a session may take. With the volume lookup before it, this fits in the NBD
 /// server's timeout for one handshake step.
@@ -23,7 +25,10 @@ pub(super) struct OpenVolume {
     pub(super) name: String,
     pub(super) address: VolumeAddress,
     pub(super) deleted: Cell<bool>,
+    /// Whether the operator has given the volume a limit of its own.
+    pub(super) is_limited: Cell<bool>,
     pub(super) queue: Rc<InputQueue>,
+    pub(super) permits: Arc<GroupPermits>,
     /// Held by the session whose change is being sent.
     pub(super) session_lock: Mutex<()>,
     handles: RefCell<Vec<Weak<ExportHandle>>>,
@@ -39,16 +44,29 @@ pub(in crate::gateway) struct ExportHandle {
     pub(super) detached: Cell<bool>,
     pub(super) token: Cell<FencingToken>,
     pub(super) has_written: Cell<bool>,
-    pub(super) last_admitted: Cell<Option<std::time::Instant>>,
     /// The number of the connection's session, should it need one.
     number: SessionNumber,
     session: RefCell<Option<Session>>,
 }
 
 impl OpenVolume {
-    pub(super) fn new(name: &str, address: VolumeAddress, queue: Rc<InputQueue>) -> Self {
-        let (deleted, session_lock, handles) = Default::default();
-        OpenVolume { name: name.into(), address, deleted, queue, session_lock, handles }
+    pub(super) fn new(
+        name: &str,
+        address: VolumeAddress,
+        queue: Rc<InputQueue>,
+        permits: Arc<GroupPermits>,
+    ) -> Self {
+        let (deleted, is_limited, session_lock, handles) = Default::default();
+        OpenVolume {
+            name: name.into(),
+            address,
+            deleted,
+            is_limited,
+            queue,
+            permits,
+            session_lock,
+            handles,
+        }
     }
 
     pub(super) fn handles(&self) -> Vec<Rc<ExportHandle>> {
@@ -58,7 +76,7 @@ impl OpenVolume {
     pub(super) fn handle(
         self: Rc<Self>,
         host: Option<&str>,
-        attachment: Option<AttachmentEpoch>,
+        attachment: Attachment,
         access: AccessEpoch,
     ) -> Rc<ExportHandle> {
         let handle = Rc::new(ExportHandle {
@@ -67,7 +85,6 @@ impl OpenVolume {
             detached: Cell::new(false),
             token: FencingToken { attachment, connection: Connection::Sessionless(access) }.into(),
             has_written: Cell::new(false),
-            last_admitted: Cell::new(None),
             number: SessionNumber(self.queue.new_tag().0),
             session: RefCell::new(None),
         });

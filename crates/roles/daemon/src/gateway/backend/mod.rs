@@ -1,109 +1,96 @@
-//! Connects the NBD server to the [`Gateway`] state machine.
+//! Connects the NBD server to the gateway's state machine.
 //!
-//! [`NbdBackend`] is both the server's [`Backend`] and the state machine's [`Environment`]. As the
-//! first, it gives each request a tag and queues it. As the second, it passes the queue to the
-//! state machine and turns each result into an NBD reply. Both run on one thread, so there are no
-//! locks.
+//! Each NBD thread has an [`NbdBackend`] of its own. It gives each request a tag and queues it for
+//! the state machine, and turns each result into an NBD reply.
 
 mod handle;
 mod queue;
 mod sessions;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, HashSet};
-use std::convert::Infallible;
+use std::collections::HashMap;
+use std::future::poll_fn;
 use std::rc::{Rc, Weak};
-use std::task::Context;
+use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use tokio::sync::watch;
-use twinsite_api::sync::{Directory, Listing};
-use twinsite_busy_poll::BusyPoll;
+use twinsite_api::sync::Listing;
 use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Reply, RequestInfo};
-use twinsite_net::{Environment, Network, clock};
-use twinsite_protocol::gateway::{
-    Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
-};
+use twinsite_net::clock;
+use twinsite_protocol::flow::Permit;
+use twinsite_protocol::gateway::{Failure, GatewayInput, GatewayOutput, Tag, VolumeAddress};
 use twinsite_protocol::types::fence::{Ending, Fenced};
-use twinsite_protocol::types::ids::{GroupId, VolumeId};
-use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::wire::message::Message;
 
 use self::handle::{ExportHandle, OpenVolume};
 use self::queue::InputQueue;
-use super::admission_queue::{AdmissionQueue, Permit};
-use super::directory::Volumes;
-use super::listen::ExportAcl;
-use super::translate;
-use crate::monitor::Monitor;
+use super::threads::ThreadIndex;
+use super::{Shared, translate};
 
-/// Busy polling stops at this many running requests, because queueing then dominates their latency.
-const BUSY_POLL_DEPTH_MAX: usize = 256;
-
-/// The state that the NBD connections and the gateway's event loop share.
+/// The state that one thread's NBD connections share.
 pub(super) struct NbdBackend {
-    volumes: Volumes,
-    acl: ExportAcl,
+    shared: Arc<Shared>,
     open: RefCell<HashMap<VolumeId, Weak<OpenVolume>>>,
-    /// The placements that the state machine has been given. They cover only groups that hosts have
-    /// used.
-    placements: RefCell<HashMap<GroupId, KnownPlacements>>,
-    admission_queue: AdmissionQueue,
-    running: RefCell<HashMap<Tag, Running>>,
+    running: RefCell<FxHashMap<Tag, Running>>,
     queue: Rc<InputQueue>,
-    monitor: RefCell<Monitor>,
-    busy_poll: RefCell<BusyPoll>,
-    /// When the first request since the last turn of the event loop was submitted. Later requests
-    /// reuse this time, which saves reading the clock.
+    /// When the first of the queued requests was submitted. Later requests reuse this time, which
+    /// saves reading the clock.
     arrived: Cell<Option<Instant>>,
-    resuming: watch::Sender<bool>,
 }
-
-/// A group's placements, and the revision of the listing that they came from.
-type KnownPlacements = (u64, Vec<Placement>);
 
 /// A request that has been submitted to the state machine. Only the state machine knows when a
 /// write can no longer be applied, so the entry is removed only when it answers.
 struct Running {
     reply: Reply,
-    permit: Permit,
+    _permit: Permit,
     arrived: Instant,
     writes: bool,
     data_bytes: u64,
 }
 
 impl NbdBackend {
-    pub(super) fn new(
-        volumes: Volumes,
-        acl: ExportAcl,
-        monitor: Monitor,
-        busy_poll: BusyPoll,
-    ) -> NbdBackend {
-        let (open, placements, admission_queue, running, queue) = Default::default();
-        NbdBackend {
-            volumes,
-            acl,
-            open,
-            placements,
-            admission_queue,
-            running,
-            queue,
-            monitor: monitor.into(),
-            busy_poll: busy_poll.into(),
-            arrived: Cell::new(None),
-            resuming: watch::Sender::new(false),
+    pub(super) fn new(shared: Arc<Shared>, thread: ThreadIndex) -> NbdBackend {
+        let (open, running, arrived) = Default::default();
+        let queue = Rc::new(InputQueue::new(thread.first_tag()));
+        NbdBackend { shared, open, running, queue, arrived }
+    }
+
+    /// Waits until something is queued for the state machine.
+    pub(super) async fn has_inputs(&self) {
+        poll_fn(|cx| self.queue.poll_not_empty(cx)).await;
+    }
+
+    pub(super) fn take_inputs(&self, inputs: &mut Vec<GatewayInput>) {
+        self.arrived.take();
+        self.queue.drain_into(inputs);
+    }
+
+    pub(super) fn handle_answers(&self, answers: Vec<GatewayOutput>) {
+        let (now, mut counts) = (clock::now(), Vec::with_capacity(answers.len()));
+        for answer in answers {
+            let GatewayOutput::Done(tag, result) = answer else { continue };
+            let Some(running) = self.running.borrow_mut().remove(&tag) else {
+                self.queue.answer_call(tag, result);
+                continue;
+            };
+            let answer = translate::answer(result);
+            let bytes = answer.is_ok().then_some(running.data_bytes);
+            counts.push((running.writes, now.since(running.arrived), bytes));
+            running.reply.send(answer);
         }
+        let mut requests = self.shared.requests.lock();
+        counts.into_iter().for_each(|(writes, took, bytes)| requests.record(writes, took, bytes));
     }
 
     /// Applies each change of the directory to the volumes that have connections.
     pub(super) async fn follow_directory(self: Rc<NbdBackend>) {
-        let mut volumes = self.volumes.clone();
+        let mut volumes = self.shared.volumes.clone();
         while volumes.changed().await {
             let directory = volumes.current();
-            let mut idle = HashSet::from_iter(self.placements.borrow().keys().copied());
             self.open.borrow_mut().retain(|_, volume| {
                 let Some(volume) = volume.upgrade() else { return false };
-                idle.remove(&volume.address.group);
                 let listing = directory.volumes.get(volume.name.as_str());
                 match listing.filter(|listing| listing.address == volume.address) {
                     Some(listing) => self.follow_listing(&volume, listing),
@@ -111,31 +98,13 @@ impl NbdBackend {
                 }
                 !volume.deleted.get()
             });
-            self.update_idle_placements(idle, &directory);
-        }
-    }
-
-    /// Updates the placements of groups that have no connections. Otherwise the state machine would
-    /// keep dialling nodes that those groups have left.
-    fn update_idle_placements(&self, mut idle: HashSet<GroupId>, directory: &Directory) {
-        let mut listings = directory.volumes.values();
-        while !idle.is_empty()
-            && let Some(listing) = listings.next()
-        {
-            if idle.remove(&listing.address.group) {
-                self.placement(listing);
-            }
-        }
-        for emptied in idle {
-            self.placements.borrow_mut().remove(&emptied);
-            self.queue.push(GatewayInput::Placements(emptied, Vec::new()));
         }
     }
 
     fn follow_listing(&self, volume: &OpenVolume, listing: &Listing) {
-        self.placement(listing);
+        volume.is_limited.set(!listing.limit.is_unlimited());
         for handle in volume.handles() {
-            handle.detached.set(!self.acl.allows(listing, handle.host.as_deref()));
+            handle.detached.set(!self.shared.acl.allows(listing, handle.host.as_deref()));
             handle.follow_access(listing);
         }
     }
@@ -144,22 +113,19 @@ impl NbdBackend {
         let mut open = self.open.borrow_mut();
         let known = open.entry(address.volume).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let volume = Rc::new(OpenVolume::new(name, address, self.queue.clone()));
+            let permits = self.shared.permits.of(address.group);
+            let volume = Rc::new(OpenVolume::new(name, address, self.queue.clone(), permits));
             *known = Rc::downgrade(&volume);
             volume
         })
     }
 
-    /// Passes a listing's placements to the state machine, unless it has newer ones. A volume that
-    /// the catalog has forgotten keeps its old listing while the group's placements change.
-    fn placement(&self, Listing { address, placements, revision, .. }: &Listing) {
-        let mut told = self.placements.borrow_mut();
-        if told.get(&address.group).is_some_and(|(newest, _)| newest > revision) {
-            return;
-        }
-        let before = told.insert(address.group, (*revision, placements.clone()));
-        if before.is_none_or(|(_, before)| before != *placements) {
-            self.queue.push(GatewayInput::Placements(address.group, placements.clone()));
+    /// Gives the state machine an input about each of a connection's running requests.
+    fn for_each_running(&self, connection: ConnectionId, input: fn(Tag) -> GatewayInput) {
+        for (&tag, running) in self.running.borrow().iter() {
+            if running.reply.connection() == connection {
+                self.queue.push(input(tag));
+            }
         }
     }
 
@@ -169,11 +135,7 @@ impl NbdBackend {
     fn finish_earlier_writes(&self, handle: &ExportHandle) {
         let handles = handle.volume.handles();
         if handles.iter().filter(|other| other.host == handle.host).count() > 1 {
-            let mut running = self.running.borrow_mut();
-            let permits = running.values_mut().map(|running| &mut running.permit);
-            permits
-                .filter(|it| it.volume() == handle.volume.address.volume)
-                .for_each(Permit::mark_abandoned);
+            self.queue.push(GatewayInput::Barrier(handle.volume.address.volume));
         }
     }
 }
@@ -183,17 +145,21 @@ impl Backend for NbdBackend {
     type Permit = Permit;
 
     fn list(&self, host: Option<&str>) -> Vec<String> {
-        let directory = self.volumes.current();
-        let allowed = directory.volumes.iter().filter(|(_, it)| self.acl.allows(it, host));
+        let directory = self.shared.volumes.current();
+        let allowed = directory.volumes.iter().filter(|(_, it)| self.shared.acl.allows(it, host));
         allowed.map(|(name, _)| name.to_string()).collect()
     }
 
     async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Rc<ExportHandle>>> {
-        let listing = self.volumes.find(name, |listing| self.acl.allows(listing, host)).await?;
-        self.placement(&listing);
-        let attachment = self.acl.attachment(&listing, host);
-        let volume =
-            self.open_volume(name, listing.address).handle(host, attachment, listing.access);
+        // The group must be known before the directory can change again. The thread that follows
+        // the change would otherwise skip the group as unused, and leave it with old placements.
+        let Shared { volumes, acl, placements, .. } = &*self.shared;
+        let found = |listing: &Listing| placements.learn(listing);
+        let listing = volumes.find(name, |listing| acl.allows(listing, host), found).await?;
+        let attachment = self.shared.acl.attachment(&listing, host);
+        let volume = self.open_volume(name, listing.address);
+        volume.is_limited.set(!listing.limit.is_unlimited());
+        let volume = volume.handle(host, attachment, listing.access);
         Some(Export { size: listing.size, volume })
     }
 
@@ -215,19 +181,11 @@ impl Backend for NbdBackend {
     }
 
     fn permit(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> impl Future<Output = Permit> {
-        if info.writes && !handle.has_written.replace(true) {
-            self.finish_earlier_writes(handle);
-        }
-        self.admission_queue.admit(handle.volume.address, info, &handle.last_admitted)
-    }
-
-    fn is_overdue(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> bool {
-        self.admission_queue.is_overdue(handle.volume.address, info)
+        handle.volume.permits.take(info.bytes, handle.volume.is_limited.get())
     }
 
     fn refused(&self, info: RequestInfo) {
-        let arrived = clock::now().before(info.since.elapsed());
-        self.monitor.borrow_mut().answered(info.writes, arrived, None);
+        self.shared.requests.lock().record(info.writes, info.since.elapsed(), None);
     }
 
     fn submit(
@@ -248,68 +206,26 @@ impl Backend for NbdBackend {
         let arrived = self.arrived.get().unwrap_or_else(clock::now);
         self.arrived.set(Some(arrived));
         let (writes, data_bytes) = translate::work(&command);
+        if writes && !handle.has_written.replace(true) {
+            self.finish_earlier_writes(handle);
+        }
         let (command, waited) = (translate::command(command, handle.token.get()), reply.waited());
         let running =
-            Running { reply, permit, arrived: arrived.before(waited), writes, data_bytes };
+            Running { reply, _permit: permit, arrived: arrived.before(waited), writes, data_bytes };
         self.running.borrow_mut().insert(tag, running);
         self.queue.push(GatewayInput::Request(tag, volume.address, command, waited));
     }
 
+    fn shed(&self, connection: ConnectionId) {
+        self.for_each_running(connection, GatewayInput::Shed);
+    }
+
     fn abandon(&self, connection: ConnectionId) {
-        for (&tag, running) in self.running.borrow_mut().iter_mut() {
-            if running.reply.connection() == connection {
-                running.permit.mark_abandoned();
-                self.queue.push(GatewayInput::Abandon(tag));
-            }
-        }
+        self.for_each_running(connection, GatewayInput::Abandon);
     }
 
     fn resuming(&self) -> Option<watch::Receiver<bool>> {
-        Some(self.resuming.subscribe())
-    }
-}
-
-impl Environment<Gateway> for &NbdBackend {
-    type Error = Infallible;
-
-    fn poll_inputs(
-        &mut self,
-        _: &mut Gateway,
-        cx: &mut Context<'_>,
-        inputs: &mut Vec<GatewayInput>,
-    ) -> Result<(), Infallible> {
-        self.queue.drain_into(inputs, cx.waker());
-        Ok(())
-    }
-
-    fn begin_turn(&mut self, now: Instant, gateway: &Gateway, network: &mut Network<Message>) {
-        if self.arrived.take().is_some() {
-            self.busy_poll.borrow_mut().worked();
-        }
-        let resuming = gateway.is_resuming(now);
-        self.admission_queue.set_resuming(resuming);
-        self.resuming.send_if_modified(|was| std::mem::replace(was, resuming) != resuming);
-        self.monitor.borrow_mut().begin_turn(now, gateway, network);
-    }
-
-    fn output(&mut self, GatewayOutput::Done(tag, result): GatewayOutput) {
-        let Some(running) = self.running.borrow_mut().remove(&tag) else {
-            return self.queue.answer_call(tag, result);
-        };
-        let answer = translate::answer(result);
-        let bytes = answer.is_ok().then_some(running.data_bytes);
-        self.monitor.borrow_mut().answered(running.writes, running.arrived, bytes);
-        running.reply.send(answer);
-        self.busy_poll.borrow_mut().worked();
-    }
-
-    fn end_turn(&mut self) {
-        self.admission_queue.advance();
-    }
-
-    fn should_busy_poll(&mut self) -> bool {
-        self.running.borrow().len() < BUSY_POLL_DEPTH_MAX
-            && self.busy_poll.borrow_mut().should_poll()
+        Some(self.shared.resuming.subscribe())
     }
 }
 

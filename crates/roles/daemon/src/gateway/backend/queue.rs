@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -10,19 +10,23 @@ use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag, V
 
 type Answer = Result<Outcome, Failure>;
 
-#[derive(Default)]
 pub(super) struct InputQueue {
     inputs: RefCell<Vec<GatewayInput>>,
     driver: Cell<Option<Waker>>,
-    last_tag: Cell<u64>,
+    last_tag: Cell<Tag>,
     /// The callers that wait for the gateway's own requests, such as session changes.
     calls: RefCell<HashMap<Tag, oneshot::Sender<Answer>>>,
 }
 
 impl InputQueue {
+    pub(super) fn new(first_tag: Tag) -> InputQueue {
+        let (inputs, driver, calls) = Default::default();
+        InputQueue { inputs, driver, last_tag: first_tag.into(), calls }
+    }
+
     pub(super) fn new_tag(&self) -> Tag {
-        self.last_tag.update(|last| last + 1);
-        Tag(self.last_tag.get())
+        self.last_tag.update(|last| Tag(last.0 + 1));
+        self.last_tag.get()
     }
 
     pub(super) fn push(&self, input: GatewayInput) {
@@ -32,9 +36,15 @@ impl InputQueue {
         }
     }
 
-    /// Moves the queued inputs to `inputs`. The next push wakes `driver`.
-    pub(super) fn drain_into(&self, inputs: &mut Vec<GatewayInput>, driver: &Waker) {
-        self.driver.set(Some(driver.clone()));
+    pub(super) fn poll_not_empty(&self, cx: &Context<'_>) -> Poll<()> {
+        if !self.inputs.borrow().is_empty() {
+            return Poll::Ready(());
+        }
+        self.driver.set(Some(cx.waker().clone()));
+        Poll::Pending
+    }
+
+    pub(super) fn drain_into(&self, inputs: &mut Vec<GatewayInput>) {
         inputs.append(&mut self.inputs.borrow_mut());
     }
 

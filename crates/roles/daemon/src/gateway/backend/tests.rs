@@ -1,20 +1,18 @@
 //! Tests the backend between a scripted NBD client and a scripted state machine.
 
-use std::future::poll_fn;
-use std::task::Poll;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::watch;
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_api::sync::Directory;
-use twinsite_net::clock;
 use twinsite_protocol::gateway::Outcome;
 use twinsite_protocol::types::extent::{Content, Piece};
-use twinsite_protocol::types::ids::{GatewayId, Site};
 
 use super::*;
+use crate::gateway::directory::Volumes;
 use crate::gateway::directory::tests::directory_of;
+use crate::gateway::listen::ExportAcl;
 
 const READ: u16 = 0;
 const WRITE: u16 = 1;
@@ -58,14 +56,11 @@ impl Client {
     }
 }
 
-async fn next_inputs(mut backend: &NbdBackend) -> Vec<GatewayInput> {
-    let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now());
-    poll_fn(|cx| {
-        let mut inputs = Vec::new();
-        let Ok(()) = backend.poll_inputs(&mut gateway, cx, &mut inputs);
-        if inputs.is_empty() { Poll::Pending } else { Poll::Ready(inputs) }
-    })
-    .await
+async fn next_inputs(backend: &NbdBackend) -> Vec<GatewayInput> {
+    let mut inputs = Vec::new();
+    backend.has_inputs().await;
+    backend.take_inputs(&mut inputs);
+    inputs
 }
 
 async fn next_request(backend: &NbdBackend) -> Tag {
@@ -75,23 +70,19 @@ async fn next_request(backend: &NbdBackend) -> Tag {
     }
 }
 
-fn answer(mut backend: &NbdBackend, tag: Tag, result: Result<Outcome, Failure>) {
-    backend.output(GatewayOutput::Done(tag, result));
-    backend.end_turn();
+fn answer(backend: &NbdBackend, tag: Tag, result: Result<Outcome, Failure>) {
+    backend.handle_answers(vec![GatewayOutput::Done(tag, result)]);
 }
 
 async fn with_backend(test: impl AsyncFnOnce(Rc<NbdBackend>, watch::Sender<Directory>, Client)) {
     let scene = async {
         let (manager, directory) = watch::channel(directory_of(&[("v", 1, 4096)]));
-        let backend = Rc::new(NbdBackend::new(
-            Volumes::new(directory),
-            ExportAcl { gateway: "gateway".into(), serve_unattached: true },
-            Monitor::default(),
-            BusyPoll::new(false),
-        ));
+        let acl = ExportAcl { gateway: "gateway".into(), serve_unattached: true };
+        let shared = Shared::new(Volumes::new(directory), acl);
+        let backend = Rc::new(NbdBackend::new(shared.clone(), ThreadIndex(0)));
         spawn_local(backend.clone().follow_directory());
         let client = Client::connect(&backend, 1).await;
-        assert!(matches!(next_inputs(&backend).await[..], [GatewayInput::Placements(..)]));
+        assert_eq!(shared.placements.take_changes().len(), 1);
         test(backend, manager, client).await;
     };
     let scene = tokio::time::timeout(Duration::from_secs(60), scene);
@@ -122,7 +113,7 @@ async fn failures_are_eio_and_the_connection_goes_on() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
+async fn the_writes_of_a_dropped_connection_are_abandoned() {
     with_backend(async |backend, _manager, mut old| {
         old.send(WRITE).await;
         let abandoned = next_request(&backend).await;
@@ -130,16 +121,6 @@ async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
         assert!(
             matches!(next_inputs(&backend).await[..], [GatewayInput::Abandon(tag)] if tag == abandoned)
         );
-
-        let mut new = Client::connect(&backend, 2).await;
-        new.send(WRITE).await;
-        tokio::select! {
-            inputs = next_inputs(&backend) => panic!("{inputs:?} overtook the abandoned write"),
-            () = settle() => {}
-        }
-        answer(&backend, abandoned, Err(Failure::Unavailable));
-        answer(&backend, next_request(&backend).await, Ok(Outcome::Written));
-        assert_eq!(new.errno().await, 0);
     })
     .await;
 }
@@ -148,15 +129,11 @@ async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
 async fn only_the_first_write_waits_for_a_connection_whose_close_never_arrived() {
     with_backend(async |backend, _manager, mut old| {
         old.send(WRITE).await;
-        let earlier = next_request(&backend).await;
+        next_request(&backend).await;
         let mut new = Client::connect(&backend, 2).await;
         new.send(WRITE).await;
-        tokio::select! {
-            inputs = next_inputs(&backend) => panic!("{inputs:?} overtook the earlier write"),
-            () = settle() => {}
-        }
-        answer(&backend, earlier, Ok(Outcome::Written));
-        next_request(&backend).await;
+        let inputs = next_inputs(&backend).await;
+        assert!(matches!(inputs[..], [GatewayInput::Barrier(_), GatewayInput::Request(..)]));
 
         for client in [&mut old, &mut new] {
             client.send(WRITE).await;
@@ -182,6 +159,30 @@ async fn growth_shows_on_new_connections_and_deletion_on_old_ones() {
         assert!(
             matches!(inputs[..], [GatewayInput::Request(_, to, ..)] if to.volume == VolumeId(2))
         );
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_limited_volume_s_backlog_leaves_the_budget_to_the_rest_of_its_group() {
+    with_backend(async |backend, manager, _client| {
+        let mut directory = directory_of(&[("v", 1, 4096), ("w", 2, 4096)]);
+        let mut listing = directory.volumes["v"].clone();
+        listing.limit.set(Some(1), None);
+        directory.volumes.insert("v".parse().unwrap(), listing);
+        manager.send_replace(directory);
+        settle().await;
+        let gets_permit = async |name| {
+            let handle = backend.find(name, None).await.unwrap().volume;
+            let info =
+                RequestInfo { bytes: 32 << 20, writes: true, since: tokio::time::Instant::now() };
+            tokio::time::timeout(Duration::from_secs(1), backend.permit(&handle, info)).await.ok()
+        };
+        let mut backlog = Vec::new();
+        while let Some(permit) = gets_permit("v").await {
+            backlog.push(permit);
+        }
+        assert!(gets_permit("w").await.is_some());
     })
     .await;
 }

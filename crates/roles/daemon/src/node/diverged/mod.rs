@@ -13,7 +13,7 @@ use std::{io, thread};
 
 use tokio::sync::watch;
 use twinsite_api::sync::{Contact, DivergedSetId, DivergedStatus, ExportChunk, OrderId, Uploader};
-use twinsite_protocol::node::{Diverged, GiveUpId};
+use twinsite_protocol::node::{Diverged, DivergedSaveId};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_settings::NodeSettings;
 
@@ -22,7 +22,7 @@ use self::store::DivergedStore;
 use super::space::Space;
 
 const FOLDER: &str = "diverged";
-const EXCERPT_BYTES: u64 = 2 << 20;
+const EXPORT_CHUNK_BYTES: u64 = 2 << 20;
 /// The most queued reads. Each export has one read in progress.
 const READS_MAX: usize = 64;
 
@@ -44,7 +44,7 @@ impl DivergedHandle {
     pub(super) fn start(
         settings: &NodeSettings,
         manager: &Contact,
-        saved: impl Fn(GiveUpId) + Send + 'static,
+        saved: impl Fn(DivergedSaveId) + Send + 'static,
     ) -> io::Result<DivergedHandle> {
         let root = std::path::absolute(settings.dir.join(FOLDER))?;
         let ((jobs, to_do), (reads, to_read)) = (mpsc::channel(), mpsc::sync_channel(READS_MAX));
@@ -67,7 +67,7 @@ impl DivergedHandle {
         Ok(DivergedHandle { jobs, reads, status })
     }
 
-    pub(super) fn save(&self, id: GiveUpId, diverged: Diverged) {
+    pub(super) fn save(&self, id: DivergedSaveId, diverged: Diverged) {
         self.send(Job::Save(id, diverged));
     }
 
@@ -95,10 +95,10 @@ impl DivergedHandle {
 fn export(root: &Path, reads: Receiver<Read>, uploader: &Uploader) {
     for (order_id, set, from) in reads {
         let place = store::place(root, set);
-        let excerpt = match place.read(from, EXCERPT_BYTES) {
+        let chunk = match place.read(from, EXPORT_CHUNK_BYTES) {
             Ok((pieces, next)) => Ok(ExportChunk { pieces, next }),
             Err(error) => Err(format!("{}: {error}", place.list().display())),
         };
-        uploader.deliver(&(order_id, excerpt));
+        uploader.deliver(&(order_id, chunk));
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use twinsite_api::sync::{DivergedSetId, DivergedStatus};
-use twinsite_protocol::node::{Diverged, GiveUpId};
+use twinsite_protocol::node::{Diverged, DivergedSaveId};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey};
 
@@ -17,7 +17,7 @@ use super::store::DivergedStore;
 const RETRY: Duration = Duration::from_millis(250);
 
 pub(super) enum Job {
-    Save(GiveUpId, Diverged),
+    Save(DivergedSaveId, Diverged),
     Discard(GroupId),
 }
 
@@ -26,7 +26,7 @@ pub(super) struct Saver {
     pub jobs: Receiver<Job>,
     pub status: watch::Sender<Vec<DivergedStatus>>,
     pub check_not_full: Box<dyn Fn() -> io::Result<()>>,
-    pub saved: Box<dyn Fn(GiveUpId)>,
+    pub saved: Box<dyn Fn(DivergedSaveId)>,
 }
 
 impl Saver {
@@ -63,7 +63,7 @@ impl Saver {
         }
     }
 
-    fn save(&mut self, unsaved: &[(GiveUpId, Diverged)]) -> io::Result<()> {
+    fn save(&mut self, unsaved: &[(DivergedSaveId, Diverged)]) -> io::Result<()> {
         let mut sets = BTreeMap::<DivergedSetId, (GroupKey, Vec<&Piece>)>::new();
         for (_, Diverged { group, key, timeline, volume, pieces }) in unsaved {
             let set = DivergedSetId { group: *group, timeline: *timeline, volume: *volume };
@@ -75,7 +75,7 @@ impl Saver {
         })
     }
 
-    fn publish(&self, unsaved: &[(GiveUpId, Diverged)], trouble: Option<&io::Error>) {
+    fn publish(&self, unsaved: &[(DivergedSaveId, Diverged)], trouble: Option<&io::Error>) {
         let mut groups = BTreeMap::new();
         let blank = |group, key| DivergedStatus { group, key, sets: Vec::new(), trouble: None };
         for status in self.store.status() {
@@ -136,13 +136,13 @@ mod tests {
         });
 
         for (id, offset) in [(1, 0), (2, 8192), (3, 0)] {
-            send.send(Job::Save(GiveUpId(id), block(offset))).unwrap();
+            send.send(Job::Save(DivergedSaveId(id), block(offset))).unwrap();
         }
         shown.wait_for(|all| all.iter().any(|it| it.trouble.is_some())).await.unwrap();
         assert!(answers.try_recv().is_err());
 
         full.store(false, SeqCst);
-        assert_eq!(Vec::from_iter(answers.iter().take(3)), [1, 2, 3].map(GiveUpId));
+        assert_eq!(Vec::from_iter(answers.iter().take(3)), [1, 2, 3].map(DivergedSaveId));
         let saved = shown.wait_for(|all| all[0].trouble.is_none()).await.unwrap()[0].clone();
         assert_eq!((saved.sets[0].bytes, saved.sets[0].extents), (8192, 2));
         let reloaded = DivergedStore::load(root.clone());

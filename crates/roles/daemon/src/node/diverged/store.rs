@@ -32,7 +32,7 @@ impl DivergedStore {
         let mut store = DivergedStore { root, keys: BTreeMap::new(), sets: BTreeMap::new() };
         let lists = children(&store.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
         for path in lists.collect::<Vec<_>>() {
-            let Some(set) = parcel_at(&path) else { continue };
+            let Some(set) = set_id_of(&path) else { continue };
             if let Err(error) = store.writer(set).map(drop).and(store.load_key(set.group)) {
                 tracing::error!(path = %path.display(), %error, "cannot read diverged extents");
             }
@@ -115,7 +115,7 @@ fn group_folder(root: &Path, group: GroupId) -> PathBuf {
     root.join(format!("{:016x}", group.0))
 }
 
-fn parcel_at(list: &Path) -> Option<DivergedSetId> {
+fn set_id_of(list: &Path) -> Option<DivergedSetId> {
     let mut names = list.iter().rev().map(|name| name.to_str());
     let volume = u64::from_str_radix(names.next()??.strip_suffix(LIST_SUFFIX)?, 16).ok()?;
     let mut words = names.next()??.strip_prefix("timeline-")?.split('-');

@@ -19,7 +19,7 @@ impl GroupHealth<'_> {
             heard_by_witness: self.is_heard_by_witness(placement.node),
             leaving: !self.group.wants(placement.node),
             repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
-            possible_loss: copy.is_some_and(|copy| copy.unvouched),
+            possible_loss: copy.is_some_and(|copy| copy.self_vouched),
             scrub: copy.and_then(|copy| copy.scrub?.last_pass).map(|found| Scrub {
                 blocks_compared: found.blocks_compared,
                 blocks_damaged: found.blocks_repaired.saturating_add(found.blocks_unrepaired),

@@ -139,6 +139,7 @@ impl<'a> GroupHealth<'a> {
             warnings: self.warnings(),
             diverged_bytes: self.diverged_bytes(),
             priority: group.priority,
+            limit: group.limit,
             resync_paused: group.resync_paused,
             scrub: self.scrub_progress(),
             prefer: group.prefer,
@@ -296,7 +297,7 @@ impl<'a> GroupHealth<'a> {
         let leaving = leaving
             .map(|placement| format!("{} is being replaced", self.fleet.name(placement.node)));
         let preference = (!self.has_wanted_preference())
-            .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
+            .then(|| format!("its preference for site {} is not active yet", self.group.prefer));
         let crossed = (self.config().is_some_and(Config::is_crossed))
             .then(|| "each site has only some of its shards".to_owned());
         let parts = creating.into_iter().chain(self.partial_service()).chain(crossed);
@@ -343,8 +344,9 @@ impl<'a> GroupHealth<'a> {
     }
 
     fn held_sites(&self) -> Vec<Site> {
-        let is_held =
-            |site: &Site| self.config().is_some_and(|it| it.holds(*site, self.group.resume()));
+        let is_held = |site: &Site| {
+            self.config().is_some_and(|it| it.awaits_resume(*site, self.group.resume()))
+        };
         Site::BOTH.into_iter().filter(is_held).collect()
     }
 }

@@ -69,7 +69,7 @@ impl Fixture {
                 resyncs: Vec::new(),
                 verify: None,
                 scrub: None,
-                unvouched: false,
+                self_vouched: false,
                 repaired_bytes: 0,
             });
         }

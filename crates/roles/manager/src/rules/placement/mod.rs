@@ -6,10 +6,14 @@
 //! partner, so few partners are cheaper. But a lost node is rebuilt from its partners, so more of
 //! them repair faster. The ranking therefore aims at a fixed number of partners.
 //!
-//! A shard's *weight* estimates its load in bytes: see [`shape`].
+//! A shard's *weight* measures its volumes' sizes and number, in bytes: see [`shape`]. Its *load*
+//! measures its traffic: see [`load`]. Placement evens out weight, but keeps copies off nodes that
+//! they would make hot, and [`relief`] moves copies off the nodes that become hot anyway.
 
+pub(crate) mod load;
 pub(crate) mod moves;
 mod rank;
+pub(crate) mod relief;
 pub(crate) mod shape;
 #[cfg(test)]
 mod tests;
@@ -19,11 +23,12 @@ use std::collections::HashMap;
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 
+use self::load::Loads;
 use self::moves::MoveReason;
 use self::rank::Rank;
 use crate::catalog::Group;
 
-/// A node is overloaded only above this multiple of its site's mean load. The slack lets new shards
+/// A node is overweight only above this multiple of its site's mean weight. The slack lets new shards
 /// go to nodes that are partners already.
 const SLACK: f64 = 1.08;
 /// The most copies, and the most weight, that may be moving to one node at a time. A single move
@@ -39,33 +44,38 @@ pub(crate) struct NodeInfo<'a> {
     pub rack: Option<&'a str>,
     pub host: Option<&'a str>,
     pub capacity_bytes: u64,
+    pub free_bytes: u64,
     pub short_of_room: bool,
     /// Whether the node may be given new placements.
     pub open: bool,
 }
 
-/// Tracks the load and the partners of every node, and chooses nodes for new placements.
+/// Tracks the weight, the load and the partners of every node, and chooses nodes for new placements.
 pub(crate) struct Placer {
     /// The nodes in order of id. In this module, a node is named by its index in this list.
-    nodes: Vec<NodeLoad>,
+    nodes: Vec<NodeState>,
     /// The number of shards that each pair of nodes shares, as a matrix in row-major order.
     shared: Vec<u32>,
     sites: [OpenNodes; 2],
+    loads: Loads,
 }
 
-/// One node's failure domains and capacity, and the load that it has been given.
-struct NodeLoad {
+/// One node's failure domains and capacity, and the weight that it has been given.
+struct NodeState {
     node: NodeId,
     site: Site,
     rack: Option<usize>,
     host: Option<usize>,
     capacity: f64,
+    free_bytes: u64,
     short_of_room: bool,
     open: bool,
     weight: f64,
     partners: usize,
     incoming_moves: u32,
     incoming_weight: f64,
+    /// Whether a copy is being moved off the node.
+    is_vacating: bool,
 }
 
 /// The nodes of one site that may be given placements, with their total capacity and weight.
@@ -80,6 +90,7 @@ struct OpenNodes {
 struct PlacementRequest<'a> {
     site: Site,
     weight: f64,
+    load: f64,
     /// The nodes that hold the shard's other copies.
     peers: &'a [usize],
     copies_per_site: u8,
@@ -88,7 +99,7 @@ struct PlacementRequest<'a> {
 }
 
 impl Placer {
-    pub(crate) fn new(mut infos: Vec<NodeInfo>) -> Placer {
+    pub(crate) fn new(mut infos: Vec<NodeInfo>, loads: Loads) -> Placer {
         infos.sort_by_key(|info| info.node);
         let mut labels = HashMap::new();
         let mut number = |label| {
@@ -99,6 +110,7 @@ impl Placer {
             nodes: Vec::new(),
             shared: vec![0; infos.len() * infos.len()],
             sites: Default::default(),
+            loads,
         };
         for (index, info) in infos.into_iter().enumerate() {
             let capacity = info.capacity_bytes.max(1) as f64;
@@ -106,24 +118,26 @@ impl Placer {
                 placer.sites[info.site.index()].all.push(index);
                 placer.sites[info.site.index()].capacity += capacity;
             }
-            placer.nodes.push(NodeLoad {
+            placer.nodes.push(NodeState {
                 node: info.node,
                 site: info.site,
                 rack: info.rack.map(&mut number),
                 host: info.host.map(&mut number),
                 capacity,
+                free_bytes: info.free_bytes,
                 short_of_room: info.short_of_room,
                 open: info.open,
                 weight: 0.0,
                 partners: 0,
                 incoming_moves: 0,
                 incoming_weight: 0.0,
+                is_vacating: false,
             });
         }
         placer
     }
 
-    /// Adds an existing group's placements to the nodes' loads. `is_incoming` selects the
+    /// Adds an existing group's placements to the nodes' weights. `is_incoming` selects the
     /// placements whose data has yet to be copied.
     pub(crate) fn count(&mut self, group: &Group, is_incoming: impl Fn(Placement) -> bool) {
         let weights = shape::weights(group);
@@ -137,6 +151,16 @@ impl Placer {
             );
             if is_incoming(*placement) {
                 self.add_incoming(node, weight);
+            }
+        }
+        // A move whose destination has failed copies nothing, and must not hold up others.
+        for old in &group.vacating {
+            let is_open =
+                |it: &Placement| self.index(it.node).is_some_and(|it| self.nodes[it].open);
+            let mut new =
+                group.placements.iter().filter(|it| (it.shard, it.site) == (old.shard, old.site));
+            if let (Some(node), true) = (self.index(old.node), new.all(is_open)) {
+                self.nodes[node].is_vacating = true;
             }
         }
     }
@@ -158,7 +182,7 @@ impl Placer {
             };
             for (index, &node) in replica_set.iter().enumerate() {
                 self.add_placement(node, &replica_set[..index], weight);
-                let NodeLoad { node, site, .. } = self.nodes[node];
+                let NodeState { node, site, .. } = self.nodes[node];
                 placements.push(Placement { shard, site, node });
             }
             taken.extend(replica_set);
@@ -178,6 +202,7 @@ impl Placer {
             let request = PlacementRequest {
                 site,
                 weight,
+                load: 0.0,
                 peers: &replica_set,
                 copies_per_site,
                 reason: None,
@@ -201,7 +226,11 @@ impl Placer {
         usage.weight * site.capacity / (site.weight.max(1.0) * usage.capacity)
     }
 
-    fn is_overloaded(&self, node: usize) -> bool {
+    fn load(&self, node: usize) -> f64 {
+        self.loads.of_node(self.nodes[node].node).unwrap_or_default()
+    }
+
+    fn is_overweight(&self, node: usize) -> bool {
         self.share(node) > SLACK
     }
 
@@ -256,7 +285,11 @@ impl Placer {
     }
 }
 
-impl NodeLoad {
+impl NodeState {
+    fn has_a_move(&self) -> bool {
+        self.incoming_moves > 0 || self.is_vacating
+    }
+
     fn is_busy(&self) -> bool {
         self.incoming_moves >= INCOMING_MOVES_MAX || self.incoming_weight >= INCOMING_WEIGHT_MAX
     }

@@ -16,6 +16,13 @@ pub(crate) enum MoveReason {
     NoRoom,
     /// The operator asked for rebalancing. The copy moves only if another node ranks better.
     Balance,
+    /// The copy's node is hot. The loads are those from before the move.
+    Hot {
+        node_load: u64,
+        copy_load: u64,
+        destination_load: u64,
+        used_bytes: u64,
+    },
 }
 
 /// The decision to move one placement to another node in the same site.
@@ -48,9 +55,11 @@ impl Placer {
         let taken: Vec<_> = holders.filter_map(|node| self.index(node)).collect();
         let weight = shape::weights(group)[usize::from(from.shard.0)];
         let copies_per_site = group.options.copies_per_site;
+        let load = self.loads.of_shard(group.id, from.shard).load_at(from.site);
         let request = PlacementRequest {
             site: from.site,
             weight,
+            load,
             peers: &peers,
             copies_per_site,
             reason: Some(reason),
@@ -66,16 +75,18 @@ impl Placer {
         let new = new.map(|(node, _)| node);
         new.or(old).inspect(|node| self.add_placement(*node, &peers, weight));
         self.add_incoming(new?, weight);
-        Some(Move { from, to: self.nodes[new?].node, reason })
+        let to = self.nodes[new?].node;
+        self.loads.shift(from.node, to, load);
+        Some(Move { from, to, reason })
     }
 
     fn is_misplaced(&self, node: usize, peers: &[usize]) -> bool {
-        self.is_overloaded(node)
+        self.is_overweight(node)
             || self.has_idle_neighbour(node)
             || self.shared_domain(node, peers) != SharedFailureDomain::Apart
     }
 
-    /// Whether the node's site has an idle node that can take a move. Overload alone is not enough
+    /// Whether the node's site has an idle node that can take a move. Excess weight alone is not enough
     /// of a test, because one new node among many barely lowers the mean.
     fn has_idle_neighbour(&self, node: usize) -> bool {
         let mut neighbours = self.sites[self.nodes[node].site.index()].all.iter();

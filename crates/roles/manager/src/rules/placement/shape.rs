@@ -2,6 +2,7 @@
 
 use twinsite_protocol::types::ids::ShardIndex;
 
+use super::load::Loads;
 use crate::catalog::Group;
 
 /// A group gets another shard once its shards hold more than either of these on average.
@@ -49,8 +50,12 @@ impl VolumeTotals {
     /// holds at most one copy of a group, so one node is kept free for rebuilding a lost copy.
     pub(crate) fn shards(self, copies_per_site: u8, nodes: usize) -> u16 {
         let by_totals = self.volumes.div_ceil(SHARD_VOLUMES).max(self.bytes.div_ceil(SHARD_BYTES));
+        self.feasible_shards(by_totals, copies_per_site, nodes)
+    }
+
+    fn feasible_shards(self, wanted: u64, copies_per_site: u8, nodes: usize) -> u16 {
         let by_nodes = nodes.saturating_sub(1) as u64 / u64::from(copies_per_site);
-        by_totals.min(self.volumes).min(by_nodes).clamp(1, u16::MAX.into()) as u16
+        wanted.min(self.volumes).min(by_nodes).clamp(1, u16::MAX.into()) as u16
     }
 
     fn weight(self) -> f64 {
@@ -58,12 +63,29 @@ impl VolumeTotals {
     }
 }
 
-/// Returns the active shard that has the least weight.
-pub(crate) fn lightest_shard(group: &Group) -> ShardIndex {
+/// The number of shards that a group needs once its volumes come to `totals`. If all its shards are
+/// hot, it needs one more than it has, whatever its size.
+pub(crate) fn shards_needed(
+    group: &Group,
+    totals: VolumeTotals,
+    loads: &Loads,
+    nodes: usize,
+) -> u16 {
+    let copies = group.options.copies_per_site;
+    let all_are_hot = group.shards().all(|shard| loads.is_shard_hot(group.id, shard));
+    let by_load = u64::from(group.options.shards) + u64::from(all_are_hot);
+    totals.shards(copies, nodes).max(totals.feasible_shards(by_load, copies, nodes))
+}
+
+/// Returns the active shard that has the least weight, passing over those that are hot.
+pub(crate) fn shard_for_new_volume(group: &Group, loads: &Loads) -> ShardIndex {
     let shard_totals = shard_totals(group);
     let weight = |shard: &ShardIndex| shard_totals[usize::from(shard.0)].weight();
-    let lightest = group.shards().min_by(|one, other| weight(one).total_cmp(&weight(other)));
-    lightest.expect("a group has a shard")
+    let is_hot = |shard: &ShardIndex| loads.is_shard_hot(group.id, *shard);
+    let best = group.shards().min_by(|one, other| {
+        is_hot(one).cmp(&is_hot(other)).then(weight(one).total_cmp(&weight(other)))
+    });
+    best.expect("a group has a shard")
 }
 
 /// Returns the weight of each shard that has placements.

@@ -1,0 +1,263 @@
+//! Delay-based congestion control for resync, in the manner of LEDBAT. See
+//! `journal/pacing-resync.md` and `journal/lulls.md`.
+//!
+//! The joiner sends a receipt for each chunk on arrival, before it writes to its disk. So the part
+//! of a round trip that exceeds the base RTT of the [`RttEstimator`] is queueing delay on the link.
+//! After each round of receipts, the window is scaled to bring that delay to a small target. Resync
+//! thus fills an idle link and yields to live writes, down to a floor that lets it finish.
+
+mod burst_estimator;
+mod rtt_estimator;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use self::burst_estimator::BurstEstimator;
+use self::rtt_estimator::RttEstimator;
+use super::probe_rtt::{Phase, ProbeRtt};
+use crate::flow::tuning::throttle::{
+    BLOCKING_WRITES_RATE, CLOCK_RESOLUTION, IN_SITE_RATE, PACING_GAP_MAX, PROBE_GAP,
+    ROUND_RECEIPTS, ROUND_TIMEOUT, ROUNDS_ABOVE_TARGET, ROUNDS_BELOW_TARGET, TARGET_MIN,
+    TARGET_NO_FOREGROUND, WINDOW_MAX, WINDOW_MIN, WINDOW_NEUTRAL,
+};
+use crate::types::extent::{BLOCK, PART_MAX};
+use crate::types::time::Instant;
+
+/// How much hosts depend on a chunk, which sets the floor of the window.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    Background,
+    /// Auto-converge makes the group's writes wait for the resync, which therefore competes like
+    /// mirrored traffic.
+    BlockingWrites,
+    /// The shard is frozen until the resync is done.
+    Frozen,
+}
+
+impl Urgency {
+    fn floor(self, round_trip: Duration) -> u64 {
+        let bytes = (BLOCKING_WRITES_RATE * round_trip.as_secs_f64()) as u64;
+        match self {
+            Urgency::Background => WINDOW_MIN,
+            Urgency::BlockingWrites => bytes.clamp(32 << 10, 1 << 20),
+            Urgency::Frozen => bytes.clamp(256 << 10, 1 << 20),
+        }
+    }
+}
+
+/// The congestion window for the resync traffic to one node.
+pub(crate) struct Throttle {
+    /// Whether no mirrored write is known to share the link.
+    pub(crate) no_foreground: bool,
+    /// Whether both nodes are in one site.
+    pub(crate) in_site: bool,
+    pub(crate) probe_rtt: ProbeRtt,
+    /// The chunks and probes that await a receipt, each with the time of sending.
+    sent: VecDeque<(Sent, Instant)>,
+    in_flight: u64,
+    window: u64,
+    /// The start and the length of the latest pacing gap.
+    pacing_gap: (Instant, Duration),
+    next_probe: Instant,
+    rtt_estimator: RttEstimator,
+    burst_estimator: BurstEstimator,
+    /// The shortest round trip of the last round.
+    round_trip: Duration,
+    round: Round,
+    rounds_below_target: u32,
+    rounds_above_target: u32,
+}
+
+enum Sent {
+    Chunk { bytes: u64 },
+    Probe(Phase),
+}
+
+/// The receipts since the window was last adjusted.
+#[derive(Default)]
+struct Round {
+    began: Instant,
+    receipts: u32,
+    /// The shortest round trip. Only a standing queue raises it, and not a thread that was slow to
+    /// wake.
+    shortest: Option<Duration>,
+    /// The most urgent chunk that the window has held back, if any.
+    held_back: Option<Urgency>,
+}
+
+impl Default for Throttle {
+    fn default() -> Throttle {
+        Throttle {
+            no_foreground: false,
+            in_site: false,
+            probe_rtt: ProbeRtt::default(),
+            sent: VecDeque::new(),
+            in_flight: 0,
+            window: BLOCK,
+            pacing_gap: Default::default(),
+            next_probe: Instant::default(),
+            rtt_estimator: RttEstimator::default(),
+            burst_estimator: BurstEstimator::default(),
+            round_trip: Duration::ZERO,
+            round: Round::default(),
+            rounds_below_target: ROUNDS_BELOW_TARGET,
+            rounds_above_target: 0,
+        }
+    }
+}
+
+impl Throttle {
+    fn window(&self, urgency: Urgency) -> u64 {
+        self.window.max(urgency.floor(self.round_trip)).max(self.in_site_floor())
+    }
+
+    /// The bytes in flight that give [`IN_SITE_RATE`]. It is zero for a path across the link.
+    pub(crate) fn in_site_floor(&self) -> u64 {
+        let bytes = (IN_SITE_RATE * self.round_trip.as_secs_f64()) as u64;
+        if self.in_site { bytes.min(WINDOW_MAX / 2) } else { 0 }
+    }
+
+    /// The size of the next chunk, in blocks. It is small enough to add little delay to a live
+    /// write that is queued behind it.
+    pub(crate) fn chunk_blocks(&self, urgency: Urgency) -> u64 {
+        (self.window(urgency) / 16).clamp(BLOCK, PART_MAX) / BLOCK
+    }
+
+    /// The bytes that can be sent in a few tens of milliseconds.
+    pub(crate) fn short_burst(&self) -> u64 {
+        (16 * self.window).clamp(256 << 10, 4 << 20)
+    }
+
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub(crate) fn awaits_receipts(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    /// Counts the bytes of live writes that the node has sent over the link since the last call.
+    pub(crate) fn note_live(&mut self, now: Instant, bytes: u64) {
+        self.burst_estimator.note(now, bytes, self.base_rtt());
+    }
+
+    /// Returns whether a chunk may be sent now, and if so counts it as sent.
+    pub(crate) fn admit(&mut self, now: Instant, bytes: u64, urgency: Urgency) -> bool {
+        if self.in_flight >= self.allowance(now, urgency) {
+            self.round.held_back = self.round.held_back.max(Some(urgency));
+            return false;
+        }
+        self.in_flight += bytes;
+        self.sent.push_back((Sent::Chunk { bytes }, now));
+        true
+    }
+
+    /// Returns whether a probe is due, and if so counts it as sent. During a probe pause something
+    /// always awaits a receipt, because a receipt is what wakes the node when the pause ends.
+    pub(crate) fn admit_probe(&mut self, now: Instant) -> bool {
+        let phase = self.probe_rtt.phase(now);
+        let due = phase != Phase::Sending && (now >= self.next_probe || !self.awaits_receipts());
+        if due {
+            self.next_probe = now + PROBE_GAP;
+            self.sent.push_back((Sent::Probe(phase), now));
+        }
+        due
+    }
+
+    pub(crate) fn handle_receipt(&mut self, now: Instant) {
+        let Some((what, sent)) = self.sent.pop_front() else { return };
+        let round_trip = now.since(sent).max(CLOCK_RESOLUTION);
+        match what {
+            Sent::Chunk { bytes } => {
+                self.in_flight -= bytes;
+                self.rtt_estimator.note_chunk(round_trip);
+                self.add_to_round(now, sent, round_trip);
+                let excess = bytes.min(BLOCK).saturating_sub(self.window.max(self.in_site_floor()));
+                let pacing_gap = self.base_rtt().mul_f64(excess as f64 / self.window as f64);
+                self.pacing_gap = (now, pacing_gap.min(PACING_GAP_MAX));
+            }
+            Sent::Probe(Phase::Probing) => self.rtt_estimator.note_probe(sent, round_trip),
+            Sent::Probe(_) => {}
+        }
+    }
+
+    fn base_rtt(&self) -> Duration {
+        self.rtt_estimator.base_rtt().max(CLOCK_RESOLUTION)
+    }
+
+    /// The bytes that may be in flight now.
+    fn allowance(&self, now: Instant, urgency: Urgency) -> u64 {
+        let (window, (gap_began, pacing_gap)) = (self.window(urgency), self.pacing_gap);
+        match urgency {
+            Urgency::Frozen => window,
+            _ if self.probe_rtt.phase(now) != Phase::Sending => 0,
+            Urgency::BlockingWrites => window,
+            _ if self.probe_rtt.active_time(now, now.since(gap_began)) < pacing_gap => 0,
+            _ if self.no_foreground => window,
+            Urgency::Background => {
+                let window = window as f64 - self.burst_estimator.bytes().max(-(window as f64));
+                // After a probe pause the window opens gradually over one round trip, so that the
+                // nodes do not all send a burst.
+                let open = self
+                    .probe_rtt
+                    .active_time(now, self.base_rtt())
+                    .div_duration_f64(self.base_rtt());
+                (window * open).ceil() as u64
+            }
+        }
+    }
+
+    fn add_to_round(&mut self, now: Instant, sent: Instant, round_trip: Duration) {
+        // The first chunks after a probe pause find an empty link, whatever the window is.
+        if self.probe_rtt.active_time(sent, self.base_rtt()) < self.base_rtt() {
+            return;
+        }
+        let shortest = lower(&mut self.round.shortest, round_trip);
+        self.round.receipts += 1;
+        let Round { began, receipts, .. } = self.round;
+        if sent >= began + self.base_rtt()
+            && (receipts >= ROUND_RECEIPTS || now.since(began) >= ROUND_TIMEOUT)
+        {
+            self.adjust(shortest);
+            self.round = Round { began: now, ..Round::default() };
+        }
+    }
+
+    fn adjust(&mut self, round_trip: Duration) {
+        let fit = (self.base_rtt() + self.target()).div_duration_f64(round_trip);
+        (self.rounds_below_target, self.rounds_above_target) = match fit > 1.0 {
+            true => (self.rounds_below_target.saturating_add(1), 0),
+            false => (0, self.rounds_above_target.saturating_add(1)),
+        };
+        let gain = match (self.rounds_below_target, self.rounds_above_target) {
+            (below, _) if below > ROUNDS_BELOW_TARGET => f64::from(below) / 3.0,
+            (_, above) if above > ROUNDS_ABOVE_TARGET => 1.0,
+            // The noisier the path is, the less weight a single round gets.
+            _ => self.base_rtt().div_duration_f64(32 * self.rtt_estimator.noise()).min(0.5),
+        };
+        let most = if self.round.held_back.is_some() { 1.25 } else { 1.0 };
+        let step = 1.0 + gain * (fit.max(fit.recip()) - 1.0);
+        let scale = if fit > 1.0 { step.min(most) } else { step.recip().max(0.5) };
+        self.window = ((self.window as f64 * scale) as u64).clamp(WINDOW_MIN, WINDOW_MAX);
+        self.round_trip = round_trip;
+    }
+
+    /// The target for queueing delay on the link.
+    fn target(&self) -> Duration {
+        let bias = (WINDOW_NEUTRAL / self.window as f64).sqrt().sqrt().clamp(0.5, 1.3);
+        let (base_rtt, noise) = (self.base_rtt(), self.rtt_estimator.noise());
+        let least = if self.no_foreground { TARGET_NO_FOREGROUND + 2 * noise } else { TARGET_MIN };
+        let target = least.max(base_rtt / 20).max(noise).mul_f64(bias);
+        match self.round.held_back {
+            Some(Urgency::BlockingWrites | Urgency::Frozen) => target.max(base_rtt / 2),
+            Some(Urgency::Background) | None => target,
+        }
+    }
+}
+
+/// Lowers `shortest` to `round_trip` if that is shorter, and returns the result.
+fn lower(shortest: &mut Option<Duration>, round_trip: Duration) -> Duration {
+    *shortest.insert(shortest.map_or(round_trip, |shortest| shortest.min(round_trip)))
+}

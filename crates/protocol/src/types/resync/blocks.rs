@@ -1,0 +1,120 @@
+//! The dirty blocks of an absent replica, separated into those that hold data and those that are
+//! zeroed.
+//!
+//! Zeroed blocks take no space at the joiner and almost no bandwidth, so the space that a resync
+//! needs and its progress are measured in data alone. A wrong kind cannot corrupt anything, because
+//! every block is read from the store when it is sent.
+
+use serde::{Deserialize, Serialize};
+
+use super::dirty_map::DirtyMap;
+use crate::types::extent::{BLOCK, Content, Extent, Piece};
+use crate::types::ids::VolumeId;
+
+/// What a dirty block holds. A pass sends the kinds in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BlockKind {
+    #[default]
+    Zeros,
+    Data,
+}
+
+/// A set of dirty blocks for each [`BlockKind`]. No block is in both.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DirtyBlocks {
+    zeros: DirtyMap,
+    data: DirtyMap,
+}
+
+impl DirtyBlocks {
+    pub(crate) fn of(&self, kind: BlockKind) -> &DirtyMap {
+        match kind {
+            BlockKind::Zeros => &self.zeros,
+            BlockKind::Data => &self.data,
+        }
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.zeros.bytes() + self.data.bytes()
+    }
+
+    pub(crate) fn encoded_len(&self) -> usize {
+        self.zeros.encoded_len() + self.data.encoded_len()
+    }
+
+    pub(crate) fn note_written(&mut self, volume: VolumeId, piece: &Piece) {
+        let extent = piece.extent();
+        if !matches!(piece.content, Content::Zero(_)) {
+            self.zeros.remove(volume, extent);
+            return self.data.insert(volume, extent);
+        }
+        let whole = extent.offset.div_ceil(BLOCK)..extent.end() / BLOCK;
+        if whole.is_empty() {
+            return self.add(BlockKind::Data, volume, extent);
+        }
+        let whole = Extent::of_blocks(whole);
+        self.data.remove(volume, whole);
+        self.zeros.insert(volume, whole);
+        extent.without(whole).for_each(|edge| self.add(BlockKind::Data, volume, edge));
+    }
+
+    /// Adds the blocks that `extent` touches. Those that are dirty already keep their kind.
+    pub(crate) fn add(&mut self, kind: BlockKind, volume: VolumeId, extent: Extent) {
+        let (map, other) = match kind {
+            BlockKind::Zeros => (&mut self.zeros, &self.data),
+            BlockKind::Data => (&mut self.data, &self.zeros),
+        };
+        map.insert(volume, extent);
+        other.within(volume, extent).for_each(|run| map.remove(volume, run));
+    }
+
+    pub(crate) fn remove(&mut self, volume: VolumeId, extent: Extent) {
+        self.zeros.remove(volume, extent);
+        self.data.remove(volume, extent);
+    }
+
+    pub(crate) fn remove_volume(&mut self, volume: VolumeId) {
+        self.zeros.remove_volume(volume);
+        self.data.remove_volume(volume);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VOLUME: VolumeId = VolumeId(1);
+
+    fn zero(blocks: &mut DirtyBlocks, offset: u64, len: u64) {
+        blocks.note_written(VOLUME, &Piece { offset, content: Content::Zero(len) });
+    }
+
+    fn write(blocks: &mut DirtyBlocks, block: u64) {
+        let content = Content::Data(bytes::Bytes::from_static(&[1; BLOCK as usize]));
+        blocks.note_written(VOLUME, &Piece { offset: block * BLOCK, content });
+    }
+
+    #[test]
+    fn a_block_counts_once_and_as_what_it_holds_now() {
+        let mut blocks = DirtyBlocks::default();
+        let counts =
+            |blocks: &DirtyBlocks| [&blocks.zeros, &blocks.data].map(|it| it.bytes() / BLOCK);
+        zero(&mut blocks, 512, 10 * BLOCK);
+        assert_eq!(counts(&blocks), [9, 2]);
+        (0..3).for_each(|_| write(&mut blocks, 5));
+        assert_eq!(counts(&blocks), [8, 3]);
+        zero(&mut blocks, 2 * BLOCK + 512, 512);
+        blocks.add(BlockKind::Zeros, VOLUME, Extent::of_blocks(4..12));
+        assert_eq!(counts(&blocks), [9, 3]);
+        zero(&mut blocks, 0, 12 * BLOCK);
+        assert_eq!(counts(&blocks), [12, 0]);
+    }
+
+    #[test]
+    fn scattered_writes_to_a_trimmed_range_keep_its_map_small() {
+        let mut blocks = DirtyBlocks::default();
+        zero(&mut blocks, 0, 8 << 30);
+        (0..1 << 19).for_each(|block| write(&mut blocks, 4 * block));
+        assert!(blocks.encoded_len() < 800 << 10, "{}", blocks.encoded_len());
+    }
+}

@@ -1,0 +1,198 @@
+//! A member's durable record of the blocks that an absent replica lacks.
+//!
+//! The record is derived from log entries as they are applied, and is saved with each checkpoint,
+//! so it adds no I/O to a write. A block is dirty until it is read for a chunk, and then in flight
+//! until the joiner has stored that chunk. A write in the meantime makes the block dirty again, and
+//! so does the start of a new attempt.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::bad_sectors::BadSectors;
+use super::blocks::{BlockKind, DirtyBlocks};
+use crate::mutants::{self, Mutant};
+use crate::types::extent::{Extent, Piece};
+use crate::types::ids::VolumeId;
+use crate::types::log::{Applied, Log};
+use crate::types::resync::{Basis, ChunkId, ResumePoint, StagingId};
+use crate::types::store::Digests;
+
+/// A journalled change to a dirty log, other than those that follow from applied entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DirtyLogStep {
+    /// Records the id of the staged layer that the dirty blocks will be copied into.
+    Name(StagingId),
+    /// Clears the dirty log, which is then rebuilt by comparing every volume.
+    Compare(StagingId),
+    /// A step of the comparison has found these blocks to differ. The next starts at block `next`.
+    Compared { volume: VolumeId, differing: Vec<(BlockKind, Extent)>, next: u64 },
+    /// These blocks are being read for a chunk, and are now in flight.
+    Sent { id: ChunkId, kind: BlockKind, volume: VolumeId, extents: Vec<Extent> },
+    /// These blocks did not fit in their chunk, and are dirty again.
+    Unsent { id: ChunkId, volume: VolumeId, extents: Vec<Extent> },
+    /// The chunks up to this one are durable at the joiner.
+    Staged { upto: ResumePoint, payload: u64 },
+    /// A new attempt begins. Blocks in flight become dirty again, since they may not have arrived.
+    /// So do bad sectors, since a new member may have them.
+    Requeue,
+    /// These sectors failed their checksum when they were read for a chunk.
+    SentLost(VolumeId, Vec<Extent>),
+}
+
+/// The blocks that one absent replica lacks, and the state of its disk that they are relative to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DirtyLog {
+    /// The image that the dirty blocks are relative to, as long as a resync could start from an
+    /// empty staged layer.
+    pub(crate) basis: Option<Basis>,
+    /// Otherwise they are relative to this staged layer, as of the resume point `staged`.
+    pub(crate) staging: Option<StagingId>,
+    pub(crate) staged: Option<ResumePoint>,
+    pub(crate) dirty: DirtyBlocks,
+    in_flight: BTreeMap<ChunkId, InFlight>,
+    /// The bytes in flight, indexed by [`BlockKind`].
+    in_flight_bytes: [u64; 2],
+    pub(crate) bad_sectors: BadSectors,
+    /// Set if the dirty blocks come from a comparison. It holds the next block to compare in each
+    /// unfinished volume.
+    pub(crate) uncompared: Option<BTreeMap<VolumeId, u64>>,
+    pub(crate) copied_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct InFlight {
+    kind: BlockKind,
+    volume: VolumeId,
+    extents: Vec<Extent>,
+    bytes: u64,
+}
+
+fn total(extents: &[Extent]) -> u64 {
+    extents.iter().map(|extent| extent.len).sum()
+}
+
+impl DirtyLogStep {
+    /// Whether the step may be journalled without a sync. Losing such a step only causes blocks to
+    /// be copied again. Every 32nd chunk is synced, to limit how many.
+    pub(crate) fn is_lazy(&self) -> bool {
+        match self {
+            DirtyLogStep::Sent { .. } | DirtyLogStep::Unsent { .. } => true,
+            DirtyLogStep::SentLost(..) => true,
+            DirtyLogStep::Staged { upto, .. } => !upto.chunk.0.is_multiple_of(32),
+            _ => false,
+        }
+    }
+}
+
+impl DirtyLog {
+    pub(crate) fn since(basis: Basis) -> DirtyLog {
+        DirtyLog { basis: Some(basis), ..DirtyLog::default() }
+    }
+
+    pub(crate) fn remaining_bytes(&self) -> u64 {
+        self.dirty.bytes() + self.in_flight_bytes.iter().sum::<u64>()
+    }
+
+    /// The bytes of data that remain to be staged, which excludes zeros.
+    pub(crate) fn data_bytes(&self) -> u64 {
+        self.dirty.of(BlockKind::Data).bytes() + self.in_flight_bytes[BlockKind::Data as usize]
+    }
+
+    pub(crate) fn next_to_compare(&self) -> Option<(VolumeId, u64)> {
+        self.uncompared.as_ref()?.first_key_value().map(|(volume, from)| (*volume, *from))
+    }
+
+    /// Updates the dirty blocks for an entry that has been applied.
+    pub(crate) fn note_applied(&mut self, applied: &Applied) {
+        match applied {
+            Applied::Write(_, write) => {
+                self.dirty.note_written(write.volume, &write.piece);
+                self.bad_sectors.note_written(write.volume, write.piece.extent());
+            }
+            // A replica from another timeline may already have this volume, with other contents.
+            Applied::Created(volume) => {
+                _ = self.uncompared.as_mut().map(|it| it.insert(*volume, 0))
+            }
+            Applied::Deleted(volume) => {
+                self.dirty.remove_volume(*volume);
+                self.bad_sectors.remove_volume(*volume);
+                self.uncompared.as_mut().map(|it| it.remove(volume));
+            }
+            Applied::Repeat(..) | Applied::Refused(_) | Applied::Rescrub(_) => {}
+        }
+    }
+
+    /// Marks repaired sectors dirty, because the joiner may have been sent them as lost.
+    pub(crate) fn note_repaired(&mut self, volume: VolumeId, pieces: &[Piece]) {
+        for piece in pieces.iter().filter(|_| self.staging.is_some()) {
+            self.dirty.note_written(volume, piece);
+            self.bad_sectors.note_written(volume, piece.extent());
+        }
+    }
+
+    pub(crate) fn apply(&mut self, step: &DirtyLogStep, log: &Log) {
+        match step {
+            DirtyLogStep::Name(staging) => self.staging = Some(*staging),
+            DirtyLogStep::Compare(staging) => {
+                *self = DirtyLog::since(Basis::Store);
+                self.staging = Some(*staging);
+                self.uncompared = Some(log.volumes().keys().map(|volume| (*volume, 0)).collect());
+            }
+            DirtyLogStep::Compared { volume, differing, next } => {
+                self.basis = None;
+                differing.iter().for_each(|(kind, run)| self.dirty.add(*kind, *volume, *run));
+                let uncompared = self.uncompared.get_or_insert_default();
+                if uncompared.remove(volume).is_some() && *next != Digests::END {
+                    uncompared.insert(*volume, *next);
+                }
+            }
+            DirtyLogStep::Sent { id, kind, volume, extents } => {
+                extents.iter().for_each(|extent| self.dirty.remove(*volume, *extent));
+                let (kind, volume, bytes) = (*kind, *volume, total(extents));
+                self.in_flight_bytes[kind as usize] += bytes;
+                self.in_flight
+                    .insert(*id, InFlight { kind, volume, extents: extents.clone(), bytes });
+            }
+            DirtyLogStep::Unsent { id, volume, extents } => {
+                let chunk = self.in_flight.get_mut(id).expect("the chunk is in flight");
+                let kind = chunk.kind;
+                chunk.bytes -= total(extents);
+                self.in_flight_bytes[kind as usize] -= total(extents);
+                self.mark(kind, *volume, extents, log);
+            }
+            DirtyLogStep::Staged { upto, payload } => {
+                self.copied_bytes += payload;
+                (self.basis, self.staged) = (None, Some(*upto));
+                for (_, chunk) in self.in_flight.extract_if(..=upto.chunk, |_, _| true) {
+                    self.in_flight_bytes[chunk.kind as usize] -= chunk.bytes;
+                    if mutants::active(Mutant::ForgetRedirtied) {
+                        chunk.extents.iter().for_each(|it| self.dirty.remove(chunk.volume, *it));
+                    }
+                }
+            }
+            DirtyLogStep::Requeue => {
+                self.in_flight_bytes = [0; 2];
+                // The newest chunk that contains a block has its current kind, so it goes first.
+                for chunk in std::mem::take(&mut self.in_flight).into_values().rev() {
+                    self.mark(chunk.kind, chunk.volume, &chunk.extents, log);
+                }
+                for (volume, extents) in std::mem::take(&mut self.bad_sectors).into_extents() {
+                    self.mark(BlockKind::Data, volume, &extents, log);
+                }
+            }
+            DirtyLogStep::SentLost(volume, extents) => {
+                for extent in extents.iter().filter(|_| log.volumes().contains_key(volume)) {
+                    self.bad_sectors.note_lost(*volume, *extent);
+                }
+            }
+        }
+    }
+
+    /// Makes blocks dirty again, unless their volume has been deleted since.
+    fn mark(&mut self, kind: BlockKind, volume: VolumeId, extents: &[Extent], log: &Log) {
+        for extent in extents.iter().filter(|_| !log.is_deleted(volume)) {
+            self.dirty.add(kind, volume, *extent);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Injects and undoes faults in a lab.
+
+use anyhow::Result;
+
+use super::Harness;
+use crate::history::{Outage, Site, Time};
+
+/// A fault that can be injected and undone. Each name is that of a process or of a site.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fault<'a> {
+    Cut(&'a str, &'a str),
+    /// Drops what the first sends to the second.
+    OneWayCut(&'a str, &'a str),
+    Kill(&'a str),
+    /// A process is told to stop.
+    Stop(&'a str),
+    PowerLoss(&'a str),
+    Pause(&'a str),
+    /// A fault of a node's disk: the node's name, and a kind that `lab disk-fault` accepts.
+    Disk(&'a str, &'a str),
+}
+
+/// The times before and after a command that injected or undid a fault. The change took effect
+/// between them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Moment {
+    pub(crate) before: Time,
+    pub(crate) after: Time,
+}
+
+impl<'a> Fault<'a> {
+    /// The process or site that it strikes, unless it is a cut.
+    pub(crate) fn victim(self) -> Option<&'a str> {
+        match self {
+            Fault::Cut(..) | Fault::OneWayCut(..) => None,
+            Fault::Kill(name) | Fault::Stop(name) | Fault::PowerLoss(name) => Some(name),
+            Fault::Pause(name) | Fault::Disk(name, _) => Some(name),
+        }
+    }
+
+    /// The site in which this fault stops a process of `role`, if any.
+    fn silences(self, role: &str) -> Option<Site> {
+        let (Fault::Kill(name) | Fault::Stop(name) | Fault::PowerLoss(name) | Fault::Pause(name)) =
+            self
+        else {
+            return None;
+        };
+        Site::BOTH
+            .into_iter()
+            .find(|site| name == site.name() || name.starts_with(&format!("{site}-{role}-")))
+    }
+}
+
+impl Harness {
+    pub(crate) fn inject(&self, fault: Fault) -> Result<Moment> {
+        self.faults.set(self.faults.get() + 1);
+        let outage = |site| Outage { site, during: self.now()..Time::MAX };
+        self.recorder.history().outages.extend(fault.silences("gateway").map(outage));
+        self.recorder.history().node_outages.extend(fault.silences("node").map(outage));
+        match fault {
+            Fault::Cut(x, y) => self.control("cut", &[x, y]),
+            Fault::OneWayCut(x, y) => self.control("cut", &[x, y, "--one-way"]),
+            Fault::Kill(name) => self.control("kill", &[name]),
+            Fault::Stop(name) => self.act(&format!("stop {name}"), || self.lab.stop(name)),
+            Fault::PowerLoss(name) => self.control("power-loss", &[name]),
+            Fault::Pause(name) => self.control("pause", &[name]),
+            Fault::Disk(name, kind) => self.control("disk-fault", &[name, kind]),
+        }
+    }
+
+    pub(crate) fn undo(&self, fault: Fault) -> Result<Moment> {
+        let moment = match fault {
+            Fault::Cut(x, y) | Fault::OneWayCut(x, y) => self.control("heal", &[x, y]),
+            Fault::Kill(name) | Fault::Stop(name) | Fault::PowerLoss(name) => {
+                self.control("start", &[name])
+            }
+            Fault::Pause(name) => self.control("resume", &[name]),
+            Fault::Disk(name, _) => self.control("disk-fault", &[name, "none"]),
+        }?;
+        if let Some(site) = fault.silences("gateway") {
+            self.recorder.move_gateways(self.lab.gateways()?);
+            end(&mut self.recorder.history().outages, site, moment.after);
+        }
+        if let Some(site) = fault.silences("node") {
+            end(&mut self.recorder.history().node_outages, site, moment.after);
+        }
+        Ok(moment)
+    }
+
+    /// Returns the number of faults that have been injected.
+    pub(crate) fn faults(&self) -> usize {
+        self.faults.get()
+    }
+
+    pub(crate) fn wipe(&self, name: &str) -> Result<Moment> {
+        self.control("wipe", &[name])
+    }
+
+    fn control(&self, verb: &str, args: &[&str]) -> Result<Moment> {
+        let what = format!("lab {verb} {}", args.join(" "));
+        self.act(&what, || self.lab.control(verb, args).map(drop))
+    }
+
+    fn act(&self, what: &str, act: impl FnOnce() -> Result<()>) -> Result<Moment> {
+        let before = self.now();
+        self.note(what);
+        act()?;
+        Ok(Moment { before, after: self.now() })
+    }
+}
+
+fn end(outages: &mut [Outage], site: Site, at: Time) {
+    for outage in outages.iter_mut().filter(|outage| outage.site == site) {
+        outage.during.end = outage.during.end.min(at);
+    }
+}

@@ -1,0 +1,90 @@
+//! The lab, groups and load that a scenario needs before its faults begin.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+
+use super::Lab;
+use crate::history::{History, Site};
+use crate::record::{BUSY_SECTORS, Pattern, SECTOR};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Plan {
+    pub(crate) lab_options: &'static [&'static str],
+    /// Small, so that faults also land on checkpoints and on a journal that has wrapped.
+    pub(crate) journal_size: &'static str,
+    pub(crate) group_options: &'static [&'static str],
+    /// The groups under load, by preferred site and `--when-stale`. Each has two volumes.
+    pub(crate) groups: &'static [(Site, &'static str)],
+    pub(crate) volume_sectors: u64,
+    pub(crate) patterns: &'static [Pattern],
+    /// Whether each group's second volume gets data that compresses.
+    pub(crate) compressible: bool,
+    /// How many idle groups to add, over which [`IDLE_VOLUMES`] are spread.
+    pub(crate) idle_groups: usize,
+}
+
+const IDLE_VOLUMES: usize = 12_000;
+
+/// Only the first block of an idle volume is audited.
+pub(crate) const IDLE_VOLUME_SECTORS: u64 = 8;
+
+impl Plan {
+    /// The default plan. Its groups that refuse when stale never forward, so a read from one of
+    /// them shows that site's own copy.
+    pub(crate) const USUAL: Plan = Plan {
+        lab_options: &[],
+        journal_size: "64MiB",
+        group_options: &[],
+        groups: &[
+            (Site::A, "refuse"),
+            (Site::B, "refuse"),
+            (Site::A, "forward"),
+            (Site::B, "forward"),
+        ],
+        volume_sectors: 2 * BUSY_SECTORS,
+        patterns: &Pattern::ORDINARY,
+        compressible: false,
+        idle_groups: 0,
+    };
+
+    /// Creates everything. Returns a history that lists it, and each group's preferred site.
+    pub(super) fn create(&self, lab: &Lab, folder: &Path) -> Result<(History, Vec<Site>)> {
+        // If another lab inherits a dead gateway's port, it must not know our volumes.
+        let tag = format!("{:06x}", rand::random_range(0..1 << 24));
+        let (mut history, mut preferred) = (History::default(), Vec::new());
+        let size = format!("{}KiB", self.volume_sectors * SECTOR as u64 / 1024);
+        for &(site, when_stale) in self.groups {
+            let name = format!("{site}-{when_stale}");
+            let create =
+                ["group", "create", &name, "--prefer", site.name(), "--when-stale", when_stale];
+            lab.admin(&[&create, self.group_options].concat())?;
+            let volumes = ["log", "table"].map(|part| format!("{name}-{part}-{tag}"));
+            for volume in &volumes {
+                lab.admin(&["volume", "create", volume, "--group", &name, "--size", &size])?;
+            }
+            history.add_group(name, volumes.into(), self.volume_sectors);
+            history.volumes.last_mut().expect("just added").compressible = self.compressible;
+            preferred.push(site);
+        }
+        let mut rows = String::from("group,volume,size_bytes,prefer_site\n");
+        for index in 0..self.idle_groups {
+            let (name, site) = (format!("idle-{index}"), Site::BOTH[index % 2]);
+            let volumes: Vec<_> =
+                (0..IDLE_VOLUMES / self.idle_groups).map(|n| format!("{name}-{n}-{tag}")).collect();
+            for volume in &volumes {
+                writeln!(rows, "{name},{volume},{},{site}", 1 << 30)?;
+            }
+            history.add_group(name, volumes, IDLE_VOLUME_SECTORS);
+            preferred.push(site);
+        }
+        if self.idle_groups > 0 {
+            let file = folder.join("idle.csv");
+            fs::write(&file, rows)?;
+            lab.admin(&["volume", "import", &file.to_string_lossy()])?;
+        }
+        Ok((history, preferred))
+    }
+}

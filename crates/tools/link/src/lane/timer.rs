@@ -1,0 +1,109 @@
+//! Timers that are accurate to a tenth of a millisecond. See `journal/link-timing.md`.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry};
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+/// A timer that, unlike the poller's own timeout, is not rounded to milliseconds.
+pub(super) struct Timer {
+    timer: OwnedFd,
+    set_for: Option<Instant>,
+}
+
+impl Timer {
+    pub(super) fn new(registry: &Registry) -> io::Result<Timer> {
+        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        registry.register(&mut SourceFd(&timer.as_raw_fd()), super::TIMER, Interest::READABLE)?;
+        Ok(Timer { timer, set_for: None })
+    }
+
+    /// Returns with events, or at `deadline`, or for no reason.
+    pub(super) fn sleep(
+        &mut self,
+        poll: &mut Poll,
+        events: &mut Events,
+        deadline: Option<Instant>,
+    ) -> io::Result<()> {
+        let left = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+        if let Some(left) = left.filter(|left| !left.is_zero() && self.set_for != deadline) {
+            let it_value = Timespec::try_from(left).map_err(io::Error::other)?;
+            let once = Itimerspec { it_value, it_interval: Timespec::default() };
+            time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+            self.set_for = deadline;
+        }
+        match poll.poll(events, left.filter(Duration::is_zero)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+            outcome => outcome,
+        }
+    }
+}
+
+/// A timer that learns how late this machine wakes a thread, wakes that much early, and busy-polls
+/// for the rest. The polling has a budget, so that dense traffic does not turn it into a busy loop.
+pub(super) struct PreciseTimer {
+    timer: Timer,
+    early_by: Duration,
+    /// The time at which the polling done so far will be within the budget again.
+    in_debt_until: Instant,
+}
+
+impl PreciseTimer {
+    const EARLY_BY_MAX: Duration = Duration::from_micros(200);
+    /// The step up is nine times the step down, so `early_by` converges where nine wake-ups in ten
+    /// are on time.
+    const STEP_UP: Duration = Duration::from_nanos(4500);
+    const STEP_DOWN: Duration = Duration::from_nanos(500);
+    /// Polling may take at most the reciprocal of this as its share of the time.
+    const POLL_SHARE: u32 = 8;
+    const POLL_BURST: Duration = Duration::from_millis(10);
+
+    pub(super) fn new(timer: Timer) -> PreciseTimer {
+        PreciseTimer { timer, early_by: Self::EARLY_BY_MAX / 2, in_debt_until: Instant::now() }
+    }
+
+    pub(super) fn sleep(
+        &mut self,
+        poll: &mut Poll,
+        events: &mut Events,
+        deadline: Option<Instant>,
+    ) -> io::Result<()> {
+        let start = Instant::now();
+        let affordable = self.in_debt_until < start + Self::POLL_BURST;
+        let Some(due) = deadline.filter(|due| affordable && *due > start) else {
+            return self.timer.sleep(poll, events, deadline);
+        };
+        let wake_at = due - self.early_by;
+        self.timer.sleep(poll, events, Some(wake_at))?;
+        let end = Instant::now();
+        if wake_at <= start {
+            self.in_debt_until = self.in_debt_until.max(start) + (end - start) * Self::POLL_SHARE;
+        } else if end > due {
+            self.early_by = (self.early_by + Self::STEP_UP).min(Self::EARLY_BY_MAX);
+        } else if end >= wake_at {
+            self.early_by = self.early_by.saturating_sub(Self::STEP_DOWN);
+        }
+        Ok(())
+    }
+}
+
+/// Asks for the shortest time slice, with which a waking thread goes ahead of busy ones without
+/// getting a larger share. It needs no privilege, and Linux before 6.12 ignores it.
+#[allow(unsafe_code)]
+pub(super) fn ask_for_prompt_wakeups() {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: 100_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel reads `size` bytes of `attributes`, which outlives the call.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}

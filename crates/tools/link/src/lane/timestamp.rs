@@ -1,0 +1,32 @@
+//! Reads the kernel's receive timestamps, so that the time taken to notice new bytes is not added
+//! to the link's delay.
+
+use std::io::{self, IoSliceMut};
+use std::net::TcpStream;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::{Duration, SystemTime};
+
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+
+/// A stamp older than this is more likely to show a jump of the wall clock.
+const TIMESTAMP_AGE_MAX: Duration = Duration::from_secs(1);
+
+/// Has the kernel note when bytes reach this socket, for [`receive`].
+pub(crate) fn enable_timestamps(socket: &impl AsFd) -> io::Result<()> {
+    Ok(setsockopt(socket, sockopt::ReceiveTimestampns, &true)?)
+}
+
+/// Reads, and says how long the newest of the bytes had been waiting.
+pub(super) fn receive(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Duration)> {
+    let mut control = [0; 64];
+    let mut buffers = [IoSliceMut::new(buffer)];
+    let message =
+        recvmsg::<()>(socket.as_raw_fd(), &mut buffers, Some(&mut control), MsgFlags::empty())?;
+    let age = message.cmsgs()?.find_map(|control| match control {
+        ControlMessageOwned::ScmTimestampns(stamp) => {
+            (SystemTime::UNIX_EPOCH + Duration::from(stamp)).elapsed().ok()
+        }
+        _ => None,
+    });
+    Ok((message.bytes, age.filter(|age| *age < TIMESTAMP_AGE_MAX).unwrap_or_default()))
+}

@@ -1,0 +1,86 @@
+//! Recovers and reads a clone of a node's disk, with no node running on it.
+
+use twinsite_protocol::node::{Node, NodeOptions};
+use twinsite_protocol::types::extent::{Extent, Piece};
+use twinsite_protocol::types::fence::FencePolicy;
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::store::{Answer, Query};
+use twinsite_protocol::types::time::Instant;
+use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};
+
+use super::drive::recover_or_format;
+
+pub(crate) struct OfflineReader {
+    node: NodeId,
+    disk: SimDisk,
+    recovered: Recovered,
+}
+
+impl OfflineReader {
+    pub(super) fn new(mut disk: SimDisk, geometry: Geometry, node: NodeId) -> OfflineReader {
+        let recovered = recover_or_format(&mut disk, geometry, node, 0);
+        OfflineReader { node, disk, recovered }
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.recovered.damaged
+    }
+
+    pub(super) fn log_end(&self, group: GroupId) -> Option<Index> {
+        self.recovered.durable_state.log_end(group)
+    }
+
+    pub(crate) fn may_be_omitted(&self, group: GroupId) -> bool {
+        self.recovered.durable_state.may_be_omitted(group)
+    }
+
+    /// The fences that a replica would put into its log.
+    pub(crate) fn wanted_fences(&self, group: GroupId, volume: VolumeId) -> FencePolicy {
+        self.recovered.durable_state.wanted_fences(group, volume).cloned().unwrap_or_default()
+    }
+
+    /// The groups of which a node would find volumes on the disk.
+    pub(crate) fn into_groups(self) -> Vec<GroupId> {
+        let Recovered { durable_state, last, .. } = self.recovered;
+        let (id, now) = (self.node, Instant(0));
+        let options = NodeOptions { id, witnesses: Vec::new(), seed: 0 };
+        let replicas = Node::new(options, durable_state, last, now).status(now);
+        replicas
+            .iter()
+            .filter(|replica| !replica.volumes.is_empty())
+            .map(|replica| replica.group)
+            .collect()
+    }
+
+    pub(crate) fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
+        self.recovered.durable_state.volumes(group)
+    }
+
+    /// Applies a replica's unapplied log entries to the store, so that the store holds its whole
+    /// image.
+    pub(crate) fn apply_log(&mut self, group: GroupId) {
+        for change in self.recovered.durable_state.unapplied(group) {
+            self.recovered.store.apply(change);
+        }
+    }
+
+    pub(crate) fn read(&mut self, volume: VolumeId, extent: Extent) -> Vec<Piece> {
+        read(&self.recovered.store, &mut self.disk, volume, extent).expect("the disk is sound")
+    }
+}
+
+pub(super) fn read(
+    store: &Store,
+    disk: &mut SimDisk,
+    volume: VolumeId,
+    extent: Extent,
+) -> Result<Vec<Piece>, DiskError> {
+    match store
+        .read(Query::Read { volume, extents: vec![extent], budget: u64::MAX })
+        .answer(disk)?
+    {
+        Answer::Read(pieces) => Ok(pieces),
+        other => panic!("a read was answered with {other:?}"),
+    }
+}

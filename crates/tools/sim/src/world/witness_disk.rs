@@ -1,0 +1,133 @@
+//! A witness's simulated disk. Saves become durable in order, and a crash keeps a prefix of them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use twinsite_protocol::types::ids::{GroupId, Peer, WitnessId};
+use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::witness::{GroupRecord, SaveId, Witness, WitnessInput, WitnessOutput};
+
+use super::{DiskHealth, Input, Observation, World, WorldEvent};
+use crate::coverage::Mark;
+use crate::event_queue::Time;
+use crate::topology::Name;
+use crate::trace::trace;
+
+pub(crate) type GroupRecords = BTreeMap<GroupId, GroupRecord>;
+
+#[derive(Default)]
+pub(super) struct WitnessDisk {
+    durable: GroupRecords,
+    unsaved: VecDeque<(SaveId, GroupId, Option<GroupRecord>)>,
+    /// When the last save that a slow or stuck disk delayed was due to end.
+    slow_until: Time,
+}
+
+impl WitnessDisk {
+    /// Makes the oldest `count` saves durable, and names the last of them.
+    fn save(&mut self, count: usize) -> Option<SaveId> {
+        let mut last = None;
+        for (id, group, group_record) in self.unsaved.drain(..count) {
+            match group_record {
+                Some(group_record) => self.durable.insert(group, group_record),
+                None => self.durable.remove(&group),
+            };
+            last = Some(id);
+        }
+        last
+    }
+}
+
+impl World {
+    pub(crate) fn group_records(&mut self, witness: WitnessId) -> &mut GroupRecords {
+        &mut self.witness_disks[usize::from(witness.0)].durable
+    }
+
+    pub(crate) fn saved_group_record(
+        &self,
+        witness: WitnessId,
+        group: GroupId,
+    ) -> Option<&GroupRecord> {
+        self.witness_disks[usize::from(witness.0)].durable.get(&group)
+    }
+
+    /// The last group record that the witness has written, whether or not it is durable yet.
+    pub(crate) fn latest_group_record(
+        &self,
+        witness: WitnessId,
+        group: GroupId,
+    ) -> Option<&GroupRecord> {
+        let mut unsaved = self.witness_disks[usize::from(witness.0)].unsaved.iter();
+        match unsaved.rfind(|(_, of, _)| *of == group) {
+            Some((.., group_record)) => group_record.as_ref(),
+            None => self.saved_group_record(witness, group),
+        }
+    }
+
+    pub(crate) fn has_saved_all(&self, witness: WitnessId) -> bool {
+        self.witness_disks[usize::from(witness.0)].unsaved.is_empty()
+    }
+
+    /// Whether no save has been held up since `time`.
+    pub(crate) fn has_saved_promptly(&self, witness: WitnessId, time: Time) -> bool {
+        self.witness_disks[usize::from(witness.0)].slow_until <= time
+    }
+
+    pub(super) fn boot_witness(&mut self, id: WitnessId, seed: u64, now: Instant) -> Witness {
+        Witness::new(id, seed, self.group_records(id).clone().into_iter().collect(), now)
+    }
+
+    pub(super) fn persist(&mut self, witness: WitnessId, output: WitnessOutput) {
+        let peer = Peer::Witness(witness);
+        trace!(self, "witness", "{} {output:?}", Name(peer));
+        match output {
+            WitnessOutput::Save(id, group, group_record) => {
+                if self.has_saved_all(witness) {
+                    self.schedule_save(witness);
+                }
+                self.witness_disks[usize::from(witness.0)].unsaved.push_back((
+                    id,
+                    group,
+                    group_record,
+                ));
+                self.observations.push_back(Observation::Acted(peer, Mark::new("witness", "Save")));
+            }
+            WitnessOutput::Arbitration(arbitration) => {
+                self.observations.push_back(Observation::Arbitration(witness, arbitration));
+            }
+            WitnessOutput::Promotion(group, result) => {
+                self.observations.push_back(Observation::Promotion(witness, group, result));
+            }
+        }
+    }
+
+    pub(super) fn save(&mut self, witness: WitnessId) {
+        let peer = Peer::Witness(witness);
+        if self.disk_health(peer).is_stuck() {
+            return self.schedule_save(witness);
+        }
+        let witness_disk = &mut self.witness_disks[usize::from(witness.0)];
+        let last = witness_disk.save(self.rng.within(1..=witness_disk.unsaved.len()));
+        if !self.has_saved_all(witness) {
+            self.schedule_save(witness);
+        }
+        if let Some(last) = last {
+            trace!(self, "witness", "{} saved {last:?}", Name(peer));
+            self.send_input(peer, Input::Witness(WitnessInput::Saved(last)));
+        }
+    }
+
+    pub(super) fn crash_witness_disk(&mut self, witness: WitnessId) {
+        let witness_disk = &mut self.witness_disks[usize::from(witness.0)];
+        witness_disk.save(self.rng.within(0..=witness_disk.unsaved.len()));
+        witness_disk.unsaved.clear();
+    }
+
+    fn schedule_save(&mut self, witness: WitnessId) {
+        let peer = Peer::Witness(witness);
+        let (run, delay) = (self.process(peer).run, self.disk_latency(peer));
+        if self.disk_health(peer) != DiskHealth::Good {
+            self.witness_disks[usize::from(witness.0)].slow_until = self.now + delay;
+        }
+        self.after(delay, WorldEvent::Save(witness, run));
+    }
+}
