@@ -96,7 +96,8 @@ impl Replay {
         Ok(self.unreadable
             || disk.size(FileId::Ring)?.unwrap_or(0) < ring_end
             || self.cursor.spill < superblock.spilled(&self.incarnation)
-            || self.has_later_header(disk, FileId::Ring, SUPERBLOCK_LEN, ring_end)?
+            // A misplaced write may have left its header in the superblock.
+            || self.has_later_header(disk, FileId::Ring, 0, ring_end)?
             || self.has_later_header(disk, FileId::Spill, self.cursor.spill, spill_len)?)
     }
 

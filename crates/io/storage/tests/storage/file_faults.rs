@@ -220,6 +220,17 @@ fn a_stale_block_is_lost_even_if_both_versions_end_in_their_own_crc() {
     assert!(pieces.iter().all(Piece::is_lost));
 }
 
+/// The second batch and its seal are written one sector before the ring. The batch's header lands
+/// in the superblock, and the rest covers the first batch and its seal.
+#[test]
+fn a_write_that_lands_across_the_start_of_the_ring_is_damage() {
+    let write = Op::Write { volume: 0, sectors: 0..1, value: Sector::Data(1) };
+    let (mut rig, moments) = live(&vec![Step::Run(vec![write]); 2], GEOMETRY);
+    let random = rng(8_514_109_769_253_491_558);
+    rig.disk.inject(FileId::Ring, FileFault::MisplacedWrite, &moments[1].disk, random);
+    assert_eq!(restart(rig).ops, [Op::Damaged]);
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     Run(Vec<Op>),
