@@ -227,7 +227,10 @@ impl Simulation {
             Notice::Recovered { node, before, last, damaged } => {
                 p9_recovery::on_recovery(node, &before, last, damaged)?
             }
-            Notice::Granted(group, grant) => evidence.full.on_grant(group, &grant, world.now),
+            Notice::Granted(group, grant) => {
+                evidence.full.on_grant(group, &grant, world.now);
+                evidence.departures.on_grant(group, &grant);
+            }
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Admitted(node, group) => {

@@ -116,8 +116,10 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
     let (old, layout) = (evidence.membership(group).newest(), evidence.layout(group));
     for site in Site::BOTH {
         let defeated = new.last_unclean_exit[site.index()] == new.losses[site.index()];
-        let leaves =
-            |node| evidence.departures.has(node, group) || evidence.full.explains(node, group, new);
+        let leaves = |node| {
+            evidence.departures.explains(node, group, new)
+                || evidence.full.explains(node, group, new)
+        };
         let departed = |placement: &Placement| placement.site == site && leaves(placement.node);
         let harmless = layout.when_stale == WhenStale::Forward
             || (layout.resume != Resume::Auto && old.last_unclean_exit[site.other().index()] > 0);

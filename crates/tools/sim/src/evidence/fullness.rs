@@ -10,7 +10,7 @@ use crate::agenda::{NEVER, Time};
 
 /// A later term proposes the same change under a new id, but with the same timeline, losses and
 /// unclean exits.
-type Departure = (GroupId, Timeline, [u32; 2], [u32; 2]);
+pub(super) type Departure = (GroupId, Timeline, [u32; 2], [u32; 2]);
 
 #[derive(Default)]
 pub(crate) struct Fullness {
@@ -59,6 +59,6 @@ impl Fullness {
     }
 }
 
-fn departure(group: GroupId, config: &Config) -> Departure {
+pub(super) fn departure(group: GroupId, config: &Config) -> Departure {
     (group, config.id.timeline, config.losses, config.last_unclean_exit)
 }
