@@ -170,11 +170,13 @@ pub(crate) fn on_copy(evidence: &Evidence, copy: &ReplicaStatus) -> Verdict {
     Ok(())
 }
 
-/// Whether every placement serves, has done all that the manager asked, and no site is held.
+/// Whether every placement serves, has done all that the manager asked, no site is held and no node
+/// is full.
 pub(crate) fn has_converged(evidence: &Evidence) -> bool {
     let copies = evidence.copies.iter().flatten().map(|copy| copy.group);
     let mut known = copies.chain(evidence.verdicts.iter().flatten().map(|status| status.group));
     known.all(|group| !evidence.is_deleted(group))
+        && !evidence.full.is_any_full()
         && evidence.layouts.iter().all(|layout| {
             let losses = evidence.membership(layout.group).newest().last_unclean_exit;
             let is_held = matches!(layout.resume, Resume::Manual { acknowledged }

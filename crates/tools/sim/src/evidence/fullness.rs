@@ -37,6 +37,10 @@ impl Fullness {
         self.periods.iter().find(|(of, _, end)| *of == node && *end == NEVER).map(|it| it.1)
     }
 
+    pub(crate) fn is_any_full(&self) -> bool {
+        self.periods.iter().any(|(.., end)| *end == NEVER)
+    }
+
     /// Whether the node has been full since `time`, or so shortly before that others may not have
     /// heard otherwise by then.
     pub(crate) fn seemed_full_since(&self, node: NodeId, time: Time) -> bool {
