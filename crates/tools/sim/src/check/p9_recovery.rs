@@ -312,11 +312,15 @@ pub(crate) fn after_deletions(world: &mut World, evidence: &Evidence) -> Verdict
     Ok(())
 }
 
-/// Whether a shard has since had no members but those with rot in them.
+/// Whether a shard has since had no members but those that rotted, or were emptied, at one moment.
 fn may_have_lost_data(evidence: &Evidence, group: GroupId) -> bool {
     evidence.rot.iter().any(|(at, node)| {
         let shard = evidence.placement(group, *node).shard;
-        let rotten = |placement: Placement| evidence.rot.contains(&(*at, placement.node));
+        let rotten = |placement: Placement| {
+            evidence.rot.contains(&(*at, placement.node))
+                || (evidence.calamity == Some(*at)
+                    && evidence.wiped_in_calamity.contains(&placement.node))
+        };
         evidence.membership(group).since(*at).any(|config| config.members_of(shard).all(rotten))
     })
 }

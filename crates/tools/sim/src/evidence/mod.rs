@@ -55,6 +55,8 @@ pub(crate) struct Evidence {
     pub(crate) full: Fullness,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
+    /// The nodes whose disks the calamity emptied.
+    pub(crate) wiped_in_calamity: Vec<NodeId>,
     /// When more disks were harmed than any system could survive.
     pub(crate) calamity: Option<Time>,
     pub(crate) first_fault: Option<Time>,
@@ -76,6 +78,7 @@ impl Evidence {
             departures: Departures::default(),
             full: Fullness::default(),
             rot: Vec::new(),
+            wiped_in_calamity: Vec::new(),
             calamity: None,
             first_fault: None,
             scenario,

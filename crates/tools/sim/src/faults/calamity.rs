@@ -123,7 +123,10 @@ fn befall(
         }
         Fate::RolledBack if backup.is_none() => return false,
         Fate::RolledBack => world.swap_disk(node, backup),
-        Fate::Wiped => world.swap_disk(node, None),
+        Fate::Wiped => {
+            world.swap_disk(node, None);
+            evidence.wiped_in_calamity.push(node);
+        }
         Fate::RottenJournal => evidence.rot.push((world.now, node)),
         Fate::BadFile => {
             evidence.rot.push((world.now, node));
