@@ -230,6 +230,7 @@ impl Simulation {
             Notice::Granted(group, grant) => {
                 evidence.full.on_grant(group, &grant, world.now);
                 evidence.departures.on_grant(group, &grant);
+                evidence.timelines_proposed.entry((group, grant.id.timeline)).or_insert(world.now);
             }
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,

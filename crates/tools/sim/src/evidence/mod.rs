@@ -51,6 +51,8 @@ pub(crate) struct Evidence {
     /// Each time that the operator accepted an older image: the group, and the newest timeline that was
     /// active by then at any witness. The consent is for the first promotion after that timeline.
     pub(crate) older_accepted: BTreeSet<(GroupId, Timeline)>,
+    /// When each timeline was first proposed.
+    pub(crate) timelines_proposed: BTreeMap<(GroupId, Timeline), Time>,
     pub(crate) departures: Departures,
     pub(crate) full: Fullness,
     /// Each time that bits rotted, and where.
@@ -75,6 +77,7 @@ impl Evidence {
             omitted: BTreeMap::new(),
             old_candidates: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
+            timelines_proposed: BTreeMap::new(),
             departures: Departures::default(),
             full: Fullness::default(),
             rot: Vec::new(),

@@ -91,7 +91,13 @@ impl Nemesis {
     /// The operator's round, at each site in turn. One promotion must be enough for a group.
     pub(super) fn rescue(&mut self, world: &mut World, evidence: &Evidence, site: Site) {
         let last_harm = evidence.calamity.unwrap_or(self.scenario.storm.end);
-        let promoted = |group| evidence.membership(group).timeline_began() > last_harm;
+        // A promotion that was proposed before the last harm may rest on disks that are gone.
+        let promoted = |group| {
+            let membership = evidence.membership(group);
+            let proposed =
+                evidence.timelines_proposed.get(&(group, membership.newest().id.timeline));
+            proposed.copied().unwrap_or(membership.timeline_began()) > last_harm
+        };
         let ruined =
             evidence.groups().filter(|it| !promoted(*it) && is_ruined(world, evidence, *it));
         let ruined: Vec<_> = ruined.collect();
