@@ -1,6 +1,7 @@
 //! When a read fails, at a gateway whose two nodes are scripted by the test.
 
 use super::*;
+use crate::types::extent::Content;
 use crate::types::time::TICK;
 use crate::wire::message::{Preference, Reply, Route};
 
@@ -21,6 +22,8 @@ struct Fixture {
     nodes: [Connections; 2],
     connected: [bool; 2],
     routes: Routes,
+    /// Whether the nodes answer requests, and not only heartbeats.
+    replies: bool,
     answer: Option<Result<Outcome, Failure>>,
 }
 
@@ -33,20 +36,30 @@ impl Fixture {
         let placements = vec![placement(Site::A, 0), placement(Site::B, 1)];
         gateway.handle(now, Event::Local(GatewayInput::Placements(GROUP, placements)));
         let nodes = [(); 2].map(|()| Connections::new(now));
-        let mut fixture =
-            Fixture { now, gateway, nodes, connected: [false; 2], routes, answer: None };
+        let mut fixture = Fixture {
+            now,
+            gateway,
+            nodes,
+            connected: [false; 2],
+            routes,
+            replies: true,
+            answer: None,
+        };
         fixture.read();
         fixture.run(routes, 500);
         fixture
     }
 
     fn read(&mut self) {
+        self.request(Command::Read(Extent { offset: 0, len: 512 }), Duration::ZERO);
+    }
+
+    fn request(&mut self, command: Command, waited: Duration) {
         let address = VolumeAddress { group: GROUP, shard: ShardIndex(0), volume: VolumeId(0) };
-        let command = Command::Read(Extent { offset: 0, len: 512 });
         self.answer = None;
         self.gateway.handle(
             self.now,
-            Event::Local(GatewayInput::Request(Tag(0), address, command, Duration::ZERO)),
+            Event::Local(GatewayInput::Request(Tag(0), address, command, waited)),
         );
     }
 
@@ -100,6 +113,7 @@ impl Fixture {
         if self.routes[node].is_some()
             && let Some(Heard::Group(.., GroupMessage::Request(id, _))) =
                 self.nodes[node].handle(self.now, event)
+            && self.replies
         {
             let reply = Reply::Done(Outcome::Read(Vec::new()));
             self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply));
@@ -136,4 +150,22 @@ fn a_long_outage_fails_a_read_and_then_fails_new_ones_at_once() {
 #[test]
 fn a_shard_that_was_never_open_has_no_grace_period() {
     assert_eq!(Fixture::new(REFUSED).run(REFUSED, 0), Some(false));
+}
+
+/// The wait in the driver's queue counts, and the driver admits no request that has waited over 8 s.
+#[test]
+fn a_request_that_no_node_answers_fails_within_ten_seconds_of_its_arrival() {
+    let read = || Command::Read(Extent { offset: 0, len: 512 });
+    let write = || {
+        Command::Write(Piece { offset: 0, content: Content::Zero(512) }, FencingToken::default())
+    };
+    for waited_millis in (0..=8000).step_by(500) {
+        for command in [read(), write()] {
+            let mut fixture = Fixture::new(IN_SYNC);
+            fixture.replies = false;
+            fixture.request(command, Duration::from_millis(waited_millis));
+            let answer = fixture.run(IN_SYNC, 10_000 - waited_millis);
+            assert_eq!(answer, Some(false), "after a wait of {waited_millis} ms");
+        }
+    }
 }
