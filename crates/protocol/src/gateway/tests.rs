@@ -162,6 +162,8 @@ fn a_request_that_no_node_answers_fails_within_ten_seconds_of_its_arrival() {
     for waited_millis in (0..=8000).step_by(500) {
         for command in [read(), write()] {
             let mut fixture = Fixture::new(IN_SYNC);
+            // The clock starts at zero, and the request must not have arrived before that.
+            fixture.run(IN_SYNC, waited_millis);
             fixture.replies = false;
             fixture.request(command, Duration::from_millis(waited_millis));
             let answer = fixture.run(IN_SYNC, 10_000 - waited_millis);
