@@ -1,7 +1,6 @@
 //! The interface between the NBD server and the storage that it serves.
 
 use bytes::Bytes;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::Reply;
@@ -64,13 +63,6 @@ pub trait Backend {
     /// The connection has ended while the backend still holds some of its replies, which nobody
     /// will read. See [`Reply::connection`].
     fn abandon(&self, connection: ConnectionId);
-
-    /// A flag that is true for a while after the process resumes from a pause. A client that has
-    /// hung up may have done so long ago, so while the flag is set its requests are abandoned even
-    /// if it sent `NBD_CMD_DISC`.
-    fn resuming(&self) -> Option<watch::Receiver<bool>> {
-        None
-    }
 }
 
 /// A volume that a client has looked up by name.

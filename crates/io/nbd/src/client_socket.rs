@@ -20,7 +20,7 @@ use tokio::io::{AsyncWrite, Interest};
 use tokio::time::sleep;
 
 use crate::ConnectionError;
-use crate::socket::WriteHalf;
+use crate::socket::{WriteHalf, unacknowledged};
 
 /// How long to wait for an RST, which is ample for a client on this machine or in this site.
 const RESET_TIME: Duration = Duration::from_millis(5);
@@ -30,6 +30,8 @@ const HUNG_UP: PollFlags = PollFlags::RDHUP.union(PollFlags::HUP).union(PollFlag
 /// The sending half of a client's socket.
 pub(crate) struct ClientSocket {
     socket: WriteHalf,
+    /// How many bytes have been written to the socket.
+    sent: Cell<u64>,
     sends: Cell<u64>,
     /// Whether requests have been read ahead. They are treated as still unread in the socket.
     read_ahead: Cell<bool>,
@@ -38,8 +40,8 @@ pub(crate) struct ClientSocket {
 
 impl ClientSocket {
     pub(crate) fn new(socket: WriteHalf) -> Rc<ClientSocket> {
-        let (sends, read_ahead, failed) = Default::default();
-        Rc::new(ClientSocket { socket, sends, read_ahead, failed })
+        let (sent, sends, read_ahead, failed) = Default::default();
+        Rc::new(ClientSocket { socket, sent, sends, read_ahead, failed })
     }
 
     /// Remembers a socket error that the client did not cause. The kernel reports a timeout only
@@ -70,6 +72,26 @@ impl ClientSocket {
     /// Asks the kernel whether the client has hung up. The runtime may not have noticed yet.
     pub(crate) fn has_hung_up(&self) -> bool {
         self.state().intersects(HUNG_UP)
+    }
+
+    /// Whether the client is known to take no more replies. One that has only shut down its sending
+    /// side still takes them.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.state().intersects(PollFlags::HUP | PollFlags::ERR)
+    }
+
+    /// Whether it is a Unix socket, which shows a close at once and whatever is left unread.
+    pub(crate) fn is_local(&self) -> bool {
+        matches!(self.socket, WriteHalf::Unix(_))
+    }
+
+    pub(crate) fn sent(&self) -> u64 {
+        self.sent.get()
+    }
+
+    /// How many of the bytes that were sent the client's machine has acknowledged.
+    pub(crate) fn acknowledged(&self) -> u64 {
+        unacknowledged(&self.socket).map_or(0, |bytes| self.sent().saturating_sub(bytes))
     }
 
     /// Polls the socket. If `poll` fails, the result is readable and writable, which never counts
@@ -129,6 +151,7 @@ impl AsyncWrite for &ClientSocket {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 sent => {
                     self.sends.update(|sends| sends + 1);
+                    self.sent.update(|total| total + *sent.as_ref().unwrap_or(&0) as u64);
                     return Poll::Ready(sent.inspect_err(|error| self.note_error(error)));
                 }
             }

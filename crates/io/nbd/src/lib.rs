@@ -26,7 +26,7 @@ pub use error::ConnectionError;
 pub use server::{Limits, serve, serve_connection};
 pub use socket::Listener;
 pub use tls::Tls;
-pub use transmission::Reply;
+pub use transmission::{ClientProbe, Reply};
 
 /// The minimum block size in bytes. Offsets and lengths must be multiples of it.
 pub const BLOCK_MIN: u32 = 512;

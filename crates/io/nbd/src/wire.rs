@@ -84,6 +84,7 @@ pub mod chunk {
     /// The flag on the last one.
     pub const DONE: u16 = 1;
 
+    pub const NONE: u16 = 0;
     pub const DATA: u16 = 1;
     pub const HOLE: u16 = 2;
     pub const BLOCK_STATUS: u16 = 5;

@@ -25,6 +25,32 @@ pub(super) fn reply(out: &mut Frames, context: &ReplyContext, result: Result<Ans
     }
 }
 
+/// The bytes with which [`rest_of_reply`] lets any reply begin: the magic number, and the upper
+/// bytes of the field after it.
+pub(super) fn common_start(structured: bool) -> Vec<u8> {
+    match structured {
+        true => [&magic::STRUCTURED_REPLY.to_be_bytes()[..], &[0]].concat(),
+        false => [&magic::SIMPLE_REPLY.to_be_bytes()[..], &[0; 3]].concat(),
+    }
+}
+
+/// Appends a reply of which `sent` bytes of the [`common_start`] have been sent already.
+pub(super) fn rest_of_reply(
+    out: &mut Frames,
+    context: &ReplyContext,
+    result: Result<Answer, Failure>,
+    sent: usize,
+) {
+    let mut whole = Frames::default();
+    match result {
+        Ok(Answer::Written) if context.structured => {
+            chunk_header(whole.header(), context, chunk::NONE, true, 0);
+        }
+        result => reply(&mut whole, context, result),
+    }
+    out.append(whole, sent);
+}
+
 fn error(out: &mut BytesMut, context: &ReplyContext, failure: Failure) {
     let (code, message) = match failure {
         Failure::Io(message) => (errno::EIO, message),

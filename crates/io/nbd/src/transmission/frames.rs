@@ -40,6 +40,13 @@ impl Frames {
         }
     }
 
+    /// Appends `other` without its first `skipped` bytes.
+    pub(super) fn append(&mut self, mut other: Frames, skipped: usize) {
+        other.freeze_tail();
+        other.advance(skipped);
+        other.pieces.into_iter().for_each(|piece| self.data(piece));
+    }
+
     pub(super) async fn write_to(
         &mut self,
         out: &mut (impl AsyncWrite + Unpin),

@@ -8,6 +8,7 @@
 //! 3. `request_reader` waits for the backend's permit, reads the payload and submits the command.
 //! 4. The backend answers through a [`Reply`], and `outbox` encodes and writes the answer.
 //!
+//! `probe` finds out whether a client still waits for its replies.
 //! The remaining modules handle overload. `read_ahead` timestamps the requests that queue behind a
 //! waiting one, `shed` fails those that are overdue, and `slow_buffer` bounds the memory that slow
 //! clients hold.
@@ -16,6 +17,7 @@ mod encode;
 mod frames;
 mod inbox;
 mod outbox;
+mod probe;
 mod read_ahead;
 mod receiver;
 mod request;
@@ -23,15 +25,17 @@ mod request_reader;
 mod shed;
 mod slow_buffer;
 
+use std::rc::Rc;
+
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::outbox::Outbox;
 pub use self::outbox::Reply;
+pub use self::probe::ClientProbe;
 pub(crate) use self::read_ahead::ReadAheadBudget;
 pub(crate) use self::receiver::Client;
 use self::receiver::Receiver;
 pub(crate) use self::slow_buffer::SlowClientBuffer;
-use crate::client_socket::ClientSocket;
 use crate::handshake::Session;
 use crate::{Backend, ConnectionError, Limits};
 
@@ -43,8 +47,10 @@ pub(crate) async fn run<B: Backend>(
     client: Client<'_>,
     limits: Limits,
 ) -> Result<(), ConnectionError> {
-    let (outbox, socket) =
-        (Outbox::new(client.id, limits, client.slow_buffer.clone()), client.socket);
+    let (socket, structured) = (client.socket, session.negotiated.structured);
+    let weak_socket = socket.map(Rc::downgrade).unwrap_or_default();
+    let outbox =
+        Outbox::new(client.id, weak_socket, structured, limits, client.slow_buffer.clone());
     let mut receiver = Receiver::new(reader, backend, session, client, &outbox);
     let ended = tokio::select! {
         // Replies go first, because a client is waiting for them and they free room for requests.
@@ -53,7 +59,7 @@ pub(crate) async fn run<B: Backend>(
         ended = receiver.run() => ended,
     };
     let by_client = matches!(ended, Ok(()) | Err(ConnectionError::Gone));
-    if !by_client || socket.is_some_and(ClientSocket::has_failed) {
+    if !by_client || socket.is_some_and(|socket| socket.has_failed()) {
         backend.lost(receiver.volume());
     } else if receiver.has_received() {
         backend.closed(receiver.volume());

@@ -1,10 +1,11 @@
 //! Queues and writes a connection's replies, and counts its requests in flight.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 use std::{fmt, mem};
 
+use bytes::BufMut;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -13,6 +14,7 @@ use super::encode;
 use super::frames::Frames;
 use super::request::ReplyContext;
 use super::slow_buffer::{BufferShare, SlowClientBuffer};
+use crate::client_socket::ClientSocket;
 use crate::{Answer, ConnectionError, ConnectionId, Failure, Limits};
 
 /// No further request is admitted while answered requests of more than this many bytes wait to be
@@ -74,6 +76,10 @@ impl fmt::Debug for Reply {
 pub(super) struct Outbox {
     pub(super) connection: ConnectionId,
     pub(super) share: BufferShare,
+    /// It leads nowhere if the stream is not a socket.
+    socket: Weak<ClientSocket>,
+    /// Whether the client takes structured replies.
+    structured: bool,
     limits: Limits,
     state: RefCell<State>,
     posted: Notify,
@@ -93,12 +99,12 @@ struct State {
     /// The data bytes of the requests in `in_flight` that have been answered.
     unsent_bytes: u64,
     unanswered: usize,
+    /// How many bytes of the next reply have been queued ahead of it.
+    sent_ahead: usize,
     /// Whether a batch of replies is being written, and so may be waiting for room in the socket.
     send_blocked: bool,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
-    /// Whether a write has failed, so that no more replies can be sent.
-    broken: bool,
     closed: bool,
 }
 
@@ -123,12 +129,32 @@ impl Load {
 impl Outbox {
     pub(super) fn new(
         connection: ConnectionId,
+        socket: Weak<ClientSocket>,
+        structured: bool,
         limits: Limits,
         slow_buffer: Rc<SlowClientBuffer>,
     ) -> Rc<Outbox> {
         let (posted, delivered) = (Notify::new(), Notify::new());
         let (share, state) = (BufferShare::new(slow_buffer), RefCell::default());
-        Rc::new(Outbox { connection, share, limits, state, posted, delivered })
+        Rc::new(Outbox { connection, share, socket, structured, limits, state, posted, delivered })
+    }
+
+    pub(super) fn socket(&self) -> Option<Rc<ClientSocket>> {
+        self.socket.upgrade()
+    }
+
+    /// Sees to it that the client is sent at least one more byte. Returns false if that has to wait
+    /// for a reply, because all that is known of the next one has been sent.
+    pub(super) fn send_something(&self) -> bool {
+        let mut state = self.state.borrow_mut();
+        if state.posted.requests == 0 {
+            let start = encode::common_start(self.structured);
+            let Some(byte) = start.get(state.sent_ahead) else { return false };
+            state.frames.header().put_u8(*byte);
+            state.sent_ahead += 1;
+            self.posted.notify_one();
+        }
+        true
     }
 
     pub(super) async fn room_for(&self, data_bytes: u64) {
@@ -180,7 +206,10 @@ impl Outbox {
         let data = result.as_ref().map_or(0, Answer::data_len);
         state.buffered += data;
         self.share.add(data);
-        encode::reply(&mut state.frames, context, result);
+        match mem::take(&mut state.sent_ahead) {
+            0 => encode::reply(&mut state.frames, context, result),
+            sent => encode::rest_of_reply(&mut state.frames, context, result, sent),
+        }
         state.unanswered -= 1;
         state.unsent_bytes += context.data_bytes;
         state.posted.add(context);
@@ -189,9 +218,8 @@ impl Outbox {
         }
     }
 
-    /// Writes replies as they are posted. If the socket fails, later replies are discarded but the
-    /// connection continues, because a client may send `NBD_CMD_DISC` and close without reading
-    /// them. Returns only when a slow client has to be disconnected.
+    /// Writes replies as they are posted. Returns when the socket fails, or when a slow client has
+    /// to be disconnected.
     pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> ConnectionError {
         let mut frames = Frames::default();
         loop {
@@ -201,17 +229,12 @@ impl Outbox {
             let buffered = mem::take(&mut self.state.borrow_mut().buffered);
             self.state.borrow_mut().send_blocked = true;
             let began = Instant::now();
-            let broken = self.is_broken()
-                || match frames.write_to(&mut out, &self.share).await {
-                    Err(error @ ConnectionError::SlowClient) => return error,
-                    written => written.is_err(),
-                };
-            if broken {
-                frames = Frames::default();
+            if let Err(error) = frames.write_to(&mut out, &self.share).await {
+                return error;
             }
             self.share.remove(buffered);
             let mut state = self.state.borrow_mut();
-            (state.broken, state.send_blocked) = (broken, false);
+            state.send_blocked = false;
             if began.elapsed() > SLOW_CLIENT_AFTER {
                 state.slow_until = Some(Instant::now());
             }
@@ -221,8 +244,12 @@ impl Outbox {
         }
     }
 
-    pub(super) fn is_broken(&self) -> bool {
-        self.state.borrow().broken
+    pub(super) fn has_unanswered(&self) -> bool {
+        self.state.borrow().unanswered > 0
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.state.borrow().closed
     }
 
     /// Discards the queued replies, and returns how many requests the backend has not answered.

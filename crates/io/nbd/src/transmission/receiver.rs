@@ -20,7 +20,7 @@ use crate::{Answer, Backend, ConnectionError, ConnectionId};
 pub(crate) struct Client<'a> {
     pub(crate) id: ConnectionId,
     /// None if the stream is not a socket.
-    pub(crate) socket: Option<&'a ClientSocket>,
+    pub(crate) socket: Option<&'a Rc<ClientSocket>>,
     /// The earlier connections to the export, which the first write must wait for.
     pub(crate) prior_connections: Vec<PriorConnection>,
     pub(crate) slow_buffer: Rc<SlowClientBuffer>,
@@ -43,8 +43,9 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         Client { socket, prior_connections, read_ahead_budget, .. }: Client<'a>,
         outbox: &'a Rc<Outbox>,
     ) -> Self {
+        let socket = socket.map(|socket| &**socket);
         let inbox = Inbox::new(ReadAhead::new(reader, socket, read_ahead_budget));
-        let requests = RequestReader::new(inbox, outbox, socket, backend.resuming());
+        let requests = RequestReader::new(inbox, outbox, socket);
         Receiver { requests, backend, session, prior_connections, has_received: false }
     }
 
@@ -64,7 +65,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
             let (header, arrived) = self.requests.inbox.header().await?;
             self.has_received = true;
             if header.command == command::DISCONNECT {
-                return self.requests.after_disconnect(outbox.drained()).await;
+                return self.requests.finish().await;
             }
             let request = Request::check(&header, arrived, negotiated);
             match self.take(request).await {

@@ -1,8 +1,8 @@
 //! Waits for a request's permit, reads its payload and submits it to the backend.
 //!
-//! Every wait also watches for a hang-up. A client that closed its socket without `NBD_CMD_DISC`
-//! may already have reconnected and rewritten the same blocks, so its remaining requests are
-//! dropped. A client that did send `NBD_CMD_DISC` expects its earlier requests to be carried out.
+//! Every wait also watches for a hang-up. A host that has closed its socket may already have
+//! rewritten the same blocks by another connection, so its remaining requests are dropped. They are
+//! carried out only for a client that has sent `NBD_CMD_DISC` and still waits for the replies.
 //! The waits for capacity also end when the backend says that the request is overdue.
 
 use std::future::{pending, ready};
@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::AsyncRead;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
+use super::probe::ClientProbe;
 use super::request::{Action, ReplyContext};
 use crate::client_socket::ClientSocket;
 use crate::{Backend, Command, ConnectionError, RequestInfo};
@@ -49,8 +49,8 @@ pub(super) struct RequestReader<'a, R> {
     pub(super) inbox: Inbox<'a, R>,
     pub(super) outbox: &'a Rc<Outbox>,
     socket: Option<&'a ClientSocket>,
-    resuming: Option<watch::Receiver<bool>>,
-    /// Whether the client has hung up and left `NBD_CMD_DISC` among its unread requests.
+    /// Whether the client has stopped sending, has left `NBD_CMD_DISC` among its unread requests, and
+    /// was then still there to take the replies.
     sent_disconnect: bool,
 }
 
@@ -59,9 +59,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         inbox: Inbox<'a, R>,
         outbox: &'a Rc<Outbox>,
         socket: Option<&'a ClientSocket>,
-        resuming: Option<watch::Receiver<bool>>,
     ) -> Self {
-        RequestReader { inbox, outbox, socket, resuming, sent_disconnect: false }
+        RequestReader { inbox, outbox, socket, sent_disconnect: false }
     }
 
     pub(super) async fn submit<B: Backend>(
@@ -159,7 +158,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         self.wait(request.unread, in_time).await?
     }
 
-    /// Awaits `event`, but fails as soon as the client hangs up without `NBD_CMD_DISC`. The next
+    /// Awaits `event`, but fails as soon as the client is known to have gone. The next
     /// header starts `unread` bytes into the stream.
     async fn wait<T>(
         &mut self,
@@ -176,7 +175,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         let read_ahead_while = self.inbox.read_ahead_while(|| !outbox.is_send_blocked());
         let happened = tokio::select! {
             biased;
-            () = hang_up(self.socket, outbox) => None,
+            () = hang_up(self.socket) => None,
             value = &mut event => Some(value),
             () = async { held = true; read_ahead_while.await } => None,
         };
@@ -184,6 +183,9 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         // has not reported yet. So after a wait, ask the kernel directly.
         if happened.is_none() || held && self.socket.is_some_and(ClientSocket::has_hung_up) {
             self.inbox.find_disconnect(unread).await?;
+            if !self.probe().is_present().await {
+                return Err(ConnectionError::Gone);
+            }
             self.sent_disconnect = true;
         }
         match happened {
@@ -192,28 +194,43 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         }
     }
 
-    /// Awaits `event` after `NBD_CMD_DISC`. Fails if the client has hung up while the backend is
-    /// [resuming](Backend::resuming) from a pause, because the requests may then be stale.
-    pub(super) async fn after_disconnect<T>(
-        &self,
-        event: impl Future<Output = T>,
-    ) -> Result<T, ConnectionError> {
-        let too_late = async {
-            let mut resuming = self.resuming.clone()?;
-            hang_up(self.socket, self.outbox).await;
-            resuming.wait_for(|resuming| *resuming).await.ok().map(drop)
+    /// Waits until every reply has been sent, once `NBD_CMD_DISC` has been read. Fails if the client
+    /// does not wait for them, so that the backend abandons its requests.
+    pub(super) async fn finish(&self) -> Result<(), ConnectionError> {
+        let gone = async {
+            hang_up(self.socket).await;
+            let probe = self.probe();
+            if !self.outbox.has_unanswered() || probe.is_present().await {
+                probe.gone().await;
+            }
         };
         tokio::select! {
             biased;
-            Some(()) = too_late => Err(ConnectionError::Gone),
+            () = self.outbox.drained() => Ok(()),
+            () = gone => Err(ConnectionError::Gone),
+        }
+    }
+
+    /// Awaits `event` for a client that has stopped sending, and fails if it closes its socket.
+    async fn after_disconnect<T>(
+        &self,
+        event: impl Future<Output = T>,
+    ) -> Result<T, ConnectionError> {
+        let probe = self.probe();
+        tokio::select! {
+            biased;
+            () = probe.gone() => Err(ConnectionError::Gone),
             value = event => Ok(value),
         }
     }
+
+    fn probe(&self) -> ClientProbe {
+        ClientProbe(self.outbox.clone())
+    }
 }
 
-async fn hang_up(socket: Option<&ClientSocket>, outbox: &Outbox) {
+async fn hang_up(socket: Option<&ClientSocket>) {
     match socket {
-        _ if outbox.is_broken() => {}
         Some(socket) => socket.hang_up().await,
         None => pending().await,
     }

@@ -187,6 +187,7 @@ impl Response {
             assert_eq!(body.get_u64(), offset + self.data.len() as u64);
         }
         match kind {
+            chunk::NONE => assert!(body.is_empty()),
             chunk::DATA => self.data.put_slice(body),
             chunk::HOLE => self.data.put_bytes(0, body.get_u32() as usize),
             chunk::ERROR => {

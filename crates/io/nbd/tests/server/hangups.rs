@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_nbd::wire::command::*;
+use twinsite_nbd::wire::magic;
 use twinsite_nbd::{
-    Answer, Backend, Command, ConnectionId, Export, Limits, Reply, RequestInfo, serve,
+    Answer, Backend, Command, ConnectionId, Export, Limits, Listener, Reply, RequestInfo, serve,
 };
 
 use crate::client::{SIZE, header, settle};
@@ -68,25 +69,45 @@ impl Recorder {
 }
 
 /// The server takes one request at a time from each connection.
-fn with_server(test: impl AsyncFnOnce(&Recorder, SocketAddr)) {
+fn run_server(listen: impl AsyncFnOnce() -> Listener, test: impl AsyncFnOnce(&Recorder)) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     LocalSet::new().block_on(&runtime, async {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (recorder, address) = (Rc::new(Recorder::default()), listener.local_addr().unwrap());
-        spawn_local(serve(
-            listener.into(),
-            None,
-            recorder.clone(),
-            Limits { requests: 1, ..Limits::default() },
-        ));
-        let test = tokio::time::timeout(Duration::from_secs(30), test(&recorder, address));
+        let (recorder, limits) =
+            (Rc::new(Recorder::default()), Limits { requests: 1, ..Limits::default() });
+        spawn_local(serve(listen().await, None, recorder.clone(), limits));
+        let test = tokio::time::timeout(Duration::from_secs(30), test(&recorder));
         test.await.expect("the test hung");
     });
 }
 
+fn with_server(test: impl AsyncFnOnce(&Recorder, SocketAddr)) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap();
+    run_server(
+        async || TcpListener::from_std(listener).unwrap().into(),
+        async |recorder| test(recorder, address).await,
+    );
+}
+
+fn with_local_client(test: impl AsyncFnOnce(&Recorder, UnixStream)) {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("nbd");
+    run_server(
+        async || Listener::Unix(UnixListener::bind(&path).unwrap()),
+        async |recorder| {
+            test(recorder, greet(UnixStream::connect(&path).await.unwrap()).await).await
+        },
+    );
+}
+
 async fn connect(address: SocketAddr) -> TcpStream {
-    let mut stream = TcpStream::connect(address).await.unwrap();
+    let stream = TcpStream::connect(address).await.unwrap();
     stream.set_nodelay(true).unwrap();
+    greet(stream).await
+}
+
+async fn greet<S: AsyncRead + AsyncWrite + Unpin>(mut stream: S) -> S {
     stream.read_exact(&mut [0; 18]).await.unwrap();
     stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v").await.unwrap();
     stream.read_exact(&mut [0; 10]).await.unwrap();
@@ -168,19 +189,68 @@ fn a_busy_client_does_not_keep_a_second_from_writing() {
     });
 }
 
+/// Sends writes and `NBD_CMD_DISC`, and waits until the server has taken the first write.
+async fn say_last_words(
+    recorder: &Recorder,
+    stream: &mut (impl AsyncWrite + Unpin),
+    writes: usize,
+) {
+    let last_words = [request(WRITE, OLD).repeat(writes), request(DISCONNECT, 0)].concat();
+    stream.write_all(&last_words).await.unwrap();
+    recorder.until(|writes| writes == [OLD]).await;
+}
+
 #[test]
-fn a_disconnect_and_a_close_finish_the_requests_before_them() {
+fn a_close_abandons_the_writes_before_it_even_after_a_disconnect() {
+    for writes in [1, 8] {
+        with_server(async |recorder, address| {
+            let mut old = connect(address).await;
+            say_last_words(recorder, &mut old, writes).await;
+            drop(old);
+            recorder.until(|_| recorder.abandoned.get()).await;
+            assert_eq!(recorder.writes.take(), [OLD]);
+        });
+        with_local_client(async |recorder, mut old| {
+            say_last_words(recorder, &mut old, writes).await;
+            drop(old);
+            recorder.until(|_| recorder.abandoned.get()).await;
+            assert_eq!(recorder.writes.take(), [OLD]);
+        });
+    }
+}
+
+/// The client does as libnbd's `nbd_shutdown` does.
+async fn disconnect_and_wait(recorder: &Recorder, mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    say_last_words(recorder, &mut stream, 8).await;
+    stream.shutdown().await.unwrap();
+    settle().await;
+    recorder.answer_until(|writes| writes.len() == 8).await;
+    let mut replies = Vec::new();
+    stream.read_to_end(&mut replies).await.unwrap();
+    assert_eq!(replies, [&magic::SIMPLE_REPLY.to_be_bytes()[..], &[0; 12]].concat().repeat(8));
+    assert!(!recorder.abandoned.get());
+}
+
+#[test]
+fn a_client_that_waits_after_a_disconnect_has_its_requests_carried_out() {
     with_server(async |recorder, address| {
-        let mut old = connect(address).await;
-        let last_words = [request(WRITE, OLD).repeat(8), request(DISCONNECT, 0)].concat();
-        old.write_all(&last_words).await.unwrap();
-        drop(old);
-        connect(address)
-            .await
-            .write_all(&[request(WRITE, NEW), request(DISCONNECT, 0)].concat())
-            .await
-            .unwrap();
-        recorder.answer_until(|writes| writes.len() == 9).await;
-        assert!(recorder.writes.borrow().is_sorted() && !recorder.abandoned.get());
+        disconnect_and_wait(recorder, connect(address).await).await;
+    });
+    with_local_client(async |recorder, stream| disconnect_and_wait(recorder, stream).await);
+}
+
+#[test]
+fn a_client_that_takes_no_replies_cannot_make_the_server_keep_its_requests() {
+    with_local_client(async |recorder, mut stream| {
+        rustix::net::shutdown(&stream, rustix::net::Shutdown::Read).unwrap();
+        stream.write_all(&request(WRITE, OLD)).await.unwrap();
+        recorder.answer_until(|writes| writes == [OLD]).await;
+        let mebibyte = request(WRITE, OLD).repeat(256);
+        for _ in 0..32 {
+            if stream.write_all(&mebibyte).await.is_err() {
+                return;
+            }
+        }
+        panic!("the server has read 32 MiB that it cannot answer");
     });
 }

@@ -15,7 +15,6 @@ use std::convert::Infallible;
 use std::rc::{Rc, Weak};
 use std::task::Context;
 
-use tokio::sync::watch;
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_busy_poll::BusyPoll;
 use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Reply, RequestInfo};
@@ -56,7 +55,6 @@ pub(super) struct NbdBackend {
     /// When the first request since the last turn of the event loop was submitted. Later requests
     /// reuse this time, which saves reading the clock.
     arrived: Cell<Option<Instant>>,
-    resuming: watch::Sender<bool>,
 }
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -91,7 +89,6 @@ impl NbdBackend {
             monitor: monitor.into(),
             busy_poll: busy_poll.into(),
             arrived: Cell::new(None),
-            resuming: watch::Sender::new(false),
         }
     }
 
@@ -263,10 +260,6 @@ impl Backend for NbdBackend {
             }
         }
     }
-
-    fn resuming(&self) -> Option<watch::Receiver<bool>> {
-        Some(self.resuming.subscribe())
-    }
 }
 
 impl Environment<Gateway> for &NbdBackend {
@@ -286,9 +279,7 @@ impl Environment<Gateway> for &NbdBackend {
         if self.arrived.take().is_some() {
             self.busy_poll.borrow_mut().worked();
         }
-        let resuming = gateway.is_resuming(now);
-        self.admission_queue.set_resuming(resuming);
-        self.resuming.send_if_modified(|was| std::mem::replace(was, resuming) != resuming);
+        self.admission_queue.set_resuming(gateway.is_resuming(now));
         self.monitor.borrow_mut().begin_turn(now, gateway, network);
     }
 

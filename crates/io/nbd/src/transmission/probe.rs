@@ -1,0 +1,59 @@
+//! Finds out whether a client still waits for its replies.
+//!
+//! A Unix socket shows that at once. Over TCP a close may be stuck behind unsent data, or lost, and
+//! one that has arrived looks the same as that of a client which has only stopped sending. So the
+//! server sends something. A client's machine acknowledges it if the socket is open, and resets the
+//! connection if it is closed. NBD has no message for that purpose, but all replies begin with the
+//! same few bytes, so the server sends one byte of its next reply early.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use super::outbox::Outbox;
+
+/// How long a client's machine may take to acknowledge a byte. TCP sends it four times by then.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The first and the longest pause between two looks at the socket.
+const PAUSE_MIN: Duration = Duration::from_millis(1);
+const PAUSE_MAX: Duration = Duration::from_millis(10);
+
+/// A handle with which to check that a connection's client is still there.
+#[derive(Clone)]
+pub struct ClientProbe(pub(super) Rc<Outbox>);
+
+impl ClientProbe {
+    /// Whether the client's socket is shown to be open at some moment after this call. Call it only
+    /// while a request waits for its reply, because the client may get the start of that reply.
+    pub async fn is_present(&self) -> bool {
+        let Some(before) = self.0.socket().filter(|it| !it.is_local()).map(|it| it.sent()) else {
+            return !self.is_gone();
+        };
+        let acknowledged = async {
+            let (mut is_asked, mut pause) = (false, PAUSE_MIN);
+            while !self.is_gone() {
+                if self.0.socket().is_some_and(|socket| socket.acknowledged() > before) {
+                    return true;
+                }
+                is_asked = is_asked || self.0.send_something();
+                sleep(pause).await;
+                pause = PAUSE_MAX.min(2 * pause);
+            }
+            false
+        };
+        timeout(PROBE_TIMEOUT, acknowledged).await.unwrap_or(false)
+    }
+
+    /// Waits until the client is known to have closed its socket. This sends nothing.
+    pub(super) async fn gone(&self) {
+        while !self.is_gone() {
+            sleep(PAUSE_MAX).await;
+        }
+    }
+
+    fn is_gone(&self) -> bool {
+        self.0.has_ended() || self.0.socket().is_some_and(|socket| socket.is_closed())
+    }
+}
