@@ -9,9 +9,10 @@
 //! record or reports damage. It also reports a store file that is missing or too short, although it
 //! does not read the store's blocks.
 //!
-//! The exception is a journal that has lost only its last batches, all written since the last
-//! checkpoint began. The folder is then exactly as it was at an earlier moment, so only the witness
-//! or another replica can detect the loss.
+//! The exception is a journal that has lost only its last batches, if a power loss has also taken
+//! the file that says where it ends back to before them. That file is synced whenever the journal
+//! is idle. The folder is then exactly as it was at an earlier moment, so only the witness or
+//! another replica can detect the loss.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -63,6 +63,8 @@ pub enum FileId {
     Ring,
     /// Holds the journal's batches that do not fit in the ring.
     Spill,
+    /// Names the last record that is known to have been durable.
+    JournalEnd,
     /// One of the files that hold the volumes' blocks.
     Data(u32),
     /// One of the files of index pages, which hold the blocks' addresses and checksums.
@@ -82,6 +84,7 @@ pub enum FileId {
 pub enum FileKind {
     Marker,
     Journal,
+    JournalEnd,
     Data,
     Index,
     Checkpoint,
@@ -92,6 +95,7 @@ impl FileId {
         match self {
             FileId::Marker | FileId::MarkerDraft => FileKind::Marker,
             FileId::Ring | FileId::Spill => FileKind::Journal,
+            FileId::JournalEnd => FileKind::JournalEnd,
             FileId::Data(_) => FileKind::Data,
             FileId::Index(_) => FileKind::Index,
             FileId::Checkpoint(_) | FileId::CheckpointDraft | FileId::Map { .. } => {
@@ -109,6 +113,7 @@ impl fmt::Display for FileId {
             FileId::MarkerDraft => f.write_str("FORMAT.draft"),
             FileId::Ring => f.write_str("journal"),
             FileId::Spill => f.write_str("journal.spill"),
+            FileId::JournalEnd => f.write_str("journal.end"),
             FileId::Data(number) => write!(f, "data.{number}"),
             FileId::Index(number) => write!(f, "index.{number}"),
             FileId::Checkpoint(copy) => write!(f, "checkpoint.{copy}"),

@@ -12,6 +12,7 @@
 //! that has not, because that checkpoint may itself be waiting for the queued records. Those go to
 //! the spill file, which is slow but unbounded, so no size of ring, record or queue can deadlock.
 
+mod end;
 mod format;
 mod replay;
 mod superblock;
@@ -93,6 +94,8 @@ pub struct Batch {
     cursor: Cursor,
     bytes: Buffer,
     last: Lsn,
+    /// Whether the batch holds no record.
+    is_seal: bool,
     replay_cost: u64,
 }
 
@@ -106,6 +109,7 @@ impl Journal {
     /// Starts the journal of a new incarnation, whose first checkpoint has been saved.
     pub(crate) fn start(disk: &mut impl Disk, point: ReplayPoint) -> Result<Journal, DiskError> {
         disk.remove(FileId::Spill)?;
+        end::create(disk, &point.incarnation, point.lsn)?;
         Ok(Journal {
             incarnation: point.incarnation,
             point,
@@ -182,6 +186,7 @@ impl Journal {
             cursor: self.head,
             bytes,
             last,
+            is_seal: last == self.durable,
             replay_cost,
         })
     }
@@ -319,7 +324,16 @@ impl Batch {
             .try_for_each(|(file, offset, part)| disk.write_at(file, offset, &self.bytes[part]))
     }
 
+    /// Makes the batch durable, and then notes that in the file that holds the journal's end.
     pub fn sync(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
+        self.sync_bytes(disk)?;
+        match self.is_seal {
+            true => disk.sync(FileId::JournalEnd),
+            false => end::write(disk, &self.incarnation, self.last),
+        }
+    }
+
+    fn sync_bytes(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
         if self.place == JournalFile::Ring {
             return disk.sync(FileId::Ring);
         }

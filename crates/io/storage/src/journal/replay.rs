@@ -3,12 +3,13 @@
 //! A batch is written only once the one before it is durable. So if the header of any later batch
 //! is on the disk, the batch at which reading stopped had been durable, and has been damaged.
 //! Damage to the very last batch looks like a torn write, which is why an idle journal is
-//! [sealed](super::Journal::seal).
+//! [sealed](super::Journal::seal), and why [another file](super::end) says where the journal ends.
 
 use bytes::{Buf, Bytes};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::Lsn;
 
+use super::end;
 use super::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, ReplayPoint};
 use super::superblock::{SUPERBLOCK_LEN, Superblock};
 use crate::disk::{Disk, DiskError, FileId, salvage};
@@ -94,6 +95,7 @@ impl Replay {
         let ring_end = SUPERBLOCK_LEN + self.incarnation.geometry.journal_bytes;
         let spill_len = disk.size(FileId::Spill)?.unwrap_or(0);
         Ok(self.unreadable
+            || end::read(disk, &self.incarnation)?.is_some_and(|end| self.last < end)
             || disk.size(FileId::Ring)?.unwrap_or(0) < ring_end
             || self.cursor.spill < superblock.spilled(&self.incarnation)
             // A misplaced write may have left its header in the superblock.

@@ -227,8 +227,29 @@ fn a_write_that_lands_across_the_start_of_the_ring_is_damage() {
     let write = Op::Write { volume: 0, sectors: 0..1, value: Sector::Data(1) };
     let (mut rig, moments) = live(&vec![Step::Run(vec![write]); 2], GEOMETRY);
     let random = rng(8_514_109_769_253_491_558);
-    rig.disk.inject(FileId::Ring, FileFault::MisplacedWrite, &moments[1].disk, random);
+    rig.disk.inject(FileId::Ring, FileFault::MisplacedWrite, &moments[1], random);
     assert_eq!(restart(rig).ops, [Op::Damaged]);
+}
+
+#[test]
+fn one_zeroed_range_over_the_end_of_a_sealed_journal_is_damage() {
+    let geometry = Geometry::PRODUCTION.with_journal_bytes(8 << 20);
+    let mut rig = Rig::new(geometry);
+    (0..100).for_each(|byte| rig.run([filler(byte)]));
+    rig.disk.power_loss(|_| 0);
+    rig.disk.write_at(FileId::Ring, 3 * 4096, &vec![0; 1 << 20]).unwrap();
+    assert_eq!(Rig::recover(&mut rig.disk, geometry).unwrap().ops, [Op::Damaged]);
+}
+
+#[test]
+fn the_loss_of_the_last_batch_after_a_kill_is_damage_even_without_a_seal() {
+    let mut rig = Rig::new(Geometry::TINY);
+    rig.run([filler(1)]);
+    let old = rig.disk.clone();
+    rig.append(filler(2), false);
+    rig.write_batch().unwrap();
+    roll_back(&mut rig, &[FileId::Ring], &old);
+    assert_eq!(restart(rig).ops, [filler(1), Op::Damaged]);
 }
 
 #[derive(Clone, Debug)]
@@ -238,30 +259,21 @@ enum Step {
     Restart,
 }
 
-/// The folder at some moment, and how many records it held.
-struct Moment {
-    disk: SimDisk,
-    records: usize,
-    /// Whether a checkpoint or a restart has come since.
-    superseded: bool,
-}
-
 fn any_history() -> impl Strategy<Value = Vec<Step>> {
     let run = vec(any_op(), 1..5).prop_map(Step::Run);
     vec(prop_oneof![4 => run, 1 => Just(Step::Checkpoint), 1 => Just(Step::Restart)], 1..14)
 }
 
-/// Returns the moment before each step.
-fn live(steps: &[Step], geometry: Geometry) -> (Rig, Vec<Moment>) {
+/// Returns the folder as it was before each step.
+fn live(steps: &[Step], geometry: Geometry) -> (Rig, Vec<SimDisk>) {
     let (mut rig, mut moments) = (Rig::new(geometry), Vec::new());
     for step in steps {
-        moments.push(Moment { disk: rig.disk.clone(), records: rig.ops.len(), superseded: false });
+        moments.push(rig.disk.clone());
         match step {
             Step::Run(ops) => rig.run(ops.clone()),
             Step::Checkpoint => rig.checkpoint(),
             Step::Restart => rig = Rig::recover(&mut rig.disk, geometry).unwrap(),
         }
-        moments.iter_mut().for_each(|it| it.superseded |= !matches!(step, Step::Run(_)));
     }
     (rig, moments)
 }
@@ -277,31 +289,26 @@ proptest! {
         let (rig, moments) = live(&steps, geometry);
         let old = when.get(&moments);
         let kinds = [
-            FileKind::Marker, FileKind::Checkpoint, FileKind::Journal, FileKind::Data, FileKind::Index,
+            FileKind::Marker, FileKind::Checkpoint, FileKind::Journal, FileKind::JournalEnd,
+            FileKind::Data, FileKind::Index,
         ];
         for file in kinds.into_iter().flat_map(|kind| rig.disk.names_of(kind)) {
             for fault in FileFault::ALL {
                 let mut disk = rig.disk.clone();
-                disk.inject(file, fault, &old.disk, rng(seed));
-                check(&rig.ops, Rig::recover(&mut disk, geometry).unwrap(), file, fault, old);
+                disk.inject(file, fault, old, rng(seed));
+                check(&rig.ops, Rig::recover(&mut disk, geometry).unwrap(), file, fault);
             }
         }
     }
 }
 
-fn check(ops: &[Op], mut found: Rig, file: FileId, fault: FileFault, old: &Moment) {
+fn check(ops: &[Op], mut found: Rig, file: FileId, fault: FileFault) {
     let kept = found.ops.strip_suffix(&[Op::Damaged]).unwrap_or(&found.ops);
     assert!(ops.starts_with(kept), "{file} {fault:?}: records that were never written");
-    let complete = match (file, fault) {
-        (FileId::Data(_) | FileId::Index(_), _) => kept == ops,
+    let complete = match file {
+        FileId::Data(_) | FileId::Index(_) => kept == ops,
         _ if file.kind() != FileKind::Journal => found.ops == ops,
         _ if found.ops.last() == Some(&Op::Damaged) => true,
-        // The whole folder could have been like this.
-        (FileId::Ring, FileFault::RolledBack) if !old.superseded => kept.len() >= old.records,
-        // It may have taken the last batch together with the empty one that follows it.
-        (FileId::Ring, FileFault::DroppedWrite | FileFault::MisplacedWrite) => {
-            kept.len() >= old.records
-        }
         _ => kept == ops,
     };
     assert!(complete, "{file} {fault:?}: {} of {} records", kept.len(), ops.len());

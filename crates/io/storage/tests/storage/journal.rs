@@ -37,12 +37,12 @@ fn a_lazy_record_waits_for_an_urgent_one() {
 }
 
 #[test]
-fn a_batch_costs_one_write_and_one_sync() {
+fn a_batch_costs_one_synced_write_and_one_that_is_not_synced() {
     let mut rig = Rig::new(Geometry::TINY);
     (0..20).for_each(|byte| rig.append(filler(byte, 100), false));
     let before = rig.disk.operations();
     rig.write_batch().unwrap();
-    assert_eq!((rig.durable, rig.disk.operations() - before), (20, 2));
+    assert_eq!((rig.durable, rig.disk.operations() - before), (20, 3));
 }
 
 #[test]
@@ -118,7 +118,9 @@ fn a_torn_batch_of_an_earlier_incarnation_never_comes_back() {
     rig.run([filler(1, 100)]);
     let mut batch = [0; 512];
     rig.disk.read_at(FileId::Ring, RING_START, &mut batch).unwrap();
+    // A batch that is torn was never noted as durable.
     overwrite(&mut rig.disk, FileId::Ring, RING_START, &[0; 1024]);
+    rig.disk.remove(FileId::JournalEnd).unwrap();
     let mut rig = Rig::recover(&mut rig.disk, Geometry::TINY).unwrap();
     overwrite(&mut rig.disk, FileId::Ring, RING_START, &batch);
     assert_eq!(Rig::recover(&mut rig.disk, Geometry::TINY).unwrap().ops, []);

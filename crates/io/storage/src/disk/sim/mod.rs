@@ -34,9 +34,11 @@
 //! | Both copies of the checkpoint | Recovery reports damage, or the node starts with an empty disk. |
 //! | A data or index file | The blocks concerned read as lost, and never as other data. Recovery reports damage if the file is missing or too short. |
 //! | The journal or its spill file | Recovery finds every record, or a prefix and reports damage. |
+//! | The file that says where the journal ends | Nothing is lost, and recovery rewrites it. |
 //!
-//! One loss cannot be seen from within the folder: the journal's last batches, all written since the
-//! last checkpoint began, vanish and leave no later header. That is the same as an old disk.
+//! One loss cannot be seen from within the folder: the journal's last batches vanish and leave no
+//! later header, and the power fails before the journal has been sealed. That is the same as an old
+//! disk.
 //!
 //! Not modelled: a read that returns wrong bytes only once, which the checksums treat as rot, and a
 //! write that lands in another file.
