@@ -32,4 +32,4 @@ in one group a backup had 1, 42 and 208 kB, and five runs of `volume create` too
 **What is left.** What the catalog has forgotten keeps working but cannot be listed or managed, and
 its names can be given out again, which hides the older volume from hosts. An old catalog also
 lists again the volumes that were deleted after the backup. See also [the catalog on etcd](catalog-on-etcd.md).
-Since 0.3 [the nodes outrank the catalog](nodes-outrank-the-catalog.md), which replaces the guards above.
+Since 0.3 [the nodes outrank the catalog](nodes-outrank-the-catalog.md), which replaces the guards above, and what the catalog has forgotten [is shown and can be adopted](bugs/L6-forgotten-groups.md).

@@ -1,12 +1,13 @@
 //! `twinsite catalog`.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use serde_json::json;
-use twinsite_api::admin::Client;
+use serde_json::{Value, json};
+use twinsite_api::admin::{Client, Restored};
 
 use crate::output::{Format, count};
 
@@ -25,24 +26,80 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
+    /// Take in the groups and volumes that the nodes hold and that no backup lists. Removes nothing.
+    ///
+    /// Volumes get the names and attachments that the running gateways know. Groups, and volumes
+    /// that no gateway knows, are named by their ids.
+    Adopt {
+        #[command(flatten)]
+        format: Format,
+    },
 }
 
 pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Backup { file, format } => {
             let (backup, name) = (client.back_up_catalog()?, file.display());
-            save(&file, &backup).with_context(|| format!("cannot write {name}"))?;
-            format.print(&json!({"file": file}), |_| format!("Saved the catalog in {name}."))
+            let kept = keep_if_it_knows_more(&file, &backup)
+                .and_then(|kept| save(&file, &backup).map(|()| kept))
+                .with_context(|| format!("cannot write {name}"))?;
+            format.print(&json!({"file": file, "earlier_backup": kept}), |_| match &kept {
+                None => format!("Saved the catalog in {name}."),
+                Some(kept) => format!(
+                    "Saved the catalog in {name}. The backup that was there lists groups or volumes \
+                     that this catalog does not know of, so it is kept as {}.",
+                    kept.display()
+                ),
+            })
         }
         Command::Restore { file, format } => {
             let backup = std::fs::read(&file);
             let backup = backup.with_context(|| format!("cannot read {}", file.display()))?;
-            format.print(&client.restore_catalog(backup)?, |restored| {
-                let groups = count(restored.groups as u64, "group");
-                format!("Restored {groups} and {}.", count(restored.volumes as u64, "volume"))
-            })
+            format
+                .print(&client.restore_catalog(backup)?, |restored| describe("Restored", restored))
+        }
+        Command::Adopt { format } => {
+            format.print(&client.adopt_unlisted()?, |adopted| describe("Adopted", adopted))
         }
     }
+}
+
+fn describe(verb: &str, Restored { groups, volumes }: &Restored) -> String {
+    format!("{verb} {} and {}.", count(*groups as u64, "group"), count(*volumes as u64, "volume"))
+}
+
+/// Gives the backup at `path` a second name if it lists anything that `new` neither lists nor knows
+/// to be deleted. A manager cannot tell that its catalog is old while it does not hear the nodes.
+fn keep_if_it_knows_more(path: &Path, new: &[u8]) -> std::io::Result<Option<PathBuf>> {
+    let old = match std::fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        old => old?,
+    };
+    let ((listed, _), (still_listed, deleted)) = (ids(&old), ids(new));
+    if listed.iter().all(|id| still_listed.contains(id) || deleted.contains(id)) {
+        return Ok(None);
+    }
+    let numbered = |number: u64| PathBuf::from(format!("{}.{number}", path.display()));
+    let kept = (1..).map(numbered).find(|it| !it.exists()).expect("some number is free");
+    save(&kept, &old).map(|()| Some(kept))
+}
+
+/// The ids of the groups and volumes that a backup lists, and of those that it knows to be deleted.
+fn ids(backup: &[u8]) -> (HashSet<u64>, HashSet<u64>) {
+    fn items(list: &Value) -> impl Iterator<Item = &Value> {
+        list.as_array().into_iter().flatten()
+    }
+    let backup: Value = serde_json::from_slice(backup).unwrap_or_default();
+    let (mut listed, mut deleted) = (HashSet::new(), HashSet::new());
+    for record in items(&backup["records"]) {
+        let (group, tombstone) = (&record["group"], &record["tombstone"]);
+        listed.extend(group["id"].as_u64());
+        listed.extend(items(&group["volumes"]).filter_map(|it| it["spec"]["id"].as_u64()));
+        deleted.extend(tombstone["id"].as_u64());
+        let volumes = items(&group["deleted_volumes"]).chain(items(&tombstone["deleted_volumes"]));
+        deleted.extend(volumes.filter_map(|it| it[0].as_u64()));
+    }
+    (listed, deleted)
 }
 
 /// Writes the file atomically, so that an earlier backup at `path` stays intact until the new one
@@ -55,4 +112,25 @@ fn save(path: &Path, contents: &[u8]) -> std::io::Result<()> {
     draft.as_file().sync_all()?;
     draft.persist(&path)?;
     File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_that_lists_what_its_successor_has_forgotten_is_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("backup");
+        let backup = |record: Value| json!({"records": [record]}).to_string().into_bytes();
+        let good = backup(json!({"group": {"id": 1, "volumes": [{"spec": {"id": 2}}]}}));
+        assert_eq!(keep_if_it_knows_more(&path, &good).unwrap(), None);
+        save(&path, &good).unwrap();
+
+        let deleted = backup(json!({"tombstone": {"id": 1, "deleted_volumes": [[2, "v"]]}}));
+        assert_eq!(keep_if_it_knows_more(&path, &deleted).unwrap(), None);
+        let forgotten = backup(json!({"group": {"id": 1, "volumes": []}}));
+        let kept = keep_if_it_knows_more(&path, &forgotten).unwrap().unwrap();
+        assert_eq!(std::fs::read(kept).unwrap(), good);
+    }
 }

@@ -43,7 +43,7 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
-    /// Back up and restore the catalog: the list of groups and volumes.
+    /// Back up, restore and recover the catalog: the list of groups and volumes.
     #[command(subcommand)]
     Catalog(catalog::Command),
     /// Wait until the cluster reaches a given state.

@@ -62,9 +62,18 @@ pub(crate) enum Error {
     GroupNotEmpty { group: Name, volumes: usize },
     #[error(
         "the nodes of group {0} hold volumes that the catalog does not list, so the catalog is \
-         out of date; restore a newer one"
+         out of date; restore the newest backup, and take in whatever it lacks with \
+         `twinsite catalog adopt`"
     )]
     UnlistedVolumes(Name),
+    #[error(
+        "{groups} group(s) and {volumes} volume(s) were adopted, but group {group} could not be; \
+         start its nodes, or `twinsite node add` those that the catalog has forgotten, and repeat \
+         the command"
+    )]
+    NotAdopted { groups: usize, volumes: usize, group: Name },
+    #[error("another `twinsite catalog adopt` is running; try again when it has ended")]
+    AdoptionUnderWay,
     #[error("volume {volume} has {size} bytes, and volumes never shrink; give a larger size")]
     Shrink { volume: Name, size: u64 },
     #[error(

@@ -86,7 +86,7 @@ fn an_empty_catalog_deletes_nothing_and_a_backup_restores_it(kind: Kind) {
     let hosts = SITES.map(|site| Load::start(&lab, site, "v"));
 
     while_stopped(&lab, kind, |dir| fs::remove_dir_all(dir).unwrap());
-    assert_eq!(lab.report("status")["groups"], json!([]));
+    assert_eq!(volumes(&lab), [""; 0]);
     hosts.iter().for_each(Load::wait_for_writes);
     assert_eq!(hosts.each_ref().map(Load::errors), [0, 0]);
     restart_everything(&lab);
@@ -140,6 +140,24 @@ fn an_old_catalog_deletes_nothing_and_moves_nothing_back(kind: Kind) {
     hosts.into_iter().for_each(|host| host.finish(&lab));
 }
 
+fn with_no_backup_the_volumes_are_adopted_and_can_be_moved(kind: Kind) {
+    let lab = Lab::up(&format!("{} --nodes-per-site 2", kind.flag));
+    lab.add_volume("v", "g", "a", "1MiB");
+    let data = lab.fill("a", "v", 0, MIB);
+    let holders = names(&lab.group("g")["copies"], "node");
+    while_stopped(&lab, kind, |dir| fs::remove_dir_all(dir).unwrap());
+    lab.admin(&format!("node drain {}", holders[0])).fails_saying("catalog adopt");
+    eventually("every gateway reports", || {
+        lab.report("status")["gateways"].as_array().unwrap().len() == SITES.len()
+    });
+
+    assert_eq!(lab.report("catalog adopt"), json!({"groups": 1, "volumes": 1}));
+    holders.iter().for_each(|node| drop(lab.admin(&format!("node drain {node}")).succeeds()));
+    wait_until_settled(&lab);
+    holders.iter().for_each(|node| drop(lab.admin(&format!("node remove {node}")).succeeds()));
+    SITES.iter().for_each(|site| lab.expect_contents(site, "v", &data));
+}
+
 macro_rules! on_both {
     ($($test:ident),*) => {$(
         mod $test {
@@ -158,7 +176,8 @@ macro_rules! on_both {
 
 on_both!(
     an_empty_catalog_deletes_nothing_and_a_backup_restores_it,
-    an_old_catalog_deletes_nothing_and_moves_nothing_back
+    an_old_catalog_deletes_nothing_and_moves_nothing_back,
+    with_no_backup_the_volumes_are_adopted_and_can_be_moved
 );
 
 /// Leaves the group `g` on `site` alone, with a write at risk. Returns what the other site has.

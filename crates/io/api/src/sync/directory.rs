@@ -39,8 +39,34 @@ pub struct Listing {
 }
 
 impl Directory {
-    /// Applies an order, and returns whether the directory changed.
-    pub(super) fn apply(&mut self, order: GatewayOrder) -> bool {
+    /// Applies the orders, and returns whether the directory changed. A catalog that has lost a
+    /// volume's name gives it another, so an order applies under every name that its volume has here.
+    pub(super) fn apply_all(&mut self, orders: Vec<GatewayOrder>) -> bool {
+        let mut names = BTreeMap::<VolumeId, Vec<Name>>::new();
+        for (name, listing) in &self.volumes {
+            names.entry(listing.address.volume).or_default().push(name.clone());
+        }
+        let mut changed = false;
+        for order in orders {
+            let (ordered_name, volume) = match &order {
+                GatewayOrder::Publish(name, listing) => (name, listing.address.volume),
+                GatewayOrder::Withdraw(name, volume) => (name, *volume),
+            };
+            for name in names.get(&volume).into_iter().flatten().filter(|it| *it != ordered_name) {
+                if self.volumes.get(name).is_some_and(|known| known.address.volume == volume) {
+                    let mut order = order.clone();
+                    let (GatewayOrder::Publish(renamed, _) | GatewayOrder::Withdraw(renamed, _)) =
+                        &mut order;
+                    renamed.clone_from(name);
+                    changed |= self.apply(order);
+                }
+            }
+            changed |= self.apply(order);
+        }
+        changed
+    }
+
+    fn apply(&mut self, order: GatewayOrder) -> bool {
         match order {
             GatewayOrder::Publish(_, listing) if self.deleted.contains(&listing.address.volume) => {
                 false
@@ -63,10 +89,12 @@ impl Directory {
                 true
             }
             GatewayOrder::Withdraw(name, volume) => {
-                if self.volumes.get(&name).is_some_and(|known| known.address.volume == volume) {
+                let is_listed =
+                    self.volumes.get(&name).is_some_and(|it| it.address.volume == volume);
+                if is_listed {
                     self.volumes.remove(&name);
                 }
-                self.deleted.insert(volume)
+                self.deleted.insert(volume) || is_listed
             }
         }
     }

@@ -10,7 +10,9 @@ use twinsite_protocol::witness::PromotionRefused;
 use super::Contact;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
-use super::wire::{self, GatewayOrder, NodeOrder, NodeReport, Notice, WitnessOrder, WitnessReport};
+use super::wire::{
+    self, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, WitnessOrder, WitnessReport,
+};
 use super::{Directory, DiskUse, DivergedStatus};
 
 /// The most notices that a witness queues while the manager is unreachable. It is enough for a few
@@ -161,21 +163,17 @@ struct Gateway {
 impl Role for Gateway {
     const PATH: &str = wire::GATEWAY_PATH;
     type Id = GatewayId;
-    type Body = ();
+    type Body = GatewayReport;
     type Order = GatewayOrder;
 
-    fn collect(&mut self, _whole: bool) -> Option<()> {
-        Some(())
+    fn collect(&mut self, full: bool) -> Option<GatewayReport> {
+        Some(if full { self.directory.volumes.clone().into_iter().collect() } else { Vec::new() })
     }
 
     fn confirm(&mut self) {}
 
     fn apply_orders(&mut self, orders: Vec<GatewayOrder>) {
-        let mut changed = false;
-        for order in orders {
-            changed |= self.directory.apply(order);
-        }
-        if changed {
+        if self.directory.apply_all(orders) {
             (self.publish)(&self.directory);
         }
     }

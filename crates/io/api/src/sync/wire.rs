@@ -21,7 +21,7 @@ use crate::Name;
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/8/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/2/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/7/gateway";
+pub const GATEWAY_PATH: &str = "/sync/8/gateway";
 pub const WITNESS_PATH: &str = "/sync/5/witness";
 
 /// The longest time for which the manager holds a reply.
@@ -102,6 +102,10 @@ pub struct DiskUse {
     /// Whether only the node's reserve is left, so that writes to it fail with `ENOSPC`.
     pub refuses_writes: bool,
 }
+
+/// The body of a gateway's report: its directory if the report is full, and otherwise nothing. The
+/// manager asks for a full one only in order to learn names that its catalog has lost.
+pub type GatewayReport = Vec<(Name, Listing)>;
 
 /// The body of a witness's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -167,17 +167,7 @@ impl Group {
 
     pub(crate) fn add_volume(&mut self, name: Name, shard: ShardIndex, size: u64) -> &mut Volume {
         let spec = VolumeSpec { id: VolumeId(rand::random()), shard, size };
-        self.volumes.push(Volume {
-            name,
-            spec,
-            committed: None,
-            deleted_in: None,
-            unconfirmed: false,
-            hosts: BTreeMap::new(),
-            fence: FencePolicy::default(),
-            fence_pending: false,
-            detaching: BTreeSet::new(),
-        });
+        self.volumes.push(Volume::new(name, spec));
         self.volumes.last_mut().expect("it has just been added")
     }
 
@@ -234,6 +224,20 @@ impl Tombstone {
 }
 
 impl Volume {
+    pub(crate) fn new(name: Name, spec: VolumeSpec) -> Volume {
+        Volume {
+            name,
+            spec,
+            committed: None,
+            deleted_in: None,
+            unconfirmed: false,
+            hosts: BTreeMap::new(),
+            fence: FencePolicy::default(),
+            fence_pending: false,
+            detaching: BTreeSet::new(),
+        }
+    }
+
     /// Marks the record as possibly stale, and drops its pending creation, growth or deletion. The
     /// nodes have either carried that out already or never will.
     pub(crate) fn mark_unconfirmed(&mut self) {

@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
-    diverged, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
+    adoption, diverged, groups, hosts, import, inspect, nodes, recovery, resync, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -73,6 +73,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
         get_with "/catalog" back_up: "Take a backup of the catalog",
         post_with "/catalog" restore: "Bring back what a backup has and the catalog lacks",
+        post_with "/catalog/adopt" adopt: "Take in what the nodes hold and the catalog lacks",
         post_with "/import" import: "Create many volumes, and the groups that they lack",
     }
 }
@@ -276,6 +277,10 @@ async fn back_up(State(manager): State<Manager>) -> Answer<Backup> {
 
 async fn restore(Acting(manager): Acting, file: Bytes) -> Answer<Restored> {
     run_detached(backup::restore(manager, file.into())).await
+}
+
+async fn adopt(Acting(manager): Acting) -> Answer<Restored> {
+    run_detached(adoption::adopt(manager)).await
 }
 
 impl From<JsonRejection> for Error {

@@ -91,6 +91,8 @@ fn status_of(error: &Error) -> StatusCode {
         | BeingDeleted(_)
         | GroupNotEmpty { .. }
         | UnlistedVolumes(_)
+        | NotAdopted { .. }
+        | AdoptionUnderWay
         | Shrink { .. }
         | TooFewNodes { .. }
         | NodeExists { .. }

@@ -17,6 +17,7 @@ use super::resync::CAP_MIN;
 use crate::catalog::{Edit, Group, LastKnown, Node, Record, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::unlisted;
 use crate::state::{REPORT_TTL, State};
 
 const FORMAT: u32 = 2;
@@ -27,8 +28,10 @@ pub(crate) struct Backup {
     records: Vec<Record>,
 }
 
-/// Returns every record except the event history.
+/// Returns every record except the event history. A catalog that is known to be incomplete is
+/// refused, because its backup would replace a better one.
 pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
+    unlisted::require_none(&manager.state())?;
     let mut records = manager.records().await?;
     records.retain(|record| !matches!(record, Record::Event(..)));
     Ok(Backup { twinsite_catalog_format: FORMAT, records })
@@ -48,8 +51,13 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     });
     let Restored { groups, volumes } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
+    await_confirmation(&manager).await;
+    Ok(restored)
+}
 
-    // The volumes of an unavailable group stay unconfirmed, so this wait is short and may time out.
+/// Waits for the nodes to confirm restored records, and for the gateways to hear of them. The
+/// volumes of an unavailable group stay unconfirmed, so this wait is short and may time out.
+pub(super) async fn await_confirmation(manager: &Manager) {
     let all_confirmed = |state: &State| {
         let is_confirmed =
             |it: &Group| !it.is_restored() && it.volumes.iter().all(|it| !it.unconfirmed);
@@ -62,7 +70,6 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
             state.reports.gateways_have(version, state.now).then_some(())
         })
         .await;
-    Ok(restored)
 }
 
 fn parse(file: &[u8]) -> Result<Vec<Record>, Error> {
@@ -152,12 +159,12 @@ fn plan(
                 let volumes = lost_volumes(state, &saved, current)?;
                 restored.volumes += volumes.len();
                 match current {
-                    Some(_) if volumes.is_empty() => {}
-                    // Unconfirmed volumes are not part of the layout, so adding them needs no new
-                    // revision.
+                    // Neither names nor unconfirmed volumes are part of the layout, so this needs no
+                    // new revision.
                     Some(current) => {
-                        let volumes = [current.volumes.clone(), volumes].concat();
-                        edits.push(Group { volumes, ..current.clone() }.into());
+                        let mut group = with_names_of(state, current, &saved);
+                        group.volumes.extend(volumes);
+                        edits.extend((group != *current).then(|| group.into()));
                     }
                     None if state.wanted.find(&saved.name).is_some() => {
                         return Err(Error::NameTaken { kind: "group", name: saved.name });
@@ -196,6 +203,22 @@ fn plan(
         .iter_mut()
         .for_each(|(group, last_known)| *last_known = last_known_states.remove(group));
     Ok((edits, (restored, restored_states)))
+}
+
+/// Returns `current` with the names in `saved`, wherever it was adopted without its own.
+fn with_names_of(state: &State, current: &Group, saved: &Group) -> Group {
+    let mut group = current.clone();
+    if group.name == unlisted::group_name(group.id) && state.wanted.find(&saved.name).is_none() {
+        group.name = saved.name.clone();
+    }
+    for volume in group.volumes.iter_mut().filter(|it| it.name == unlisted::volume_name(it.spec.id))
+    {
+        let saved = saved.volumes.iter().find(|saved| saved.spec.id == volume.spec.id);
+        if let Some(saved) = saved.filter(|saved| state.wanted.volume(&saved.name).is_err()) {
+            volume.name = saved.name.clone();
+        }
+    }
+    group
 }
 
 fn lost_volumes(

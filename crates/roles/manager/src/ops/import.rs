@@ -14,7 +14,7 @@ use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
-use crate::rules::revisions;
+use crate::rules::{revisions, unlisted};
 use crate::state::State;
 
 pub(crate) async fn import(manager: Manager, request: Import) -> Result<Imported, Error> {
@@ -50,6 +50,7 @@ struct ImportGroups {
 }
 
 fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Error> {
+    unlisted::require_none(state)?;
     let mut groups = BTreeMap::new();
     let mut listed = HashSet::new();
     for row in rows {
@@ -76,6 +77,7 @@ fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Erro
 }
 
 fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
+    unlisted::require_none(state)?;
     let mut groups: HashMap<GroupId, Group> = HashMap::new();
     for row in rows {
         // Another command may have taken the name while the groups were being created.

@@ -20,6 +20,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::fences;
 use crate::rules::health::{self, GroupHealth};
+use crate::rules::unlisted::{self, UnlistedGroup};
 use crate::state::{Measured, REPORT_TTL, State};
 
 /// Enough time for a running process to reconnect to a manager that has just started.
@@ -38,7 +39,8 @@ pub(crate) async fn await_first_reports(manager: &Manager) {
 }
 
 pub(crate) fn status(state: &State) -> Status {
-    let groups = state.wanted.groups().map(|group| health::view(state, group)).collect();
+    let listed = state.wanted.groups().map(|group| health::view(state, group));
+    let groups = listed.chain(unlisted::groups(state).iter().map(|it| it.view(state))).collect();
     let is_full = |node| {
         state.reports.hears(node, state.now)
             && state.reports.disk(node).is_some_and(|disk| disk.refuses_writes)
@@ -112,7 +114,10 @@ pub(crate) fn metrics(state: &State) -> Vec<MetricsView> {
 }
 
 pub(crate) fn group(state: &State, name: &Name) -> Result<GroupView, Error> {
-    Ok(health::view(state, state.wanted.group(name)?))
+    state.wanted.group(name).map(|group| health::view(state, group)).or_else(|error| {
+        let unlisted = unlisted::groups(state).into_iter().find(|it| it.group.name == *name);
+        unlisted.map(|it| it.view(state)).ok_or(error)
+    })
 }
 
 pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
@@ -165,20 +170,28 @@ pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<
     let is_fully_in_sync = |state: &State, group: &Group| {
         GroupHealth::gathered_after(state, group, after).is_fully_in_sync()
     };
-    let all_in_sync =
-        |state: &State| state.wanted.groups().all(|it| is_fully_in_sync(state, it)).then_some(());
+    let all_in_sync = |state: &State| {
+        let is_in_sync = |it: &UnlistedGroup| it.health(state, after).is_fully_in_sync();
+        (state.wanted.groups().all(|it| is_fully_in_sync(state, it))
+            && unlisted::groups(state).iter().all(is_in_sync))
+        .then_some(())
+    };
     // Even with a short timeout, give the nodes time to report once after the lease.
     if manager.wait_until(timeout.max(lease + REPORT_TTL), all_in_sync).await.is_some() {
         return Ok(());
     }
     let state = manager.state();
-    let mut behind = state.wanted.groups().filter(|group| !is_fully_in_sync(&state, group));
-    let Some(group) = behind.next() else { return Ok(()) };
+    let unlisted = unlisted::groups(&state);
+    let listed =
+        state.wanted.groups().map(|it| (it, GroupHealth::gathered_after(&state, it, after)));
+    let all = listed.chain(unlisted.iter().map(|it| (&it.group, it.health(&state, after))));
+    let mut behind = all.filter(|(_, health)| !health.is_fully_in_sync());
+    let Some((group, health)) = behind.next() else { return Ok(()) };
     Err(Error::NotInSync {
         count: 1 + behind.count(),
-        total: state.wanted.groups().len(),
+        total: state.wanted.groups().len() + unlisted.len(),
         group: group.name.clone(),
-        reason: GroupHealth::gathered_after(&state, group, after).reason(),
+        reason: health.reason(),
     })
 }
 

@@ -1,5 +1,6 @@
 //! The operator's commands, and the background task that moves copies.
 
+pub(crate) mod adoption;
 pub(crate) mod backup;
 pub(crate) mod diverged;
 pub(crate) mod group_creation;

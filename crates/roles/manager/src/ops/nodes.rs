@@ -12,7 +12,7 @@ use crate::catalog::{Edit, Node, Record};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::relocation;
+use crate::rules::{relocation, unlisted};
 use crate::state::{REPORT_TTL, State};
 
 /// The copies that one node holds, summed over all groups.
@@ -52,7 +52,8 @@ pub(crate) fn list(state: &State) -> Nodes {
 
 fn holdings(state: &State) -> HashMap<NodeId, Holding> {
     let mut holdings = HashMap::<_, Holding>::new();
-    for group in state.wanted.groups() {
+    let unlisted = unlisted::groups(state);
+    for group in state.wanted.groups().chain(unlisted.iter().map(|it| &it.group)) {
         for placement in &group.placements {
             let volumes =
                 group.volumes.iter().filter(|volume| volume.spec.shard == placement.shard);
@@ -110,6 +111,10 @@ pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Err
 pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> {
     change(&manager, format!("{name} is being drained"), move |state| {
         let node = find(state, &name)?;
+        // Only the copies of a listed group can be moved.
+        if let Some(it) = unlisted::groups(state).into_iter().find(|it| it.group.wants(node.id)) {
+            return Err(Error::UnlistedVolumes(it.group.name));
+        }
         let others = state.fleet.in_service(node.site).filter(|other| other.id != node.id);
         let others = others.filter(|other| !state.failure_detector.is_lost(other.id)).count();
         for group in state.wanted.groups().filter(|group| group.wants(node.id)) {
@@ -169,7 +174,8 @@ fn require_empty(state: &State, id: NodeId, node: Name) -> Result<(), Error> {
     let keeps = |group: &&_| {
         state.reports.diverged(group).any(|(at, kept)| at == id && !kept.sets.is_empty())
     };
-    match state.wanted.groups().find(keeps) {
+    let unlisted = unlisted::groups(state);
+    match state.wanted.groups().chain(unlisted.iter().map(|it| &it.group)).find(keeps) {
         Some(group) => Err(Error::NodeKeepsDiverged { node, group: group.name.clone() }),
         None => Ok(()),
     }

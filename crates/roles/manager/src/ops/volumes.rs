@@ -10,7 +10,7 @@ use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
-use crate::rules::revisions;
+use crate::rules::{revisions, unlisted};
 use crate::state::State;
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
@@ -18,11 +18,13 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
     let (volume, owner) = (name.clone(), group.clone());
     let plan = move |state: &State| {
         check_new(state, &volume, size_bytes)?;
+        unlisted::require_none(state)?;
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
         group.add_volume(volume.clone(), lightest_shard(&group), size_bytes).set_access(access);
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;
+    unlisted::require_none(&manager.state())?;
     let _fast_reports = manager.request_fast_reports();
     growth::add_shards_for(&manager, vec![(group, VolumeTotals::default().with(size_bytes))])
         .await?;

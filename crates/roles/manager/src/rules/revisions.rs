@@ -9,6 +9,7 @@
 //!   its volumes become unconfirmed until a serving copy lists them.
 
 use twinsite_api::admin::ResumeMode;
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::layout::{LayoutSettings, Resume};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -74,7 +75,15 @@ pub(super) fn raised(group: &Group) -> Group {
 /// Rebuilds the record from a node's layout, if that is newer than the catalog's. The record takes
 /// exactly that revision, so that a still newer layout is recognised when another node reports it.
 pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
-    let copy = newer_layout(state, group)?;
+    with_layout_of(group, newer_layout(state, group)?, state.config(group.id)?)
+}
+
+/// Returns the record with the revision and settings of `copy`'s layout, unless those are invalid.
+pub(super) fn with_layout_of(
+    group: &Group,
+    copy: &ReplicaStatus,
+    config: &Config,
+) -> Option<Group> {
     let LayoutSettings {
         prefer,
         when_stale,
@@ -105,7 +114,6 @@ pub(super) fn refreshed(state: &State, group: &Group) -> Option<Group> {
     };
     let first_shard = group.placements.iter().filter(|placement| placement.shard == ShardIndex(0));
     group.options.copies_per_site = u8::try_from(first_shard.count() / 2).ok()?;
-    let config = state.config(group.id)?;
     let in_force =
         group.placements.iter().map(|placement| placement.shard).filter(|it| config.has_shard(*it));
     let last_shard = in_force.max()?;

@@ -39,3 +39,17 @@ pub(crate) fn held_nowhere(group: &Name) -> String {
          `twinsite group delete {group}` takes it out of the catalog"
     )
 }
+
+const RECOVER_CATALOG: &str = "restore the newest backup with `twinsite catalog restore FILE`, and \
+    take in whatever it lacks with `twinsite catalog adopt`";
+
+pub(crate) fn unlisted_group() -> String {
+    format!(
+        "the catalog does not list this group, so it cannot be changed, promoted or rebuilt on \
+         other nodes; {RECOVER_CATALOG}"
+    )
+}
+
+pub(crate) fn unlisted_volumes(count: usize) -> String {
+    format!("its nodes hold {count} volume(s) that the catalog does not list; {RECOVER_CATALOG}")
+}

@@ -5,7 +5,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_api::admin::{CatalogState, Event, EventKind};
 use twinsite_api::sync::wire::{
-    Call, Cursor, GatewayOrder, NodeOrder, NodeReport, Notice, RunId, WitnessOrder, WitnessReport,
+    Call, Cursor, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, RunId, WitnessOrder,
+    WitnessReport,
 };
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
@@ -106,12 +107,12 @@ impl Role for Nodes {
 
 impl Role for Gateways {
     type Id = GatewayId;
-    type Body = ();
+    type Body = GatewayReport;
     type Order = GatewayOrder;
     const PEER: fn(GatewayId) -> Peer = Peer::Gateway;
     const HAS_STATUS: bool = false;
 
-    fn hear(state: &mut State, call: Call<GatewayId, ()>) -> Result<CallOutcome, Error> {
+    fn hear(state: &mut State, call: Call<GatewayId, GatewayReport>) -> Result<CallOutcome, Error> {
         let last_call =
             GatewayCall { at: state.now, directory_version: state.version_of(call.applied) };
         state.reports.gateways.insert(call.id, last_call);
@@ -121,7 +122,13 @@ impl Role for Gateways {
         if state.catalog == CatalogState::Down && state.version_of(call.applied) == 0 {
             return Err(Error::CatalogDown);
         }
-        Ok(CallOutcome::nothing(false))
+        let Some(directories) = &mut state.directories else {
+            return Ok(CallOutcome::nothing(false));
+        };
+        if let Some(report) = call.report.filter(|report| report.full) {
+            directories.hear(call.id, report.body);
+        }
+        Ok(CallOutcome::nothing(!directories.has_answered(call.id)))
     }
 
     fn orders(state: &State, _: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {

@@ -1,5 +1,6 @@
 //! The manager's in-memory state. Nothing in this module does I/O.
 
+mod directories;
 mod exchange;
 mod failure_detector;
 mod feed;
@@ -19,6 +20,7 @@ mod wanted;
 
 use std::time::Duration;
 
+pub(crate) use directories::Directories;
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses};
 pub(crate) use fleet::Fleet;
 pub(crate) use meter::RateMeter;
@@ -66,6 +68,8 @@ pub(crate) struct State {
     pub metrics: metrics::Measurements,
     /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
+    /// Set while `twinsite catalog adopt` asks the gateways for the names of unlisted volumes.
+    pub directories: Option<Directories>,
 }
 
 impl State {
@@ -88,6 +92,7 @@ impl State {
             reconfig_debounce: Default::default(),
             metrics: Default::default(),
             rebalancing: false,
+            directories: None,
         };
         for record in records {
             match record {
@@ -209,22 +214,10 @@ impl State {
     /// Merges the latest reports into the group's last known state.
     fn update_last_known(&mut self, id: GroupId) {
         let Some(group) = self.wanted.get(id) else { return };
-        let of_copies = self.reports.all_copies(id).filter_map(|(_, copy)| copy.config.as_ref());
-        let of_witnesses =
-            self.reports.witness_statuses(id).map(|witness_status| &witness_status.status.config);
-        let Some(newest) = of_copies.chain(of_witnesses).max_by_key(|config| config.id) else {
-            return;
-        };
+        let Some(newest) = self.reports.newest_config(id) else { return };
         let last_known = self.last_known_states.entry(id).or_insert_with(|| LastKnown::new(newest));
         last_known.see_config(newest);
-        let counts =
-            Site::BOTH.map(|site| counted_by_copies(&self.reports, group, last_known, site));
-        last_known.see_counts_by_site(counts);
-        for witness_status in self.reports.witness_statuses(id) {
-            if last_known.is_exposure_of(&witness_status.status.config) {
-                last_known.see_counts(witness_status.status.at_risk);
-            }
-        }
+        self.reports.count_writes_at_risk(group, last_known);
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));
         let serving: Vec<_> =
             copies.filter(|it| it.status.state == ReplicaState::Serving).collect();
@@ -245,6 +238,19 @@ fn is_usable(group: &Group) -> bool {
         tracing::error!("the catalog's record of group {} is ignored: {invalid}", group.name);
     };
     group.check().inspect_err(log_error).is_ok()
+}
+
+impl Reports {
+    /// Raises the counts of writes at risk to those that the group's copies and witnesses report.
+    pub(crate) fn count_writes_at_risk(&self, group: &Group, last_known: &mut LastKnown) {
+        let counts = Site::BOTH.map(|site| counted_by_copies(self, group, last_known, site));
+        last_known.see_counts_by_site(counts);
+        for witness_status in self.witness_statuses(group.id) {
+            if last_known.is_exposure_of(&witness_status.status.config) {
+                last_known.see_counts(witness_status.status.at_risk);
+            }
+        }
+    }
 }
 
 /// Counts the writes at risk at `site`. Copies of one shard count the same writes, so this takes

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use twinsite_api::sync::wire::{Changes, RunId};
 use twinsite_api::sync::{DiskUse, DivergedStatus, Removals};
 use twinsite_identity::Identity;
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 use twinsite_protocol::util::tables::{Map, SmallVec};
@@ -49,6 +50,24 @@ impl Reports {
     /// Whether the node's latest report is fresh.
     pub(crate) fn hears(&self, node: NodeId, now: Moment) -> bool {
         self.nodes.get(&node).is_some_and(|report_cache| report_cache.is_fresh(now))
+    }
+
+    /// Whether the node has reported what it holds, at any time since this manager started.
+    pub(crate) fn has_heard(&self, node: NodeId) -> bool {
+        self.applied.contains_key(&node)
+    }
+
+    /// The groups that any node or witness has reported. A group may come more than once.
+    pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> {
+        let of_witnesses = self.witnesses.values().flat_map(|it| it.groups.keys());
+        self.reporters.keys().chain(of_witnesses).copied()
+    }
+
+    /// The group's newest configuration in the latest reports of the nodes and witnesses.
+    pub(crate) fn newest_config(&self, group: GroupId) -> Option<&Config> {
+        let of_copies = self.all_copies(group).filter_map(|(_, copy)| copy.config.as_ref());
+        let of_witnesses = self.witness_statuses(group).map(|it| &it.status.config);
+        of_copies.chain(of_witnesses).max_by_key(|config| config.id)
     }
 
     /// The site in the certificate of a node that is calling, whether or not its calls are accepted.

@@ -30,6 +30,10 @@ impl Wanted {
         self.abandoned.values()
     }
 
+    pub(crate) fn is_abandoned(&self, id: GroupId) -> bool {
+        self.abandoned.contains_key(&id)
+    }
+
     pub(crate) fn get(&self, id: GroupId) -> Option<&Group> {
         self.groups.get(&id)
     }

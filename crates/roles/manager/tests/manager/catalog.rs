@@ -57,9 +57,10 @@ fn an_empty_catalog_deletes_nothing() {
     lab.manager = None;
     std::fs::remove_dir_all(&lab.settings.dir).unwrap();
     lab.restart_manager(COMMAND_TIMEOUT);
-    assert_eq!(lab.client.status().unwrap().groups, []);
+    assert_eq!(lab.client.volumes(None).unwrap(), []);
 
     lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.client.adopt_unlisted().unwrap();
     lab.create_volume("w", MIB).unwrap();
     assert_eq!(lab.world().copies(), 4);
     assert_eq!(lab.world().export("v"), Some(MIB));
@@ -78,10 +79,11 @@ fn an_old_catalog_deletes_nothing_and_outranks_the_nodes() {
     }
     restore(&mut lab, &backup);
 
-    lab.create_volume("w", MIB).unwrap();
+    lab.client
+        .set_group(&name("g"), SetGroup { priority: Some(1), ..SetGroup::default() })
+        .unwrap();
     assert_eq!(["v", "later"].map(|name| lab.world().export(name)), [Some(2 * MIB), Some(MIB)]);
     lab.client.delete_volume(&name("v")).unwrap();
-    lab.client.delete_volume(&name("w")).unwrap();
     assert_refused(lab.client.delete_group(&name("g")), "catalog is out of date");
     assert_eq!(lab.world().only_group().volumes.len(), 1);
 }
@@ -94,6 +96,9 @@ fn an_old_catalog_does_not_give_a_name_back_to_a_deleted_volume() {
     lab.create_volume("v", 2 * MIB).unwrap();
     restore(&mut lab, &backup);
 
+    eventually(0, || lab.client.volumes(None).unwrap().len());
+    assert_eq!(lab.world().export("v"), Some(2 * MIB));
+    lab.client.adopt_unlisted().unwrap();
     lab.create_volume("w", MIB).unwrap();
     eventually(Some(MIB), || lab.world().export("w"));
     assert_eq!(lab.world().export("v"), Some(2 * MIB));
@@ -313,7 +318,8 @@ fn a_backup_is_checked_before_anything_is_restored() {
         json!({"id": group_in(&mut edited)["id"], "placements": [], "deleted_volumes": []});
     edited["records"] = json!([{ "tombstone": tombstone }]);
     assert_refused(import(&lab, &edited), "which is in use");
-    assert_eq!(lab.client.status().unwrap().groups, []);
+    assert_refused(lab.client.group(&name("g")), "there is no group");
+    assert_eq!(lab.client.volumes(None).unwrap(), []);
 }
 
 #[test]

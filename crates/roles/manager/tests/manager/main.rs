@@ -7,4 +7,5 @@ mod failures;
 mod fences;
 mod provisioning;
 mod resync;
+mod unlisted;
 mod world;

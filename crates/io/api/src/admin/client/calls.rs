@@ -187,6 +187,11 @@ impl Client {
         self.call(Method::POST, "catalog", backup, Some(CHANGE_TIMEOUT))
     }
 
+    /// Adds to the catalog the groups and volumes that the nodes hold and that it does not list.
+    pub fn adopt_unlisted(&self) -> Result<Restored, Error> {
+        self.post("catalog/adopt", &(), Some(CHANGE_TIMEOUT))
+    }
+
     /// Returns the console's overview as the JSON that the manager sent.
     pub fn overview(&self, query: &str) -> Result<Vec<u8>, Error> {
         self.exchange_at(Method::GET, &format!("{OVERVIEW_PATH}?{query}"), (), Some(READ_TIMEOUT))

@@ -20,7 +20,7 @@ use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaState, ReplicaStatus, Wait};
 
-use super::{diverged, fences, warnings};
+use super::{diverged, fences, unlisted, warnings};
 use crate::catalog::{Finding, Group, LastKnown};
 use crate::clock;
 use crate::state::{Fleet, Moment, RateMeter, State};
@@ -47,6 +47,10 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
     let mut view = GroupHealth::of(state, group).view();
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
+    }
+    match unlisted::volumes(state, group).len() {
+        0 => {}
+        count => view.warnings.push(warnings::unlisted_volumes(count)),
     }
     view
 }
@@ -96,6 +100,11 @@ impl<'a> GroupHealth<'a> {
             just_served: state.reconfig_debounce.just_served(group.id, state.now),
             now: state.now,
         }
+    }
+
+    /// Supplies the last known state of a group that the catalog does not list.
+    pub(super) fn with_last_known(self, last_known: &'a LastKnown) -> Self {
+        GroupHealth { last_known: Some(last_known), ..self }
     }
 
     pub(crate) fn view(&self) -> GroupView {

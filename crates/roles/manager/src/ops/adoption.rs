@@ -1,0 +1,107 @@
+//! Brings back into the catalog what the nodes hold and no backup lists.
+//!
+//! The nodes supply the groups and volumes, and the gateways the volumes' names and attachments.
+//! The records then enter the catalog as restored ones do, so they order nothing until the nodes
+//! have confirmed them.
+
+use std::collections::HashMap;
+
+use twinsite_api::Name;
+use twinsite_api::admin::Restored;
+use twinsite_protocol::types::ids::{GroupId, ShardIndex};
+
+use super::{backup, record};
+use crate::catalog::{Edit, Group, Volume};
+use crate::error::Error;
+use crate::manager::Manager;
+use crate::rules::unlisted;
+use crate::state::{Directories, State};
+
+pub(crate) async fn adopt(manager: Manager) -> Result<Restored, Error> {
+    let _fast_reports = manager.request_fast_reports();
+    let directories = ask_gateways(&manager).await?;
+    let (adopted, groups) = manager.edit(move |state| Ok(plan(state, &directories))).await?;
+    manager.update(|state| groups.into_iter().for_each(|id| state.restore_last_known(id, None)));
+    let Restored { groups, volumes } = adopted;
+    record(&manager, None, format!("adopted {groups} group(s) and {volumes} volume(s)"));
+    backup::await_confirmation(&manager).await;
+    match unlisted::require_none(&manager.state()) {
+        Err(Error::UnlistedVolumes(group)) => Err(Error::NotAdopted { groups, volumes, group }),
+        _ => Ok(adopted),
+    }
+}
+
+/// Asks every gateway in reach what it knows of the unlisted volumes.
+async fn ask_gateways(manager: &Manager) -> Result<Directories, Error> {
+    {
+        let mut state = manager.state();
+        if state.directories.is_some() {
+            return Err(Error::AdoptionUnderWay);
+        }
+        let volumes = unlisted_records(&state).into_iter().flat_map(|(_, volumes)| volumes);
+        state.directories = Some(Directories::about(volumes.map(|volume| volume.spec.id)));
+    }
+    let all_answered = |state: &State| {
+        let (directories, mut gateways) =
+            (state.directories.as_ref()?, state.reports.gateways(state.now));
+        gateways.all(|(gateway, _)| directories.has_answered(gateway)).then_some(())
+    };
+    manager.wait_until(manager.command_timeout() / 2, all_answered).await;
+    Ok(manager.state().directories.take().expect("only this command takes the answers"))
+}
+
+/// Each group that is unlisted or has unlisted volumes, without those volumes and beside them.
+fn unlisted_records(state: &State) -> Vec<(Group, Vec<Volume>)> {
+    let of_listed = state.wanted.groups().filter_map(|group| {
+        let volumes = unlisted::volumes(state, group);
+        (!volumes.is_empty()).then(|| (group.clone(), volumes))
+    });
+    let of_unlisted = unlisted::groups(state).into_iter().map(|mut it| {
+        let volumes = std::mem::take(&mut it.group.volumes);
+        (it.group.into_restored(), volumes)
+    });
+    of_listed.chain(of_unlisted).collect()
+}
+
+fn plan(state: &State, directories: &Directories) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
+    let records = unlisted_records(state);
+    let name_of = |volume: &Volume| directories.name(volume.spec.id, &volume.name);
+    let mut claims = HashMap::<&Name, usize>::new();
+    for name in records.iter().flat_map(|(_, volumes)| volumes).filter_map(name_of) {
+        *claims.entry(name).or_default() += 1;
+    }
+    let is_free = |name: &&Name| claims[name] == 1 && state.wanted.volume(name).is_err();
+
+    let (mut edits, mut adopted, mut new_groups) = (Vec::new(), Restored::default(), Vec::new());
+    for (mut group, volumes) in records {
+        let count = volumes.len();
+        for mut volume in volumes {
+            volume.name = name_of(&volume).filter(is_free).cloned().unwrap_or(volume.name);
+            volume.hosts = directories.hosts(volume.spec.id);
+            volume.spec.shard = volume.spec.shard.min(ShardIndex(group.options.shards - 1));
+            volume.mark_unconfirmed();
+            merge_reported_fences(state, group.id, &mut volume);
+            group.volumes.push(volume);
+        }
+        let is_new = state.wanted.get(group.id).is_none();
+        let added = &group.volumes[group.volumes.len() - count..];
+        let has_taken_name = is_new && state.wanted.find(&group.name).is_some()
+            || added.iter().any(|volume| state.wanted.volume(&volume.name).is_ok());
+        if group.check().is_ok() && !has_taken_name {
+            new_groups.extend(is_new.then_some(group.id));
+            adopted.groups += usize::from(is_new);
+            adopted.volumes += count;
+            edits.push(group.into());
+        }
+    }
+    (edits, (adopted, new_groups))
+}
+
+/// Drops the attachments that the nodes know to be revoked, which a gateway may have missed.
+fn merge_reported_fences(state: &State, group: GroupId, volume: &mut Volume) {
+    let fences = state.reports.all_copies(group).flat_map(|(_, copy)| &copy.fences);
+    for (_, status) in fences.filter(|(id, _)| *id == volume.spec.id) {
+        volume.fence.revoked.merge(&status.policy.revoked);
+    }
+    volume.hosts.retain(|_, epoch| !volume.fence.revoked.contains(*epoch));
+}
