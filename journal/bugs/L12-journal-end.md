@@ -5,7 +5,7 @@ write flipped, or its journal alone went back by ten writes. It then served olde
 
 **Cause.** The only evidence that a batch had been durable lay directly after it in the same file, and a write was acknowledged before that evidence existed.
 
-**Fix.** The file `journal.end` names the last durable record, under a checksum that depends on the incarnation's salt. It is written after each batch is durable and before the node is told, and it is synced
+**Fix.** The file `last-durable` names the last durable record, under a checksum that depends on the incarnation's salt. It is written after each batch is durable and before the node is told, and it is synced
 when the journal is sealed. Recovery reports damage if replay ends before that record. A torn write raises no false alarm, because the file is never ahead of the journal. If the file is itself lost or damaged, it is ignored.
 
 **Test.** `file_faults::one_zeroed_range_over_the_end_of_a_sealed_journal_is_damage` and `the_loss_of_the_last_batch_after_a_kill_is_damage_even_without_a_seal`.

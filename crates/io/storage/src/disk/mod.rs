@@ -113,7 +113,7 @@ impl fmt::Display for FileId {
             FileId::MarkerDraft => f.write_str("FORMAT.draft"),
             FileId::Ring => f.write_str("journal"),
             FileId::Spill => f.write_str("journal.spill"),
-            FileId::JournalEnd => f.write_str("journal.end"),
+            FileId::JournalEnd => f.write_str("last-durable"),
             FileId::Data(number) => write!(f, "data.{number}"),
             FileId::Index(number) => write!(f, "index.{number}"),
             FileId::Checkpoint(copy) => write!(f, "checkpoint.{copy}"),
