@@ -13,6 +13,8 @@ pub enum ConnectionError {
     OptionMagic(u64),
     #[error("an option of {0} bytes is too long")]
     OptionTooLong(u32),
+    #[error("the client sent too many options that name no volume")]
+    TooManyOptions,
     #[error("no volume is called {0:?}, or it is not attached to this host")]
     UnknownExport(String),
     #[error("{0}")]

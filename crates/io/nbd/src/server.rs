@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use twinsite_handshakes::{Evicted, Handshakes, Slot};
 
 use crate::client_socket::{ClientSocket, PriorConnection};
-use crate::handshake::{Ending, Handshake, Security, Session, within};
+use crate::handshake::{Ending, Handshake, Pace, Security, Session, within};
 use crate::socket::Accepted;
 use crate::transmission::{Client, ReadAheadBudget, SlowClientBuffer};
 use crate::{Backend, ConnectionError, ConnectionId, Listener, PAYLOAD_MAX, Tls, transmission};
@@ -67,8 +67,9 @@ where
 {
     let (slow_buffer, read_ahead_budget) =
         (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
-    let sockets = RefCell::default();
-    let server = Rc::new(Server { backend, tls, limits, slow_buffer, read_ahead_budget, sockets });
+    let (sockets, pace) = Default::default();
+    let server =
+        Rc::new(Server { backend, tls, limits, slow_buffer, read_ahead_budget, sockets, pace });
     let (slots, mut connections) = (Handshakes::default(), JoinSet::new());
     let mut id = ConnectionId(0);
     loop {
@@ -97,6 +98,7 @@ struct Server<B> {
     limits: Limits,
     slow_buffer: Rc<SlowClientBuffer>,
     read_ahead_budget: ReadAheadBudget,
+    pace: Pace,
     /// The connections that have chosen an export, by its name.
     sockets: RefCell<HashMap<String, Vec<Weak<ClientSocket>>>>,
 }
@@ -132,7 +134,8 @@ impl<B: Backend> Server<B> {
         };
         let handshake = Handshake::begin(&mut reader, &mut writer, timeout).await?;
         slot.mark_started();
-        match handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await? {
+        let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.backend, security);
+        match self.pace.run(negotiation).await? {
             Ending::Leave => Ok(()),
             Ending::StartTls => self.run_phases_in_tls(handshake, reader, socket, id, slot).await,
             Ending::Transmit(session) => {
@@ -152,13 +155,12 @@ impl<B: Backend> Server<B> {
     ) -> Result<(), ConnectionError> {
         let tls = self.tls.as_ref().expect("TLS starts only where it is offered");
         let timeout = self.limits.handshake_timeout;
-        let (stream, host) =
-            within(timeout, tls.accept(tokio::io::join(reader, &**socket))).await?;
+        let accepting = within(timeout, tls.accept(tokio::io::join(reader, &**socket)));
+        let (stream, host) = self.pace.run(accepting).await?;
         let (mut reader, mut writer) = tokio::io::split(stream);
         let security = Security::Started { host: host.as_deref() };
-        let ending =
-            handshake.negotiate(&mut reader, &mut writer, &*self.backend, security).await?;
-        if let Ending::Transmit(session) = ending {
+        let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.backend, security);
+        if let Ending::Transmit(session) = self.pace.run(negotiation).await? {
             slot.release();
             self.transmit(session, reader, &mut writer, socket, id).await?;
         }

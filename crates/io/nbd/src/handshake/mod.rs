@@ -2,6 +2,7 @@
 
 mod negotiation;
 mod options;
+mod pace;
 
 use std::time::Duration;
 
@@ -9,12 +10,13 @@ use bytes::BufMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use self::negotiation::Negotiation;
+pub(crate) use self::pace::Pace;
 use crate::wire::{handshake_flag, magic};
 use crate::{Backend, ConnectionError};
 
-/// The longest option that is accepted, in bytes. Valid options are far shorter, because a name is
-/// at most 4 KiB.
-const OPTION_MAX: u32 = 64 << 10;
+/// The longest option that is accepted, in bytes. Valid options are shorter, because a name is at
+/// most 4 KiB.
+const OPTION_MAX: u32 = 8 << 10;
 
 /// The export that the client chose, and the features that it negotiated.
 pub(crate) struct Session<V> {
@@ -91,6 +93,8 @@ impl Handshake {
             if let Some(ending) = within(self.timeout, exchange).await? {
                 return Ok(ending);
             }
+            // Each option is a step of its own, however many have arrived. See `pace.rs`.
+            tokio::task::yield_now().await;
         }
     }
 }

@@ -10,6 +10,10 @@ use crate::{BLOCK_MIN, BLOCK_PREFERRED, Backend, ConnectionError, Export, PAYLOA
 /// The reserved bytes that the oldest clients expect after `EXPORT_NAME`.
 const PADDING: usize = 124;
 
+/// The most options in one negotiation that name no export which the client may use. The others are
+/// not counted, because a client that lists the exports goes on to ask about each.
+const IDLE_OPTIONS_MAX: u32 = 32;
+
 pub(super) struct Negotiation<'a, B> {
     backend: &'a B,
     padded: bool,
@@ -17,11 +21,19 @@ pub(super) struct Negotiation<'a, B> {
     structured: bool,
     /// The export for which the client selected block status.
     block_status_of: Option<String>,
+    idle_options: u32,
 }
 
 impl<'a, B: Backend> Negotiation<'a, B> {
     pub(super) fn new(backend: &'a B, padded: bool, security: Security<'a>) -> Self {
-        Negotiation { backend, padded, security, structured: false, block_status_of: None }
+        Negotiation {
+            backend,
+            padded,
+            security,
+            structured: false,
+            block_status_of: None,
+            idle_options: 0,
+        }
     }
 
     /// Handles one option. Returns the bytes to send and, if the option ends the negotiation, how.
@@ -30,7 +42,10 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         code: u32,
         data: &[u8],
     ) -> Result<(Vec<u8>, Option<Ending<B::Volume>>), ConnectionError> {
-        let mut out = Replies { code, bytes: Vec::new() };
+        if self.idle_options == IDLE_OPTIONS_MAX {
+            return Err(ConnectionError::TooManyOptions);
+        }
+        let mut out = Replies { code, bytes: Vec::new(), found_export: false };
         let mut ending = None;
         if code == option::SET_META_CONTEXT {
             // Even a selection that fails replaces the last one.
@@ -77,6 +92,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             None if code == option::EXPORT_NAME => return Err(unknown_export(data)),
             None => out.error(option_reply::INVALID, "the option is malformed"),
         }
+        self.idle_options += u32::from(!out.found_export);
         Ok((out.bytes, ending))
     }
 
@@ -163,6 +179,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     /// Finds an export, or adds an error reply to `out`.
     async fn find(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
         let export = self.backend.find(name, self.security.host()).await;
+        out.found_export = export.is_some();
         if export.is_none() {
             let message = match name {
                 "" => "there is no default export: give the name of a volume".to_owned(),
@@ -196,6 +213,7 @@ fn unknown_export(name: &[u8]) -> ConnectionError {
 struct Replies {
     code: u32,
     bytes: Vec<u8>,
+    found_export: bool,
 }
 
 impl Replies {

@@ -6,4 +6,5 @@ mod handshake;
 mod hangups;
 mod overdue;
 mod requests;
+mod strangers;
 mod streams;

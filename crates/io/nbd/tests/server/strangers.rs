@@ -1,0 +1,81 @@
+//! What callers that open no export can cost the others.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{LocalSet, spawn_local};
+use twinsite_nbd::wire::{option, option_reply};
+use twinsite_nbd::{
+    Backend, Command, ConnectionError, ConnectionId, Export, Limits, Listener, Reply, RequestInfo,
+    serve,
+};
+
+use crate::client::*;
+
+#[test]
+fn only_options_that_name_an_export_may_be_repeated_without_end() {
+    run(async {
+        let mut client = Client::new(memory()).greet(3).await;
+        for _ in 0..100 {
+            let verdict = client.verdict(option::INFO, &info_request("disk")).await;
+            assert_eq!(verdict, option_reply::ACK);
+        }
+        client.put(&encode_option(option::LIST, &[]).repeat(100)).await;
+        assert!(matches!(client.ending().await, Err(ConnectionError::TooManyOptions)));
+    });
+}
+
+/// A backend with no exports, which takes a millisecond to find that out.
+#[derive(Default)]
+struct SlowToList {
+    lists: Cell<usize>,
+}
+
+impl Backend for SlowToList {
+    type Volume = ();
+    type Permit = ();
+
+    fn list(&self, _: Option<&str>) -> Vec<String> {
+        std::thread::sleep(Duration::from_millis(1));
+        self.lists.update(|lists| lists + 1);
+        Vec::new()
+    }
+
+    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
+        None
+    }
+
+    async fn permit(&self, (): &(), _: RequestInfo) {}
+
+    fn submit(&self, (): &(), _: Command, _: Reply, (): ()) {}
+
+    fn abandon(&self, _: ConnectionId) {}
+}
+
+#[tokio::test]
+async fn other_work_runs_between_the_steps_of_many_handshakes() {
+    const CALLERS: usize = 50;
+    const LISTS: usize = 4;
+    let test = async {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, backend) = (listener.local_addr().unwrap(), Rc::new(SlowToList::default()));
+        let mut callers = Vec::new();
+        for _ in 0..CALLERS {
+            let mut caller = TcpStream::connect(address).await.unwrap();
+            let options = encode_option(option::LIST, &[]).repeat(LISTS);
+            caller.write_all(&[&[0, 0, 0, 3], &options[..]].concat()).await.unwrap();
+            callers.push(caller);
+        }
+        spawn_local(serve(Listener::Tcp(listener), None, backend.clone(), Limits::default()));
+        while backend.lists.get() < CALLERS * LISTS {
+            let before = backend.lists.get();
+            tokio::task::yield_now().await;
+            let steps = backend.lists.get() - before;
+            assert!(steps <= 2, "{steps} slow steps were taken in a row");
+        }
+    };
+    LocalSet::new().run_until(test).await;
+}
