@@ -14,8 +14,8 @@ use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
-use twinsite_protocol::types::ids::{Lsn, NodeId, VolumeId};
-use twinsite_protocol::types::store::Change;
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, VolumeId};
+use twinsite_protocol::types::store::{Change, ImageId};
 use twinsite_storage::{FileDisk, Fold, Geometry, Journal, Recovered, recover_as};
 
 const GEOMETRY: Geometry = Geometry::PRODUCTION;
@@ -31,7 +31,10 @@ impl Fold for Writes {
     }
 
     fn apply(&mut self, (zone, data): &(u64, Bytes), changes: &mut Vec<Change>) {
-        changes.push(Change::Write { volume: VolumeId(1), piece: piece(*zone, data) });
+        changes.push(Change::Write {
+            volume: ImageId { group: GroupId(0), volume: VolumeId(1) },
+            piece: piece(*zone, data),
+        });
     }
 }
 

@@ -34,6 +34,7 @@ use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
 };
 use crate::types::layout::Placement;
+use crate::types::store::ImageId;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
@@ -55,6 +56,12 @@ pub struct VolumeAddress {
     pub group: GroupId,
     pub shard: ShardIndex,
     pub volume: VolumeId,
+}
+
+impl VolumeAddress {
+    pub fn image(self) -> ImageId {
+        ImageId { group: self.group, volume: self.volume }
+    }
 }
 
 /// A host's request, of any size. The gateway splits it into parts.

@@ -21,7 +21,7 @@ use crate::types::layout::{Layout, Placement, ResyncLimit};
 use crate::types::log::{Applied, Entry, Index, Log, Tail, View, Write};
 use crate::types::scrub::Rescrub;
 use crate::types::status::Exposure;
-use crate::types::store::{Change, Unencoded};
+use crate::types::store::{Change, ImageId, Unencoded};
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::Basis;
 use crate::wire::message::QuorumState;
@@ -128,7 +128,8 @@ impl DurableState {
                 let volumes =
                     self.replicas.swap_remove(group).map(|durable| durable.log.volumes().clone());
                 changes.push(Change::DiscardStaged { group: *group });
-                let volumes = volumes.unwrap_or_default().into_keys();
+                let image = |volume| ImageId { group: *group, volume };
+                let volumes = volumes.unwrap_or_default().into_keys().map(image);
                 changes.extend(volumes.map(|volume| Change::DropVolume { volume }));
             }
             Record::Step(group, step) => {
@@ -284,6 +285,10 @@ impl DurableReplica {
         })
     }
 
+    pub(super) fn image(&self, volume: VolumeId) -> ImageId {
+        ImageId { group: self.layout.group, volume }
+    }
+
     pub(super) fn apply(&mut self, step: &Step, changes: &mut Vec<Change>) {
         match step {
             Step::Append(entry) => self.log.append(entry.clone()),
@@ -310,7 +315,7 @@ impl DurableReplica {
                 self.dirty_logs
                     .values_mut()
                     .for_each(|dirty_log| dirty_log.note_repaired(*volume, pieces));
-                let write = |piece| Change::Write { volume: *volume, piece };
+                let write = |piece| Change::Write { volume: self.image(*volume), piece };
                 changes.extend(pieces.iter().cloned().map(write));
             }
             Step::DirtyLog(node, step) => {
@@ -343,9 +348,14 @@ impl DurableReplica {
             match applied {
                 Applied::Write(view, write) => {
                     self.at_risk.count(view, &write);
-                    changes.push(Change::Write { volume: write.volume, piece: write.piece });
+                    changes.push(Change::Write {
+                        volume: self.image(write.volume),
+                        piece: write.piece,
+                    });
                 }
-                Applied::Deleted(volume) => changes.push(Change::DropVolume { volume }),
+                Applied::Deleted(volume) => {
+                    changes.push(Change::DropVolume { volume: self.image(volume) })
+                }
                 Applied::Refused(why) => self.refused.push((self.log.committed().index, why)),
                 Applied::Rescrub(node) if node == self.placement.node => {
                     self.rescrub = Rescrub::Running

@@ -18,6 +18,14 @@ newtype! {
     QueryId(u64)
 }
 
+/// The store's name for a volume. It includes the group, so that a replica cannot reach the data of
+/// another group, whichever volume its peers name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ImageId {
+    pub group: GroupId,
+    pub volume: VolumeId,
+}
+
 #[derive(Clone, Debug)]
 pub enum StoreOp {
     Change(Change),
@@ -65,17 +73,16 @@ impl std::fmt::Debug for Unencoded {
 pub enum Change {
     /// Writes whole sectors of the image. Zeros may cover terabytes.
     Write {
-        volume: VolumeId,
+        volume: ImageId,
         piece: Piece,
     },
     /// Frees a volume's image and whatever is staged for it.
     DropVolume {
-        volume: VolumeId,
+        volume: ImageId,
     },
     /// Writes to the staged layer. The pieces of one call together cover whole blocks.
     Stage {
-        group: GroupId,
-        volume: VolumeId,
+        volume: ImageId,
         pieces: Vec<Piece>,
     },
     /// The staged blocks become part of the image, and the staged layer is empty again.
@@ -87,16 +94,32 @@ pub enum Change {
     },
 }
 
+/// A replica names a volume by its [`VolumeId`], and the node adds the replica's group.
 #[derive(Clone, Debug)]
-pub enum Query {
+pub enum Query<Volume = ImageId> {
     /// Reads the image. The answer covers `extents` in order, and stops at a block boundary once
     /// it carries `budget` bytes of data. It may stop sooner, but not within the first `PART_MAX`.
-    Read { volume: VolumeId, extents: Vec<Extent>, budget: u64 },
+    Read { volume: Volume, extents: Vec<Extent>, budget: u64 },
     /// Finds the holes. The answer covers at least the first sector of `extent`.
-    Map { volume: VolumeId, extent: Extent },
+    Map { volume: Volume, extent: Extent },
     /// Reads and fingerprints the blocks of the image, from block `from` on, that are not all
     /// zeros. It looks at about `limit` blocks that hold data, and always makes progress.
-    Digest { volume: VolumeId, from: u64, limit: u32 },
+    Digest { volume: Volume, from: u64, limit: u32 },
+}
+
+impl Query<VolumeId> {
+    pub(crate) fn in_group(self, group: GroupId) -> Query {
+        let image = |volume| ImageId { group, volume };
+        match self {
+            Query::Read { volume, extents, budget } => {
+                Query::Read { volume: image(volume), extents, budget }
+            }
+            Query::Map { volume, extent } => Query::Map { volume: image(volume), extent },
+            Query::Digest { volume, from, limit } => {
+                Query::Digest { volume: image(volume), from, limit }
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -112,7 +112,8 @@ mod tests {
 
     use bytes::Bytes;
     use twinsite_protocol::types::extent::{Content, Extent, Piece};
-    use twinsite_protocol::types::ids::{NodeId, VolumeId};
+    use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
+    use twinsite_protocol::types::store::ImageId;
     use twinsite_protocol::types::store::{Answer, Change, Query};
 
     use super::super::threads::Threads;
@@ -137,7 +138,8 @@ mod tests {
         };
         threads.spawn("checkpoint", |context| saver.run(context, WarmUp::new(0))).unwrap();
 
-        let (volume, extents) = (VolumeId(0), vec![Extent::of_blocks(0..2)]);
+        let (volume, extents) =
+            (ImageId { group: GroupId(0), volume: VolumeId(0) }, vec![Extent::of_blocks(0..2)]);
         let piece = |byte| Piece { offset: 0, content: Content::Data(vec![byte; 8 << 10].into()) };
         let begin = |byte| {
             let mut store = lock(&store);

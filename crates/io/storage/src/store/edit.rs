@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use twinsite_protocol::types::extent::{BLOCK, Content};
-use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::store::ImageId;
 
 use super::FrozenStore;
 use super::heap::{BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
@@ -23,7 +23,7 @@ use crate::geometry::Shape;
 /// whose space can be returned.
 pub(crate) struct NewSnapshot {
     pub(crate) snapshot: Arc<Snapshot>,
-    pub(super) folded_away: Vec<(VolumeId, LayerId)>,
+    pub(super) folded_away: Vec<(ImageId, LayerId)>,
     pub(super) to_punch: SegmentsToPunch,
 }
 
@@ -77,7 +77,8 @@ impl NewSnapshot {
         let mut to_punch = SegmentsToPunch::new();
         let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
         let snapshot = Snapshot { stacks, layers, to_free, data, index };
-        debug_assert!(snapshot.is_valid(), "recovery would refuse this checkpoint");
+        // The last checkpoint and the journal are still whole if the process ends here.
+        assert!(snapshot.is_valid(), "recovery would refuse this checkpoint");
         Ok(NewSnapshot { snapshot: Arc::new(snapshot), folded_away, to_punch })
     }
 }

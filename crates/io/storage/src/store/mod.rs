@@ -103,9 +103,9 @@ impl Store {
                 let top = top.unwrap_or_else(|| self.stacks_mut().begin_image(volume));
                 self.patch(top, [piece]);
             }
-            Change::Stage { group, volume, pieces } => {
-                let layer = self.stacks.staged(group, volume);
-                let layer = layer.unwrap_or_else(|| self.stacks_mut().begin_staged(group, volume));
+            Change::Stage { volume, pieces } => {
+                let layer = self.stacks.staged(volume);
+                let layer = layer.unwrap_or_else(|| self.stacks_mut().begin_staged(volume));
                 self.patch(layer, pieces);
             }
             Change::AdmitStaged { group } => self.stacks_mut().admit(group),

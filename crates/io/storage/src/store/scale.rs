@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use twinsite_protocol::types::extent::BLOCK;
-use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::store::ImageId;
 
 use super::Snapshot;
 use super::heap::{Address, BlockWriter, Cause, SegmentsToPunch};
@@ -48,7 +49,8 @@ fn scattered(blocks: u64) -> Vec<Mask> {
 fn made_up(leaves: u64) -> Snapshot {
     let mut snapshot = Snapshot::empty(Geometry::PRODUCTION.store);
     for (first, volume) in (0..leaves).step_by(VOLUME_LEAVES as usize).zip(0..) {
-        let id = Arc::make_mut(&mut snapshot.stacks).begin_image(VolumeId(volume));
+        let id = Arc::make_mut(&mut snapshot.stacks)
+            .begin_image(ImageId { group: GroupId(0), volume: VolumeId(volume) });
         let leaves = (first..leaves.min(first + VOLUME_LEAVES)).map(|it| leaf(it, 0)).collect();
         snapshot.layers.insert(id, Arc::new(Layer { leaves, ..Layer::default() }));
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::store::ImageId;
 
 /// Identifies a layer. Ids are never reused, so a volume that is dropped and recreated does not
 /// find its old contents.
@@ -13,21 +14,21 @@ pub(super) struct LayerId(u64);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Stacks {
     /// Each volume's layers, from the bottom up. Writes go to the last one.
-    images: BTreeMap<VolumeId, Vec<LayerId>>,
+    images: BTreeMap<ImageId, Vec<LayerId>>,
     staged: BTreeMap<GroupId, BTreeMap<VolumeId, LayerId>>,
     last: LayerId,
 }
 
 impl Stacks {
-    pub(super) fn image(&self, volume: VolumeId) -> &[LayerId] {
+    pub(super) fn image(&self, volume: ImageId) -> &[LayerId] {
         self.images.get(&volume).map_or(&[], Vec::as_slice)
     }
 
-    pub(super) fn images(&self) -> impl Iterator<Item = (VolumeId, &[LayerId])> {
+    pub(super) fn images(&self) -> impl Iterator<Item = (ImageId, &[LayerId])> {
         self.images.iter().map(|(volume, stack)| (*volume, stack.as_slice()))
     }
 
-    pub(super) fn staged(&self, group: GroupId, volume: VolumeId) -> Option<LayerId> {
+    pub(super) fn staged(&self, ImageId { group, volume }: ImageId) -> Option<LayerId> {
         self.staged.get(&group)?.get(&volume).copied()
     }
 
@@ -39,13 +40,13 @@ impl Stacks {
         self.images.values().flatten().chain(self.all_staged()).copied()
     }
 
-    pub(super) fn begin_image(&mut self, volume: VolumeId) -> LayerId {
+    pub(super) fn begin_image(&mut self, volume: ImageId) -> LayerId {
         self.last.0 += 1;
         self.images.insert(volume, vec![self.last]);
         self.last
     }
 
-    pub(super) fn begin_staged(&mut self, group: GroupId, volume: VolumeId) -> LayerId {
+    pub(super) fn begin_staged(&mut self, ImageId { group, volume }: ImageId) -> LayerId {
         self.last.0 += 1;
         self.staged.entry(group).or_default().insert(volume, self.last);
         self.last
@@ -53,7 +54,7 @@ impl Stacks {
 
     pub(super) fn admit(&mut self, group: GroupId) {
         for (volume, layer) in self.staged.remove(&group).unwrap_or_default() {
-            self.images.entry(volume).or_default().push(layer);
+            self.images.entry(ImageId { group, volume }).or_default().push(layer);
         }
     }
 
@@ -61,16 +62,18 @@ impl Stacks {
         self.staged.remove(&group);
     }
 
-    pub(super) fn drop_volume(&mut self, volume: VolumeId) {
+    pub(super) fn drop_volume(&mut self, volume: ImageId) {
         self.images.remove(&volume);
-        self.staged.retain(|_, volumes| {
-            volumes.remove(&volume);
-            !volumes.is_empty()
-        });
+        if let Some(staged) = self.staged.get_mut(&volume.group) {
+            staged.remove(&volume.volume);
+            if staged.is_empty() {
+                self.staged.remove(&volume.group);
+            }
+        }
     }
 
     /// Takes out a layer that has been folded away, unless its volume has gone since.
-    pub(super) fn remove(&mut self, volume: VolumeId, layer: LayerId) {
+    pub(super) fn remove(&mut self, volume: ImageId, layer: LayerId) {
         self.images.entry(volume).and_modify(|stack| stack.retain(|it| *it != layer));
     }
 

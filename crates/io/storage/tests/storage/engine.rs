@@ -8,12 +8,12 @@ use std::time::Duration;
 use twinsite_busy_poll::BusyPoll;
 use twinsite_protocol::node::{DurableState, NodeInput, Record};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
-use twinsite_protocol::types::ids::{Lsn, NodeId, VolumeId};
+use twinsite_protocol::types::ids::{Lsn, NodeId};
 use twinsite_protocol::types::store::{Answer, Asker, Query, QueryId, StoreOp, Unencoded};
 use twinsite_settings::DiskFaults;
 use twinsite_storage::{DiskError, Engine, EngineOptions};
 
-use crate::model::{Model, Op, Sector, sectors_of};
+use crate::model::{Model, Op, Sector, image_id, sectors_of};
 use crate::rig::rng;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -90,7 +90,7 @@ impl Node {
 
     fn check(&self, ops: &[Op]) {
         let extents = vec![Extent { offset: 0, len: VOLUME_SECTORS * SECTOR }];
-        let query = Query::Read { volume: VolumeId(0), extents, budget: u64::MAX };
+        let query = Query::Read { volume: image_id(0), extents, budget: u64::MAX };
         self.engine.perform([StoreOp::Query(QueryId(1), query, Asker::Host)]);
         let mut found = loop {
             if let NodeInput::Answer(_, Answer::Read(pieces)) = self.next().unwrap() {

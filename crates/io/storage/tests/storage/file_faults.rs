@@ -4,13 +4,13 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
-use twinsite_protocol::types::ids::{NodeId, VolumeId};
+use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::store::Change;
 use twinsite_storage::{
     Disk, FileFault, FileId, FileKind, Geometry, OpenError, SimDisk, recover_as,
 };
 
-use crate::model::{Model, Op, Sector, any_op, read};
+use crate::model::{Model, Op, Sector, any_op, image_id, read};
 use crate::rig::{GEOMETRY, History, Rig, rng};
 
 const CHECKPOINTS: [FileId; 2] = [FileId::Checkpoint(0), FileId::Checkpoint(1)];
@@ -208,7 +208,7 @@ fn a_stale_block_is_lost_even_if_both_versions_end_in_their_own_crc() {
         let mut block = vec![version; BLOCK as usize - 4];
         block.extend(crc_fast::crc32_iscsi(&block).to_le_bytes());
         let piece = Piece { offset: 0, content: Content::Data(block.into()) };
-        rig.store.apply(Change::Write { volume: VolumeId(0), piece });
+        rig.store.apply(Change::Write { volume: image_id(0), piece });
         rig.checkpoint();
         rig.disk.clone()
     };

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
-use twinsite_protocol::types::store::{Answer, Change, Query};
+use twinsite_protocol::types::store::{Answer, Change, ImageId, Query};
 use twinsite_storage::{Disk, Store};
 
 pub(crate) const VOLUMES: u64 = 3;
@@ -59,15 +59,18 @@ pub(crate) struct Model {
     staged: Sectors,
 }
 
+pub(crate) fn image_id(volume: u64) -> ImageId {
+    ImageId { group: GroupId(volume % 2), volume: VolumeId(volume) }
+}
+
 impl Op {
     pub(crate) fn change(&self) -> Option<Change> {
         Some(match *self {
             Op::Write { volume, ref sectors, value } => {
-                Change::Write { volume: VolumeId(volume), piece: piece(sectors.clone(), value) }
+                Change::Write { volume: image_id(volume), piece: piece(sectors.clone(), value) }
             }
             Op::Stage { volume, ref sectors, cut, values } => Change::Stage {
-                group: GroupId(volume % 2),
-                volume: VolumeId(volume),
+                volume: image_id(volume),
                 pieces: [sectors.start..cut, cut..sectors.end]
                     .into_iter()
                     .zip(values)
@@ -77,7 +80,7 @@ impl Op {
             },
             Op::Admit { group } => Change::AdmitStaged { group: GroupId(group) },
             Op::Discard { group } => Change::DiscardStaged { group: GroupId(group) },
-            Op::Drop { volume } => Change::DropVolume { volume: VolumeId(volume) },
+            Op::Drop { volume } => Change::DropVolume { volume: image_id(volume) },
             Op::Filler(_) | Op::Damaged => return None,
         })
     }
@@ -137,7 +140,7 @@ pub(crate) fn read(
     extents: &[Extent],
     budget: u64,
 ) -> Vec<Piece> {
-    let query = Query::Read { volume: VolumeId(volume), extents: extents.to_vec(), budget };
+    let query = Query::Read { volume: image_id(volume), extents: extents.to_vec(), budget };
     match store.read(query).answer(disk).unwrap() {
         Answer::Read(pieces) => pieces,
         other => panic!("a read was answered with {other:?}"),

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use twinsite_protocol::types::extent::{BLOCK, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX};
-use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::store::{Answer, Digests, Fingerprint, Query};
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, ReadDisk, Shape};
 
@@ -27,7 +26,7 @@ fn extent_of(sectors: &std::ops::Range<u64>) -> Extent {
 }
 
 fn holes(rig: &mut Rig, extent: Extent) -> Vec<Run> {
-    match rig.store.read(Query::Map { volume: VolumeId(0), extent }).answer(&mut rig.disk).unwrap()
+    match rig.store.read(Query::Map { volume: image_id(0), extent }).answer(&mut rig.disk).unwrap()
     {
         Answer::Map(runs) => runs,
         other => panic!("a map was answered with {other:?}"),
@@ -37,7 +36,7 @@ fn holes(rig: &mut Rig, extent: Extent) -> Vec<Run> {
 fn digest(rig: &mut Rig, limit: u32) -> Vec<(u64, Option<Fingerprint>)> {
     let (mut all, mut from) = (Vec::new(), 0);
     while from != Digests::END {
-        let query = Query::Digest { volume: VolumeId(0), from, limit };
+        let query = Query::Digest { volume: image_id(0), from, limit };
         let Ok(Answer::Digest(digests)) = rig.store.read(query).answer(&mut rig.disk) else {
             panic!()
         };
@@ -260,7 +259,7 @@ proptest! {
     ) {
         let (model, mut rig) = after(before);
         let extents = vec![extent_of(&(0..SECTORS))];
-        let pending = rig.store.read(Query::Read { volume: VolumeId(0), extents, budget: u64::MAX });
+        let pending = rig.store.read(Query::Read { volume: image_id(0), extents, budget: u64::MAX });
         later.iter().filter_map(Op::change).for_each(|change| rig.store.apply(change));
         rig.checkpoint();
         prop_assert!(rig.store.has_stale_reads() && rig.store.take_hole().is_none());

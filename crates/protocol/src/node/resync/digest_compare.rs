@@ -10,7 +10,7 @@ use crate::types::store::{Digests, Query};
 use crate::types::time::Instant;
 
 /// The query that the source and the joiner both send to their stores for one step.
-pub(super) fn query(volume: VolumeId, from: u64) -> Query {
+pub(super) fn query(volume: VolumeId, from: u64) -> Query<VolumeId> {
     Query::Digest { volume, from, limit: 512 }
 }
 

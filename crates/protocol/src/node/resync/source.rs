@@ -226,7 +226,7 @@ impl Source {
         cx.send(self.joiner, self.wrap(message));
     }
 
-    fn query(&self, cx: &mut Cx, query: Query, why: SourceQuery) {
+    fn query(&self, cx: &mut Cx, query: Query<VolumeId>, why: SourceQuery) {
         cx.query(query, Purpose::Source(self.joiner, self.attempt, why));
     }
 

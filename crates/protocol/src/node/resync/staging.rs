@@ -16,7 +16,7 @@ use crate::types::extent::Piece;
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Index, Log};
 use crate::types::scrub::Rescrub;
-use crate::types::store::Change;
+use crate::types::store::{Change, ImageId};
 use crate::wire::message::{ChunkId, ResumePoint, StagingId};
 
 /// A journalled change to the staged layer.
@@ -94,6 +94,7 @@ impl Staging {
 impl DurableReplica {
     pub(in crate::node) fn stage(&mut self, step: &StagingStep, changes: &mut Vec<Change>) {
         let group = self.layout.group;
+        let image = |volume: &VolumeId| ImageId { group, volume: *volume };
         self.acceptor.seal = None;
         match (step, &mut self.staging) {
             (StagingStep::Begin { id, committed }, _) => {
@@ -113,12 +114,12 @@ impl DurableReplica {
                 staging.sealed = None;
                 staging.has_lost_sectors |= pieces.iter().any(Piece::is_lost);
                 staging.volumes.insert(*volume);
-                let (volume, pieces) = (*volume, pieces.clone());
+                let (volume, pieces) = (image(volume), pieces.clone());
                 if mutants::active(Mutant::ResyncInPlace) {
                     return changes
                         .extend(pieces.into_iter().map(|piece| Change::Write { volume, piece }));
                 }
-                changes.push(Change::Stage { group, volume, pieces });
+                changes.push(Change::Stage { volume, pieces });
             }
             (StagingStep::Seal(seal, snapshot), Some(staging)) => {
                 staging.sealed = Some(snapshot.clone());
@@ -130,7 +131,7 @@ impl DurableReplica {
                 if !mutants::active(Mutant::DropUnmarked) {
                     self.log.delete_early(*volume);
                 }
-                changes.push(Change::DropVolume { volume: *volume });
+                changes.push(Change::DropVolume { volume: image(volume) });
             }
             (_, None) => unreachable!("staging has not begun"),
         }
@@ -162,7 +163,7 @@ impl DurableReplica {
         changes.push(Change::AdmitStaged { group: self.layout.group });
         volumes.extend(self.log.volumes().keys());
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));
-        changes.extend(gone.map(|volume| Change::DropVolume { volume }));
+        changes.extend(gone.map(|volume| Change::DropVolume { volume: self.image(volume) }));
         (self.timeline, self.log, self.at_risk, self.dirty_logs) =
             (timeline, log, at_risk, dirty_logs);
         self.damage.start_afresh();

@@ -18,7 +18,7 @@ use super::resync::{Diverged, Scheduler, SpaceReservations};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
 use crate::types::config::Config;
-use crate::types::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, WitnessId};
+use crate::types::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
 use crate::types::layout::ResyncLimit;
 use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
@@ -171,10 +171,10 @@ impl Cx<'_> {
     }
 
     /// Sends a query to the store. The answer reflects every step recorded so far.
-    pub(super) fn query(&mut self, query: Query, purpose: Purpose) {
+    pub(super) fn query(&mut self, query: Query<VolumeId>, purpose: Purpose) {
         let asker = if matches!(purpose, Purpose::Client(..)) { Asker::Host } else { Asker::Node };
         let id = self.shared.queries.begin(self.group, purpose);
-        self.shared.journal.query(id, query, asker);
+        self.shared.journal.query(id, query.in_group(self.group), asker);
     }
 
     pub(super) fn send(&mut self, node: NodeId, message: GroupMessage) {

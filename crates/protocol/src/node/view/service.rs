@@ -297,7 +297,7 @@ fn is_writable(piece: &Piece) -> bool {
     !matches!(piece.content, Content::Lost(_)) && piece.payload() <= PART_MAX
 }
 
-fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query {
+fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query<VolumeId> {
     Query::Read { volume, extents, budget: 2 * PART_MAX }
 }
 

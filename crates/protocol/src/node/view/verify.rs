@@ -24,7 +24,7 @@ use crate::wire::message::ViewMessage;
 /// The blocks of data that one step reads. They are few enough not to delay hosts' reads for long.
 const STEP_BLOCKS: u32 = 256;
 
-pub(super) fn digest_query(volume: VolumeId, from: u64) -> Query {
+pub(super) fn digest_query(volume: VolumeId, from: u64) -> Query<VolumeId> {
     Query::Digest { volume, from, limit: STEP_BLOCKS }
 }
 

@@ -7,6 +7,7 @@ use twinsite_protocol::types::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX}
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::types::layout::{Placement, Resume};
 use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::LEASE;
 
 use super::{Verdict, require, unless};
@@ -76,8 +77,9 @@ impl Admissions {
             .filter(|it| !evidence.harmed.contains(&(*it, group)))
             .filter(|it| evidence.copy(group, *it).is_some())
             .collect();
-        let is_whole =
-            |&(volume, len): &(_, _)| world.is_readable(node, volume, Extent { offset: 0, len });
+        let is_whole = |&(volume, len): &(_, _)| {
+            world.is_readable(node, ImageId { group, volume }, Extent { offset: 0, len })
+        };
         if copy.volumes.iter().all(is_whole) {
             return Ok(());
         }
@@ -91,7 +93,9 @@ impl Admissions {
         let image = evidence.image(world, group, node);
         for (volume, sector, _) in image.sectors().filter(|(.., value)| *value == Value::Lost) {
             let extent = Extent { offset: sector as u64 * SECTOR, len: SECTOR };
-            let elder = elders.iter().find(|elder| world.is_readable(**elder, volume, extent));
+            let elder = elders
+                .iter()
+                .find(|elder| world.is_readable(**elder, ImageId { group, volume }, extent));
             unless(
                 "P9 resync passed rot on",
                 elder.map(|it| {
@@ -289,7 +293,9 @@ pub(crate) fn is_readable(world: &mut World, evidence: &Evidence, node: NodeId) 
     evidence.groups().all(|group| {
         evidence.copy(group, node).is_some_and(|copy| {
             let mut volumes = copy.volumes.iter();
-            volumes.all(|&(volume, len)| world.is_readable(node, volume, Extent { offset: 0, len }))
+            volumes.all(|&(volume, len)| {
+                world.is_readable(node, ImageId { group, volume }, Extent { offset: 0, len })
+            })
         })
     })
 }
@@ -299,7 +305,7 @@ pub(crate) fn after_deletions(world: &mut World, evidence: &Evidence) -> Verdict
     let deleted = || evidence.history.volumes.iter().filter(|volume| volume.deleted);
     for node in world.topology.nodes().filter(|_| deleted().next().is_some()) {
         let mut salvage = world.salvage(node);
-        for volume in deleted().map(|volume| volume.address.volume) {
+        for volume in deleted().map(|volume| volume.address.image()) {
             let pieces = salvage.read(volume, Extent { offset: 0, len: VOLUME_SIZE_MAX });
             require!(
                 pieces.iter().all(|piece| matches!(piece.content, Content::Zero(_))),

@@ -35,7 +35,7 @@ impl Image {
                 continue;
             }
             let mut sectors = vec![Value::Zero; volume.registers.len()];
-            for piece in salvage.read(volume.address.volume, volume.whole()) {
+            for piece in salvage.read(volume.address.image(), volume.whole()) {
                 values(&piece).for_each(|(sector, value)| sectors[sector] = value);
             }
             volumes.push((volume.address.volume, sectors));

@@ -7,8 +7,8 @@ use std::sync::LazyLock;
 use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::node::Record;
 use twinsite_protocol::types::extent::{Content, Extent, Piece, SECTOR};
-use twinsite_protocol::types::ids::{Lsn, NodeId, VolumeId};
-use twinsite_protocol::types::store::Change;
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, VolumeId};
+use twinsite_protocol::types::store::{Change, ImageId};
 use twinsite_storage::{Checkpoint, FileId, Geometry, ReadDisk, Recovered, SimDisk, recover};
 
 type Sector = [u8; SECTOR as usize];
@@ -112,7 +112,7 @@ fn batch_and_page() -> (Sector, Sector) {
     let Recovered { mut journal, mut store, .. } =
         recover(disk, Geometry::TINY, NodeId(0), 0).expect("an empty disk can be formatted");
     store.apply(Change::Write {
-        volume: VolumeId(0),
+        volume: ImageId { group: GroupId(0), volume: VolumeId(0) },
         piece: fill(Tag(0), Extent::of_blocks(0..3), Pattern::Plain),
     });
     let saved = Checkpoint::begin(&mut journal, &mut store, Lsn(0), Vec::new().into()).save(disk);

@@ -186,7 +186,7 @@ fn is_repaired(harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
             let mut volumes = evidence.history.live_volumes();
             !salvage.is_damaged()
                 && volumes
-                    .all(|volume| world.is_readable(node, volume.address.volume, volume.whole()))
+                    .all(|volume| world.is_readable(node, volume.address.image(), volume.whole()))
                 && evidence.groups().all(|group| {
                     let placement = evidence.placement(group, node);
                     !Image::of(&mut salvage, group, placement, &evidence.history).has_lost_sectors()

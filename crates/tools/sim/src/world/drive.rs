@@ -2,9 +2,9 @@
 
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::types::extent::{Extent, Piece};
-use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::types::log::Index;
-use twinsite_protocol::types::store::{Change, StoreOp};
+use twinsite_protocol::types::store::{Change, ImageId, StoreOp};
 use twinsite_protocol::types::time::{DISK_TIMEOUT, Instant};
 use twinsite_storage::{
     DiskError, FileFault, FileId, FileKind, Geometry, OpenError, Recovered, SimDisk, recover,
@@ -307,7 +307,7 @@ impl World {
     }
 
     /// Whether a running node could read all of an extent. Recovery can hide rot, by writing again.
-    pub(crate) fn is_readable(&mut self, node: NodeId, volume: VolumeId, extent: Extent) -> bool {
+    pub(crate) fn is_readable(&mut self, node: NodeId, volume: ImageId, extent: Extent) -> bool {
         let Drive { disk, engine: Some(engine), .. } = &mut self.drives[node.0 as usize] else {
             return false;
         };

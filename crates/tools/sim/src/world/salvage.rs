@@ -5,7 +5,7 @@ use twinsite_protocol::types::extent::{Extent, Piece};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::log::Index;
-use twinsite_protocol::types::store::{Answer, Query};
+use twinsite_protocol::types::store::{Answer, ImageId, Query};
 use twinsite_protocol::types::time::Instant;
 use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};
 
@@ -60,7 +60,7 @@ impl Salvage {
         }
     }
 
-    pub(crate) fn read(&mut self, volume: VolumeId, extent: Extent) -> Vec<Piece> {
+    pub(crate) fn read(&mut self, volume: ImageId, extent: Extent) -> Vec<Piece> {
         read(&self.recovered.store, &mut self.disk, volume, extent).expect("the disk is sound")
     }
 }
@@ -68,7 +68,7 @@ impl Salvage {
 pub(super) fn read(
     store: &Store,
     disk: &mut SimDisk,
-    volume: VolumeId,
+    volume: ImageId,
     extent: Extent,
 ) -> Result<Vec<Piece>, DiskError> {
     match store

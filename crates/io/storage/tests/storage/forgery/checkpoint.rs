@@ -2,7 +2,7 @@
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
-use twinsite_protocol::types::store::{Change, Query};
+use twinsite_protocol::types::store::{Change, ImageId, Query};
 use twinsite_storage::{
     Checkpoint, Disk, FileId, Geometry, OpenError, ReadDisk, Recovered, SimDisk,
 };
@@ -13,7 +13,7 @@ const FORMAT: u64 = 8;
 /// A checkpoint begins with the salts of earlier runs. Any bytes will do for those, so none is edited.
 const SALTS_LEN: usize = 32 * 8;
 const GROUP: GroupId = GroupId(1);
-const VOLUME: VolumeId = VolumeId(2);
+const VOLUME: ImageId = ImageId { group: GROUP, volume: VolumeId(2) };
 
 /// Recovery may refuse. If it does not, the store can be used.
 pub(crate) fn recover_from(input: &[u8]) -> Result<(), OpenError> {
@@ -43,9 +43,9 @@ fn changes() -> [Change; 5] {
     [
         Change::Write { volume, piece: data(0) },
         Change::Write { volume, piece: data(5) },
-        Change::Stage { group, volume, pieces: vec![data(1), zeros(4)] },
+        Change::Stage { volume, pieces: vec![data(1), zeros(4)] },
         Change::AdmitStaged { group },
-        Change::Stage { group, volume, pieces: vec![data(2), zeros(8)] },
+        Change::Stage { volume, pieces: vec![data(2), zeros(8)] },
     ]
 }
 
