@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use crate::types::ids::{GroupId, Peer};
 use crate::types::time::{Instant, LEASE, with_drift};
 use crate::wire::message::{GroupMessage, Message};
+use crate::wire::validate::{Invalid, Validate};
 use crate::{Effect, Event};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
@@ -69,6 +70,15 @@ pub(crate) enum Heard<Input> {
     Group(Peer, GroupId, GroupMessage),
     Tick,
     Local(Input),
+}
+
+/// An invalid message, which an honest deployment never has. See [`crate::wire::validate`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// The peer sent it, and its connection has been closed.
+    Received(GroupId, Invalid),
+    /// This process was about to send it to the peer, and has dropped it.
+    Unsent(GroupId, Invalid),
 }
 
 /// A change in the state of a connection.
@@ -169,6 +179,8 @@ pub(crate) struct Connections {
     awake_since: Instant,
     withdrawn: bool,
     changes: Vec<Change>,
+    /// The latest rejection for each peer, until the driver takes it.
+    rejections: BTreeMap<Peer, Rejection>,
     outgoing: Vec<Outgoing>,
 }
 
@@ -181,6 +193,7 @@ impl Connections {
             awake_since: now,
             withdrawn: false,
             changes: Vec::new(),
+            rejections: BTreeMap::new(),
             outgoing: Vec::new(),
         }
     }
@@ -202,7 +215,11 @@ impl Connections {
                 self.handle_heartbeat(now, peer, heartbeat);
             }
             Event::Message(peer, Message::Group(group, message)) => {
-                self.peers.get_mut(&peer)?.connection.as_mut()?.count_message();
+                self.connection_mut(peer)?.count_message();
+                if let Err(invalid) = message.validate_from(peer) {
+                    self.reject(peer, group, invalid);
+                    return None;
+                }
                 // The peer sends messages only once it has heard us.
                 self.mark_up(peer);
                 return Some(Heard::Group(peer, group, message));
@@ -218,6 +235,18 @@ impl Connections {
 
     pub(crate) fn take_changes(&mut self) -> Vec<Change> {
         std::mem::take(&mut self.changes)
+    }
+
+    /// Closes the connection to a peer that has sent an invalid message. The caller must then handle
+    /// [`Connections::take_changes`].
+    pub(crate) fn reject(&mut self, peer: Peer, group: GroupId, invalid: Invalid) {
+        self.drop_connection(peer);
+        self.outgoing.push(Outgoing::Close(peer));
+        self.rejections.insert(peer, Rejection::Received(group, invalid));
+    }
+
+    pub(crate) fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        std::mem::take(&mut self.rejections)
     }
 
     pub(crate) fn flush<O>(&mut self, effects: &mut Vec<Effect<O>>) {
@@ -269,7 +298,9 @@ impl Connections {
     /// Sends a message if the peer is up, and drops it otherwise. The caller must resend what
     /// matters after [`Change::Up`].
     pub(crate) fn send(&mut self, peer: Peer, group: GroupId, message: GroupMessage) {
-        if let Some(connection) = self.connection_mut(peer).filter(|connection| connection.up) {
+        if let Err(invalid) = message.validate() {
+            self.rejections.insert(peer, Rejection::Unsent(group, invalid));
+        } else if let Some(connection) = self.connection_mut(peer).filter(|it| it.up) {
             connection.sent += 1;
             self.outgoing.push(Outgoing::Send(peer, Message::Group(group, message)));
         }

@@ -1,7 +1,9 @@
 //! The shape that the node, the witness and the gateway share.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::connections::Rejection;
 use crate::types::ids::Peer;
 use crate::types::time::Instant;
 use crate::wire::message::Message;
@@ -33,6 +35,11 @@ pub trait Machine {
     /// number of groups, so that heartbeats keep flowing through a stampede.
     fn has_backlog(&self) -> bool {
         false
+    }
+
+    /// The last invalid message from or for each peer since the last call. It is only for the log.
+    fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        BTreeMap::new()
     }
 
     /// As the latest heartbeat measured it, if the peer is connected. It is only for show.

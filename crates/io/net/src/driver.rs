@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tokio::task::coop::unconstrained;
 use tokio::time::{Interval, MissedTickBehavior};
@@ -15,6 +16,9 @@ use twinsite_protocol::wire::message::Message;
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::{Arrival, Network, clock};
+
+/// How often invalid messages are logged, so that a peer cannot fill the log with them.
+const REJECTION_LOG_PERIOD: Duration = Duration::from_secs(1);
 
 /// The state machine's local inputs and outputs, such as the disk or the NBD server. No method may
 /// block.
@@ -61,7 +65,16 @@ pub async fn drive<M: Machine, H: Environment<M>>(
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (inputs, events, effects) = Default::default();
-    let mut driver = Driver { machine, network, environment, ticks, inputs, events, effects };
+    let mut driver = Driver {
+        machine,
+        network,
+        environment,
+        ticks,
+        next_rejection_log: Instant(0),
+        inputs,
+        events,
+        effects,
+    };
     // Each turn is bounded already, and tokio's cooperative budget would only delay its writes.
     unconstrained(async move {
         loop {
@@ -81,6 +94,7 @@ struct Driver<M: Machine, H> {
     network: Network<Message>,
     environment: H,
     ticks: Interval,
+    next_rejection_log: Instant,
     inputs: Vec<M::Input>,
     events: Vec<Event<M::Input>>,
     effects: Vec<Effect<M::Output>>,
@@ -134,6 +148,16 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
         }
         self.network.flush();
         self.environment.end_turn();
+        self.log_rejections(now);
+    }
+
+    fn log_rejections(&mut self, now: Instant) {
+        if now >= self.next_rejection_log {
+            self.next_rejection_log = now + REJECTION_LOG_PERIOD;
+            for (peer, rejection) in self.machine.take_rejections() {
+                tracing::warn!(?peer, ?rejection, "a message was invalid");
+            }
+        }
     }
 }
 

@@ -26,7 +26,7 @@ pub use self::shard::SEND_DEADLINE;
 use self::shard::{Context, SendOutcome, Shard, WindowWait};
 use self::shards::Shards;
 use self::timeout_scan::TimeoutScan;
-use crate::connections::{Change, Connections, Heard};
+use crate::connections::{Change, Connections, Heard, Rejection};
 use crate::types::class::Class;
 use crate::types::extent::{Extent, Piece, Run};
 use crate::types::fence::{Fenced, FencingToken, SessionChange, SessionNumber};
@@ -39,6 +39,7 @@ use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::wire::message::GroupMessage;
+use crate::wire::validate::Validity;
 use crate::{Effect, Event, Machine};
 
 /// How long writes are held after a pause. It is long enough for the driver to read what the kernel
@@ -79,6 +80,15 @@ pub enum Command {
 }
 
 impl Command {
+    /// Checks that a node's `outcome` is an answer to this command.
+    fn validate_outcome(&self, outcome: &Outcome) -> Validity {
+        match self {
+            Command::Read(extent) => outcome.validate_read(*extent),
+            Command::Map(extent) => outcome.validate_map(*extent),
+            Command::Write(..) | Command::Session(..) => outcome.validate_written(),
+        }
+    }
+
     fn is_logged(&self) -> bool {
         matches!(self, Command::Write(..) | Command::Session(..))
     }
@@ -196,6 +206,12 @@ impl Gateway {
         now.since(self.last_event) > LEASE
     }
 
+    fn handle_changes(&mut self, now: Instant) {
+        for change in self.context.connections.take_changes() {
+            self.handle_change(now, change);
+        }
+    }
+
     fn handle_change(&mut self, now: Instant, change: Change) {
         for (id, shard) in self.shards.all() {
             match change {
@@ -292,12 +308,11 @@ impl Machine for Gateway {
         }
         self.last_event = now;
         let heard = self.context.connections.handle(now, event);
-        for change in self.context.connections.take_changes() {
-            self.handle_change(now, change);
-        }
+        self.handle_changes(now);
         match heard {
             Some(Heard::Group(Peer::Node(node), group, message)) => {
                 self.handle_message(now, node, group, message);
+                self.handle_changes(now);
             }
             Some(Heard::Tick) => self.handle_tick(now),
             Some(Heard::Local(input)) => self.handle_input(now, input),
@@ -316,6 +331,10 @@ impl Machine for Gateway {
         }
         self.context.connections.flush(effects);
         effects.extend(self.jobs.take_answers().map(Effect::Local));
+    }
+
+    fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        self.context.connections.take_rejections()
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {

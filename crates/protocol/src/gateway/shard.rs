@@ -341,6 +341,12 @@ impl Shard {
             reply => reply,
         };
         let Some(pending) = self.pending.get_mut(&id) else { return };
+        if let Reply::Done(outcome) = &reply
+            && pending.in_flight.is_some_and(|(to, _)| to == from)
+            && let Err(invalid) = pending.part.command.validate_outcome(outcome)
+        {
+            return context.connections.reject(Peer::Node(from), self.group, invalid);
+        }
         let Some((_, sent)) = pending.in_flight.take_if(|(to, _)| *to == from) else { return };
         context.window(from, pending.class()).complete(pending.cost(), now.since(sent));
         match reply {

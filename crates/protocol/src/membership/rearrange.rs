@@ -8,6 +8,7 @@ use crate::types::config::Config;
 use crate::types::ids::Site;
 use crate::types::layout::{Layout, Placement};
 use crate::types::status::Rule;
+use crate::wire::validate::{self, Validate, Validity};
 
 /// The parts of a layout that affect membership.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,5 +69,12 @@ impl TargetLayout {
         !self.placements.contains(&member)
             && candidates.peek().is_some()
             && candidates.all(|candidate| base.members.contains(candidate))
+    }
+}
+
+impl Validate for TargetLayout {
+    fn validate(&self) -> Validity {
+        let TargetLayout { prefer: _, placements } = self;
+        validate::per_copy(placements).and(validate::placements(placements.iter().copied()))
     }
 }

@@ -20,6 +20,7 @@ mod shared;
 mod shutdown;
 mod view;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::durable_state::{DurableState, Record, Step};
@@ -28,7 +29,7 @@ use self::replica::Replica;
 pub use self::resync::{DirtyLogStep, DirtyMap, Diverged, ReplicaSnapshot, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
-use crate::connections::{Change, Heard};
+use crate::connections::{Change, Heard, Rejection};
 use crate::machine::GROUPS_PER_POLL;
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
@@ -194,6 +195,7 @@ impl Node {
             (Peer::Node(node), GroupMessage::Receipt) => {
                 self.shared.resync.handle_receipt(now, node)
             }
+            _ if !known => {}
             (_, message) => {
                 self.touch(now, group, |replica, cx| replica.handle_message(cx, peer, message))
             }
@@ -381,6 +383,10 @@ impl Machine for Node {
 
     fn has_backlog(&self) -> bool {
         !self.shared.touched.is_empty()
+    }
+
+    fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        self.shared.connections.take_rejections()
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {

@@ -10,6 +10,12 @@ use crate::types::fence::FencePolicy;
 use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use crate::util::tables::SmallVec;
 
+/// The most shards in one group.
+pub const SHARDS_MAX: u16 = 128;
+
+/// The most copies of one group: four of each shard, and as many again while they are replaced.
+pub const PLACEMENTS_MAX: usize = 8 * SHARDS_MAX as usize;
+
 /// The place of one copy. A node holds at most one copy in a group, so the node names the copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Placement {
@@ -113,6 +119,8 @@ pub struct LayoutSettings {
 /// Why no node could carry out a layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidLayout {
+    #[error("it has too many copies")]
+    TooManyCopies,
     #[error("shard {} has no copy in site {site}", shard.0)]
     MissingCopy { shard: ShardIndex, site: Site },
     #[error("node {} is given more than one copy", .0.0)]
@@ -134,6 +142,9 @@ impl VolumeSpec {
 impl Layout {
     /// Checks what the rest of the code assumes of every layout.
     pub fn check(&self) -> Result<(), InvalidLayout> {
+        if self.placements.len().max(self.vacating.len()) > PLACEMENTS_MAX {
+            return Err(InvalidLayout::TooManyCopies);
+        }
         let last_shard =
             self.placements.iter().map(|placement| placement.shard).max().unwrap_or_default();
         for shard in (0..=last_shard.0).map(ShardIndex) {

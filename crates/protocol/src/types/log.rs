@@ -13,6 +13,7 @@ use crate::types::fence::{
 };
 use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
 use crate::types::scrub::ScrubState;
+use crate::wire::validate::{self, VOLUMES_MAX, Validate, Validity, at_most};
 
 newtype! {
     /// An entry's number. The first is 1.
@@ -426,5 +427,25 @@ impl Log {
             fences.change_session(id, change);
         }
         fences.outcome_of(id, change)
+    }
+}
+
+impl Validate for Log {
+    fn validate(&self) -> Validity {
+        let Log {
+            view,
+            tail,
+            volumes,
+            deleted,
+            deleted_early,
+            request_histories: _,
+            scrub,
+            fences,
+            quorum: _,
+        } = self;
+        view.validate().and(tail.validate()).and(scrub.validate())?;
+        at_most(volumes.len() + deleted.len().max(deleted_early.len()), VOLUMES_MAX)?;
+        volumes.values().try_for_each(|size| validate::volume_size(*size))?;
+        fences.values().try_for_each(Fences::validate)
     }
 }

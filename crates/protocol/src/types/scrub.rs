@@ -15,6 +15,7 @@ use crate::types::extent::BLOCK;
 use crate::types::ids::VolumeId;
 use crate::types::status::VerifyStatus;
 use crate::types::store::Digests;
+use crate::wire::validate::{Validate, Validity, block_or_end, counters};
 
 /// How long a background pass takes, unless the operator has set another period for the group.
 pub const DEFAULT_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
@@ -101,5 +102,20 @@ impl ScrubState {
         let (current, block) = self.cursor;
         let within = volumes.get(&current).map_or(0, |size| block.saturating_mul(BLOCK).min(*size));
         volumes.range(..current).fold(within, |sum, (_, size)| sum.saturating_add(*size))
+    }
+}
+
+impl Validate for ScrubState {
+    fn validate(&self) -> Validity {
+        let ScrubState {
+            cursor: (_, block),
+            findings,
+            passes,
+            last_pass,
+            last_requested,
+            after_damage: _,
+        } = self;
+        block_or_end(*block).and(counters([*passes]))?;
+        findings.validate().and(last_pass.validate()).and(last_requested.validate())
     }
 }

@@ -1,3 +1,4 @@
 //! The messages that processes exchange.
 
 pub mod message;
+pub mod validate;

@@ -9,12 +9,13 @@ mod group_record;
 mod saves;
 mod state;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::group_record::GroupRecord;
 use self::saves::Saves;
 use self::state::GroupState;
-use crate::connections::{Change, Connections, Heard};
+use crate::connections::{Change, Connections, Heard, Rejection};
 use crate::machine::GROUPS_PER_POLL;
 use crate::membership::{Fitness, Proposer, StepContext, Timeout};
 pub use crate::membership::{Promotion, PromotionRefused};
@@ -339,6 +340,10 @@ impl Machine for Witness {
 
     fn has_backlog(&self) -> bool {
         !self.pending.is_empty()
+    }
+
+    fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        self.connections.take_rejections()
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {

@@ -26,7 +26,10 @@ pub(crate) enum Error {
         VOLUME_SIZE_MAX >> 40
     )]
     BadSize { volume: Name, size: u64 },
-    #[error("a group has 1 or 2 copies per site, and at least 1 shard")]
+    #[error(
+        "a group has 1 or 2 copies per site, and at least 1 shard and at most {}",
+        twinsite_protocol::types::layout::SHARDS_MAX
+    )]
     BadShape,
     #[error("volume {0} is listed twice; give each volume one row")]
     RepeatedRow(Name),

@@ -10,9 +10,10 @@ use std::ops::Range;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use crate::types::extent::{Extent, SECTOR};
+use crate::types::extent::{Extent, SECTOR, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
 use crate::wire::message::PART_MAX;
+use crate::wire::validate::{Validate, Validity, require};
 
 /// The sectors that one joiner was sent as lost, by volume.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,6 +94,17 @@ impl BadSectors {
 
     pub(super) fn into_extents(self) -> impl Iterator<Item = (VolumeId, Vec<Extent>)> {
         self.volumes.into_iter().map(|(volume, it)| (volume, runs(it.sent.iter())))
+    }
+}
+
+impl Validate for BadSectors {
+    fn validate(&self) -> Validity {
+        let BadSectors { volumes } = self;
+        let mut sets =
+            volumes.values().flat_map(|Sectors { sent, unconfirmed }| [sent, unconfirmed]);
+        let is_in_range =
+            sets.all(|it| it.max().is_none_or(|last| last < VOLUME_SIZE_MAX / SECTOR));
+        require(is_in_range, "a bad sector is out of range")
     }
 }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::dirty_map::DirtyMap;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::VolumeId;
+use crate::wire::validate::{Validate, Validity};
 
 /// What a dirty block holds. A pass sends the kinds in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,6 +77,13 @@ impl DirtyBlocks {
     pub(super) fn remove_volume(&mut self, volume: VolumeId) {
         self.zeros.remove_volume(volume);
         self.data.remove_volume(volume);
+    }
+}
+
+impl Validate for DirtyBlocks {
+    fn validate(&self) -> Validity {
+        let DirtyBlocks { zeros, data } = self;
+        zeros.validate().and(data.validate())
     }
 }
 

@@ -17,6 +17,7 @@ use crate::types::ids::VolumeId;
 use crate::types::log::{Applied, Log};
 use crate::types::store::Digests;
 use crate::wire::message::{Basis, ChunkId, ResumePoint, StagingId};
+use crate::wire::validate::{self, SPAN_MAX, Validate, Validity, require};
 
 /// A journalled change to a dirty log, other than those that follow from applied entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,5 +200,31 @@ impl DirtyLog {
         for extent in extents.iter().filter(|_| !log.is_deleted(volume)) {
             self.dirty.add(kind, volume, *extent);
         }
+    }
+}
+
+impl Validate for DirtyLog {
+    fn validate(&self) -> Validity {
+        let DirtyLog {
+            basis,
+            staging: _,
+            staged,
+            dirty,
+            in_flight,
+            in_flight_bytes,
+            bad_sectors,
+            uncompared,
+            copied_bytes,
+        } = self;
+        basis.validate().and(staged.validate()).and(validate::counters([*copied_bytes]))?;
+        dirty.validate().and(bad_sectors.validate())?;
+        uncompared.iter().flatten().try_for_each(|(_, from)| validate::block_or_end(*from))?;
+        let mut sums = [0; 2];
+        for InFlight { kind, volume: _, extents, bytes } in in_flight.values() {
+            validate::extents(extents.iter().copied(), SPAN_MAX)?;
+            require(*bytes <= total(extents), "a chunk is longer than its extents")?;
+            sums[*kind as usize] += bytes;
+        }
+        require(sums == *in_flight_bytes, "a dirty log miscounts its chunks")
     }
 }

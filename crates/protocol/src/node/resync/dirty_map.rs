@@ -7,8 +7,9 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::types::extent::{BLOCK, Extent};
+use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
+use crate::wire::validate::{Validate, Validity, require};
 
 /// A volume and a block in it.
 pub(super) type Address = (VolumeId, u64);
@@ -115,5 +116,18 @@ impl DirtyMap {
             }
             (!extents.is_empty()).then_some((*volume, extents))
         })
+    }
+}
+
+impl Validate for DirtyMap {
+    fn validate(&self) -> Validity {
+        let DirtyMap { spans, blocks } = self;
+        let is_in_range = spans.iter().all(|((_, span), bitmap)| {
+            *span < VOLUME_SIZE_MAX / BLOCK / SPAN
+                && bitmap.max().is_some_and(|last| u64::from(last) < SPAN)
+        });
+        require(is_in_range, "a dirty block is out of range")?;
+        let counted: u64 = spans.values().map(|bitmap| bitmap.len()).sum();
+        require(counted == *blocks, "a dirty map miscounts its blocks")
     }
 }

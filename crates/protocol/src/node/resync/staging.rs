@@ -18,6 +18,7 @@ use crate::types::log::{Index, Log};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, ImageId};
 use crate::wire::message::{ChunkId, ResumePoint, StagingId};
+use crate::wire::validate::{Validate, Validity, per_copy};
 
 /// A journalled change to the staged layer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,5 +188,13 @@ impl DurableReplica {
             at_risk: self.at_risk,
             dirty_logs: dirty_logs.collect(),
         }
+    }
+}
+
+impl Validate for ReplicaSnapshot {
+    fn validate(&self) -> Validity {
+        let ReplicaSnapshot { timeline: _, log, at_risk, dirty_logs } = self;
+        log.validate().and(at_risk.total.validate()).and(per_copy(&Vec::from_iter(dirty_logs)))?;
+        dirty_logs.values().try_for_each(|dirty_log| dirty_log.validate())
     }
 }

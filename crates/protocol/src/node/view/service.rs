@@ -16,13 +16,14 @@ use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
 use crate::node::shared::{Caller, Cx};
 use crate::types::class::{BULK_PART, Class};
-use crate::types::extent::{Content, Extent, Piece};
+use crate::types::extent::{Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Entry, Index};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Query};
 use crate::types::time::{Instant, TICK};
 use crate::wire::message::{PART_MAX, Reply, Request};
+use crate::wire::validate::Validate;
 
 /// The most bytes that one replica may have admitted and not yet committed, for small and for bulk
 /// writes. It bounds the log tail that a view change must carry.
@@ -181,21 +182,24 @@ impl OpenView {
             return cx.reply(caller, Reply::Retry);
         }
         let mut enqueue = |volume, entry: Entry, expires| {
+            if entry.validate().is_err() {
+                return cx.reply(caller, Reply::Failed(Failure::OutOfRange));
+            }
             let class = Class::of(entry.payload());
             new_writes[class].push(volume, QueuedWrite { caller, volume, entry, expires });
         };
         match request {
-            Request::Write { write, expires } if is_writable(&write.piece) => {
+            Request::Write { write, expires } => {
                 enqueue(write.volume, Entry::Write(write), expires);
             }
-            Request::Session { update, expires } if update.change.is_well_formed() => {
+            Request::Session { update, expires } => {
                 enqueue(update.volume, Entry::Session(update), expires);
             }
             Request::Read(volume, extent) if extent.len <= PART_MAX => {
                 new_reads.push(Read::Data(caller, volume, extent));
             }
             Request::Map(volume, extent) => new_reads.push(Read::Map(caller, volume, extent)),
-            _ => cx.reply(caller, Reply::Failed(Failure::OutOfRange)),
+            Request::Read(..) => cx.reply(caller, Reply::Failed(Failure::OutOfRange)),
         }
     }
 
@@ -291,10 +295,6 @@ impl OpenView {
             }
         }
     }
-}
-
-fn is_writable(piece: &Piece) -> bool {
-    !matches!(piece.content, Content::Lost(_)) && piece.payload() <= PART_MAX
 }
 
 fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query<VolumeId> {

@@ -19,6 +19,7 @@ mod wanted;
 use serde::{Deserialize, Serialize};
 
 pub use self::policy::{Access, AccessEpoch, AttachmentEpoch, FencePolicy, Revocations, Takeover};
+pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
 use self::sessions::{Rank, SessionTable};
 pub(crate) use self::wanted::WantedFences;
@@ -26,6 +27,7 @@ use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
 use crate::types::ids::GatewayId;
 use crate::types::log::{Origin, View};
+use crate::wire::validate::{Validate, Validity};
 
 /// Says on what authority a write is made. It is fixed when the host connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,5 +182,12 @@ impl Fences {
             _ if !self.sessions.contains(id) => Err(Failure::TooManySessions),
             _ => self.sessions.check(id).map_err(Failure::Fenced),
         }
+    }
+}
+
+impl Validate for Fences {
+    fn validate(&self) -> Validity {
+        let Fences { policy, sessions, view_offset: _ } = self;
+        policy.validate().and(sessions.validate())
     }
 }

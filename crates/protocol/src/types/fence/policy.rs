@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SessionId;
 use crate::types::ids::{GatewayId, newtype};
+use crate::wire::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
 
 newtype! {
     /// Names one attachment of a volume to a host. A later attachment has a greater epoch.
@@ -155,5 +156,12 @@ impl FencePolicy {
             Some(last) if last.gateway == gateway => last.sessionless_floor,
             Some(last) => last.access,
         }
+    }
+}
+
+impl Validate for Revocations {
+    fn validate(&self) -> Validity {
+        let Revocations { below: _, except } = self;
+        at_most(except.len(), FENCE_ITEMS_MAX)
     }
 }

@@ -9,6 +9,7 @@ use super::{AccessEpoch, Fenced};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation, newtype};
 use crate::types::log::Origin;
+use crate::wire::validate::{Validate, Validity, at_most, counters, require};
 
 pub(super) const SESSIONS_MAX: usize = 256;
 
@@ -262,5 +263,21 @@ impl SessionTable {
         clients.sort();
         clients.dedup();
         clients
+    }
+}
+
+/// Validates the hosts of a list of sessions.
+pub(crate) fn validate_hosts<'a>(
+    mut hosts: impl ExactSizeIterator<Item = &'a Option<String>>,
+) -> Validity {
+    at_most(hosts.len(), SESSIONS_MAX)?;
+    let are_short = hosts.all(|host| host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX));
+    require(are_short, "a host's name is too long")
+}
+
+impl Validate for SessionTable {
+    fn validate(&self) -> Validity {
+        let SessionTable { sessions, newest } = self;
+        counters([newest.0]).and(validate_hosts(sessions.iter().map(|session| &session.host)))
     }
 }

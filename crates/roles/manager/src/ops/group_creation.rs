@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use twinsite_api::Name;
 use twinsite_api::admin::GroupOptions;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::SHARDS_MAX;
 
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
@@ -67,7 +68,7 @@ fn check(state: &State, groups: &[NewGroup], options: GroupOptions) -> Result<()
     if let Some(group) = groups.iter().find(|group| state.wanted.find(&group.name).is_some()) {
         return Err(Error::GroupExists(group.name.clone()));
     }
-    if !(1..=2).contains(&options.copies_per_site) || options.shards == 0 {
+    if !(1..=2).contains(&options.copies_per_site) || !(1..=SHARDS_MAX).contains(&options.shards) {
         return Err(Error::BadShape);
     }
     let needed = nodes_per_site(options);

@@ -1,6 +1,7 @@
 //! Decides how many shards a group needs, and which shard takes a new volume.
 
 use twinsite_protocol::types::ids::ShardIndex;
+use twinsite_protocol::types::layout::SHARDS_MAX;
 
 use crate::catalog::Group;
 
@@ -50,7 +51,7 @@ impl VolumeTotals {
     pub(crate) fn shards(self, copies_per_site: u8, nodes: usize) -> u16 {
         let by_totals = self.volumes.div_ceil(SHARD_VOLUMES).max(self.bytes.div_ceil(SHARD_BYTES));
         let by_nodes = nodes.saturating_sub(1) as u64 / u64::from(copies_per_site);
-        by_totals.min(self.volumes).min(by_nodes).clamp(1, u16::MAX.into()) as u16
+        by_totals.min(self.volumes).min(by_nodes).clamp(1, SHARDS_MAX.into()) as u16
     }
 
     fn weight(self) -> f64 {

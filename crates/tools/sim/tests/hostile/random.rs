@@ -1,0 +1,242 @@
+//! One process sends well-formed messages with hostile values, while its group goes through faults.
+//!
+//! The process runs the real code, so that its messages fit the state of its peers, and they are
+//! edited on their way. It also sends edited copies of what anybody has said about its group.
+//!
+//! `HOSTILE_SEEDS=1000..50000` runs other seeds than the usual ones.
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use twinsite_protocol::gateway::{Command, Tag};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use twinsite_protocol::types::fence::{Access, FencePolicy, SessionChange, SessionNumber};
+use twinsite_protocol::types::ids::{NodeId, Peer, VolumeId};
+use twinsite_protocol::types::layout::VolumeSpec;
+use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::wire::message::{GroupMessage, Message};
+
+use crate::cluster::*;
+use crate::mutate::{FILLER, mutate};
+
+const STEPS: usize = 1200;
+
+/// The blocks of the other group's volume that are written.
+const BLOCKS: u64 = 16;
+
+#[test]
+fn a_hostile_node_harms_no_other_group() {
+    campaign(NODES[0]);
+}
+
+#[test]
+fn a_hostile_gateway_harms_no_group_that_it_does_not_name() {
+    campaign(GATEWAYS[0]);
+}
+
+#[test]
+fn a_hostile_witness_harms_no_group_that_it_does_not_name() {
+    campaign(WITNESS);
+}
+
+fn campaign(hostile: Peer) {
+    let seeds = std::env::var("HOSTILE_SEEDS").unwrap_or("0..100".to_owned());
+    let (first, end) = seeds.split_once("..").expect("the seeds are a range");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let failed: Vec<_> =
+        seeds.filter(|seed| catch_unwind(|| Attack::new(hostile, *seed).run()).is_err()).collect();
+    assert!(failed.is_empty(), "these seeds failed with {hostile:?}: {failed:?}");
+}
+
+struct Attack {
+    hostile: Peer,
+    rng: StdRng,
+    cluster: Cluster,
+    /// The share of the hostile process's messages that are edited.
+    rate: f64,
+    /// A sample of what has been said about the hostile process's group.
+    overheard: Vec<GroupMessage>,
+    /// What the other group's volume must hold, and the write to it that is under way.
+    expected: Vec<u8>,
+    writing: Option<(Tag, Instant)>,
+}
+
+impl Attack {
+    fn new(hostile: Peer, seed: u64) -> Attack {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let shapes: [&[(u16, u32)]; 3] = [
+            &[(0, 0), (0, 2)],
+            &[(0, 0), (0, 1), (0, 2), (0, 3)],
+            &[(0, 0), (0, 2), (1, 1), (1, 3)],
+        ];
+        let shape = shapes.choose(&mut rng).unwrap().iter();
+        Attack {
+            hostile,
+            cluster: Cluster::serving(shape.map(|&(shard, node)| placement(shard, node)).collect()),
+            rate: *[0.01, 0.05, 0.3].choose(&mut rng).unwrap(),
+            rng,
+            overheard: Vec::new(),
+            expected: vec![0; (BLOCKS * BLOCK) as usize],
+            writing: None,
+        }
+    }
+
+    fn run(mut self) {
+        // The honest part of the run leaves the group in some state, and supplies messages to edit.
+        let honest_steps = self.rng.random_range(0..STEPS / 2);
+        for step in 0..STEPS {
+            self.use_own_group();
+            self.use_other_group();
+            self.overhear();
+            if step >= honest_steps {
+                self.tamper();
+            }
+            self.cluster.step();
+        }
+        while !self.has_finished_writing() {
+            self.cluster.step();
+        }
+        self.check_data();
+        if self.rng.random() {
+            NODES.into_iter().for_each(|node| self.cluster.checkpoint(node));
+            self.cluster.run_for(100);
+        }
+        NODES.into_iter().chain([WITNESS]).for_each(|peer| self.cluster.restart(peer));
+        self.cluster.isolated.clear();
+        self.cluster.run_for(1000);
+        self.check_data();
+        for (sender, receiver) in self.cluster.rejected {
+            let involves_it = [sender, receiver].contains(&self.hostile);
+            assert!(involves_it, "{receiver:?} closed its connection to the honest {sender:?}");
+        }
+    }
+
+    /// Requests, changes of layout and faults, none of which concerns the other group.
+    fn use_own_group(&mut self) {
+        let Attack { rng, cluster, .. } = self;
+        let extent = Extent {
+            offset: rng.random_range(0..64) * SECTOR,
+            len: rng.random_range(1..16) * SECTOR,
+        };
+        let (node, gateway) = (*[NODES[0], NODES[3]].choose(rng).unwrap(), GATEWAYS.choose(rng));
+        let mut submit = |command| _ = cluster.submit(*gateway.unwrap(), OWN, command);
+        match rng.random_range(0..1000) {
+            0..80 => submit(write(extent.offset, extent.len as usize, FILLER)),
+            80..100 => {
+                let zeros = Piece { offset: extent.offset, content: Content::Zero(extent.len) };
+                submit(Command::Write(zeros, Default::default()));
+            }
+            100..130 => submit(Command::Read(extent)),
+            130..150 => submit(Command::Map(extent)),
+            150..160 => {
+                let open = SessionChange::Open { host: Some("host".to_owned()) };
+                submit(Command::Session(SessionNumber(extent.offset), open));
+            }
+            160..163 => cluster.isolate(node),
+            163..173 => cluster.isolated.clear(),
+            173 => cluster.restart(node),
+            174 => cluster.wipe(node),
+            175..178 => cluster.checkpoint(*NODES.choose(rng).unwrap()),
+            178..184 => cluster.change_layout(OWN.group, |layout| match rng.random_range(0..5) {
+                0 => {
+                    let id = VolumeId(100 + layout.revision);
+                    layout.volumes.push(VolumeSpec { id, shard: OWN.shard, size: VOLUME_SIZE });
+                }
+                1 => layout.deleted_volumes.extend(layout.volumes.drain(1..).map(|it| it.id)),
+                2 => {
+                    let access = FencePolicy::default().access.with(Access::Exclusive);
+                    layout.fences =
+                        vec![(OWN.volume, FencePolicy { access, ..Default::default() })];
+                }
+                3 => layout.prefer = layout.prefer.other(),
+                _ if layout.placements.len() == 2 => {
+                    let moved = &mut layout.placements[1];
+                    layout.vacating = vec![*moved];
+                    moved.node = NodeId(moved.node.0 ^ 1);
+                }
+                _ => layout.verify += 1,
+            }),
+            _ => {}
+        }
+    }
+
+    /// Keeps one write to the other group under way, through an honest gateway.
+    fn use_other_group(&mut self) {
+        if self.has_finished_writing() && self.rng.random_bool(0.1) {
+            let (offset, byte) = (self.rng.random_range(0..BLOCKS) * BLOCK, self.rng.random());
+            self.expected[offset as usize..][..BLOCK as usize].fill(byte);
+            let tag = self.cluster.submit(GATEWAYS[1], OTHER, write(offset, BLOCK as usize, byte));
+            self.writing = Some((tag, self.cluster.now));
+        }
+    }
+
+    fn has_finished_writing(&mut self) -> bool {
+        let Some((tag, began)) = self.writing else { return true };
+        let waited = self.cluster.now.since(began);
+        assert!(waited < Duration::from_secs(1), "a write to the other group has stalled");
+        let Some(answer) = self.cluster.take_answer(tag) else { return false };
+        answer.expect("a write to the other group has failed");
+        self.writing = None;
+        true
+    }
+
+    fn check_data(&mut self) {
+        let extent = Extent::of_blocks(0..BLOCKS);
+        for gateway in GATEWAYS {
+            let read = self.cluster.read(gateway, OTHER, extent);
+            assert!(read == self.expected, "the other group's data has changed");
+        }
+    }
+
+    fn overhear(&mut self) {
+        for message in self.cluster.in_flight.values().flatten() {
+            if let Message::Group(group, message) = message
+                && *group == OWN.group
+            {
+                // The most frequent kinds would otherwise displace the others.
+                let kind = |message: &GroupMessage| match message {
+                    GroupMessage::InView(_, inner) => {
+                        format!("{:?}", std::mem::discriminant(inner))
+                    }
+                    GroupMessage::Resync(_, it) => format!("r{:?}", std::mem::discriminant(&**it)),
+                    outer => format!("g{:?}", std::mem::discriminant(outer)),
+                };
+                let wanted = kind(message);
+                self.overheard.retain(|it| kind(it) != wanted);
+                self.overheard.push(message.clone());
+            }
+        }
+    }
+
+    fn tamper(&mut self) {
+        let Attack { hostile, rng, cluster, rate, overheard, .. } = self;
+        let queues = cluster.in_flight.iter_mut().filter(|((from, _), _)| from == hostile);
+        for queue in queues.map(|(_, queue)| queue) {
+            for message in queue.iter_mut() {
+                match message {
+                    Message::Group(group, message) if *group == OWN.group => {
+                        let is_rare =
+                            matches!(message, GroupMessage::Resync(..) | GroupMessage::Open(_));
+                        if rng.random_bool(if is_rare { 3.0 * *rate } else { *rate }) {
+                            *message = mutate(message, rng);
+                        }
+                    }
+                    Message::Heartbeat(heartbeat) if rng.random_bool(*rate / 20.0) => {
+                        *heartbeat = mutate(heartbeat, rng);
+                    }
+                    _ => {}
+                }
+            }
+            if let Some(message) = overheard.choose(rng).filter(|_| rng.random_bool(*rate / 2.0)) {
+                let forged = if rng.random() { mutate(message, rng) } else { message.clone() };
+                // Only the key of its own group lets a node speak to a witness.
+                let may_stray = matches!(hostile, Peer::Node(_)) && forged.group_key().is_none();
+                let group = if may_stray && rng.random_bool(0.1) { OTHER.group } else { OWN.group };
+                queue.push_back(Message::Group(group, forged));
+            }
+        }
+    }
+}
