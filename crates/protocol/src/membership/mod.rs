@@ -34,6 +34,7 @@ use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term};
 use crate::types::ids::{Incarnation, NodeId, newtype};
 use crate::types::layout::Placement;
 use crate::types::log::Index;
+use crate::types::scrub::Completeness;
 use crate::util::tables::SmallVec;
 
 newtype! {
@@ -57,6 +58,8 @@ pub struct Report {
     pub omissions: Omissions,
     /// Whether the copy is known to have lost journal records that had been durable.
     pub damaged: bool,
+    /// Whether the copy knows that it lacks blocks. It only orders choices that are all safe.
+    pub completeness: Completeness,
     /// The end of the copy's log. A trusted member's log grows constantly, so it reports its commit
     /// index at the last health check instead.
     pub log_point: LogPoint,

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::damage::LogDamage;
+use super::lacking::Lacking;
 use super::resync::{DirtyLog, DirtyLogStep, Staging, StagingStep};
 use crate::gateway::Failure;
 use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::config::{Config, Timeline};
-use crate::types::extent::Piece;
+use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
 use crate::types::ids::{GroupId, NodeId, VolumeId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
@@ -54,6 +55,10 @@ pub enum Step {
     Vouched,
     /// Good sectors from another member, in place of ones that failed their checksum.
     Repair(VolumeId, Vec<Piece>),
+    /// These sectors cannot be read here, and the other members have yet to be asked for them.
+    Lacks(VolumeId, Vec<Extent>),
+    /// These sectors cannot be read here, and no other member of the view could supply them.
+    LostEverywhere(VolumeId, Vec<Extent>),
     DirtyLog(NodeId, DirtyLogStep),
     /// Replaces the list of members that have been omitted from a view and may not have caught up.
     Omit(SmallVec<NodeId>),
@@ -69,7 +74,7 @@ impl Record {
     /// sync.
     pub fn is_lazy(&self) -> bool {
         match self {
-            Record::Step(_, Step::Commit(_)) => true,
+            Record::Step(_, Step::Commit(_) | Step::LostEverywhere(..)) => true,
             Record::Step(_, Step::DirtyLog(_, step)) => step.is_lazy(),
             _ => false,
         }
@@ -212,6 +217,7 @@ pub(super) struct DurableReplica {
     pub(super) timeline: Timeline,
     pub(super) damage: LogDamage,
     pub(super) rescrub: Rescrub,
+    pub(super) lacking: Lacking,
     pub(super) at_risk: AtRisk,
     /// Whether this copy was a member until a promotion left it out.
     pub(super) deposed: bool,
@@ -275,6 +281,7 @@ impl DurableReplica {
             timeline: Timeline::default(),
             damage: LogDamage::None,
             rescrub: Rescrub::NotNeeded,
+            lacking: Lacking::default(),
             at_risk: AtRisk::default(),
             deposed: false,
             dirty_logs: BTreeMap::new(),
@@ -315,8 +322,26 @@ impl DurableReplica {
                 self.dirty_logs
                     .values_mut()
                     .for_each(|dirty_log| dirty_log.note_repaired(*volume, pieces));
+                pieces.iter().for_each(|it| self.lacking.note_readable(*volume, it.extent()));
                 let write = |piece| Change::Write { volume: self.image(*volume), piece };
                 changes.extend(pieces.iter().cloned().map(write));
+            }
+            Step::Lacks(volume, extents) => {
+                for extent in extents.iter().filter(|_| self.log.volumes().contains_key(volume)) {
+                    self.lacking.note_unreadable(*volume, *extent);
+                    if let Some(staging) = &mut self.staging {
+                        staging.lacking.note_unreadable(*volume, *extent);
+                    }
+                }
+                self.scrub_if_overflowed();
+            }
+            Step::LostEverywhere(volume, extents) => {
+                for extent in extents.iter().filter(|_| self.log.volumes().contains_key(volume)) {
+                    self.lacking.note_unavailable(*volume, *extent);
+                    for dirty_log in self.dirty_logs.values_mut() {
+                        dirty_log.bad_sectors.confirm(*volume, *extent);
+                    }
+                }
             }
             Step::DirtyLog(node, step) => {
                 self.dirty_logs.entry(*node).or_default().apply(step, &self.log)
@@ -326,8 +351,25 @@ impl DurableReplica {
                 let before = std::mem::replace(&mut self.omitted, members.clone());
                 self.dirty_logs.retain(|node, _| members.contains(node) || !before.contains(node));
                 members.iter().for_each(|node| self.track_writes_missed_by(*node));
+                if before.iter().any(|node| !members.contains(node)) {
+                    self.ask_again();
+                }
             }
             Step::Staging(step) => self.stage(step, changes),
+        }
+    }
+
+    /// Has the members asked again for all that this copy lacks, because they have changed.
+    pub(super) fn ask_again(&mut self) {
+        let volumes = self.log.volumes();
+        self.lacking.retain_volumes(|volume| volumes.contains_key(&volume));
+        self.lacking.ask_again();
+        self.scrub_if_overflowed();
+    }
+
+    fn scrub_if_overflowed(&mut self) {
+        if self.lacking.has_overflowed() {
+            self.rescrub = Rescrub::Wanted;
         }
     }
 
@@ -348,17 +390,20 @@ impl DurableReplica {
             match applied {
                 Applied::Write(view, write) => {
                     self.at_risk.count(view, &write);
+                    self.lacking.note_readable(write.volume, write.piece.extent());
                     changes.push(Change::Write {
                         volume: self.image(write.volume),
                         piece: write.piece,
                     });
                 }
                 Applied::Deleted(volume) => {
+                    self.lacking.retain_volumes(|it| it != volume);
                     changes.push(Change::DropVolume { volume: self.image(volume) })
                 }
                 Applied::Refused(why) => self.refused.push((self.log.committed().index, why)),
+                // The pass finds again whatever the copy lacks.
                 Applied::Rescrub(node) if node == self.placement.node => {
-                    self.rescrub = Rescrub::Running
+                    (self.rescrub, self.lacking) = (Rescrub::Running, Lacking::default())
                 }
                 Applied::Created(_) | Applied::Rescrub(_) => {}
             }
@@ -396,6 +441,9 @@ impl DurableReplica {
             self.damage.start_afresh();
         }
         let before = before.filter(|before| before.id.timeline == config.id.timeline);
+        if before.as_ref().is_none_or(|before| before.admissions != config.admissions) {
+            self.ask_again();
+        }
         let shard = self.placement.shard;
         if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before, shard)) {
             let after = config.exposure_of(shard).map(|_| self.log.end().view);

@@ -11,6 +11,7 @@
 mod damage;
 mod durable_state;
 mod interface;
+mod lacking;
 mod other_shards;
 mod peers;
 mod proposer_client;

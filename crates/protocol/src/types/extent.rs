@@ -13,7 +13,7 @@ pub const BLOCK: u64 = 4096;
 pub const VOLUME_SIZE_MAX: u64 = 1 << 50;
 
 /// A range of bytes in a volume, aligned to sectors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent {
     pub offset: u64,
     pub len: u64,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::extent::BLOCK;
+use crate::types::extent::{BLOCK, Extent};
 use crate::types::ids::VolumeId;
 use crate::types::status::VerifyStatus;
 use crate::types::store::Digests;
@@ -43,6 +43,53 @@ pub(crate) enum Rescrub {
     Wanted,
     /// The pass has begun, and the copy has been a member ever since.
     Running,
+}
+
+/// What a copy knows about blocks that it lacks and that another member may have, from the worst
+/// to the best.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Completeness {
+    /// The copy is owed a pass, and may lack any number of blocks until that has ended.
+    Unscrubbed,
+    /// The copy lacks some sectors for which it has yet to ask the other members.
+    Repairing,
+    /// The copy knows of no sector that it lacks and that another member has.
+    #[default]
+    Whole,
+}
+
+/// The sectors that a copy cannot read, and that no other member could supply.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LostSectors {
+    /// These runs of sectors, in ascending order.
+    Listed(Vec<(VolumeId, Extent)>),
+    /// There are more than [`LostSectors::RUNS_MAX`] runs of them.
+    Unlisted,
+}
+
+impl Default for LostSectors {
+    fn default() -> LostSectors {
+        LostSectors::Listed(Vec::new())
+    }
+}
+
+impl LostSectors {
+    pub const RUNS_MAX: usize = 4096;
+
+    /// The number of blocks that they touch. It is a lower bound if they are not listed.
+    pub(crate) fn blocks(&self) -> u64 {
+        let LostSectors::Listed(runs) = self else { return Self::RUNS_MAX as u64 };
+        let mut counted = (VolumeId::default(), 0);
+        let new_blocks = runs.iter().map(|(volume, run)| {
+            let blocks = run.blocks();
+            let first = counted.max((*volume, blocks.start)).1;
+            counted = (*volume, blocks.end);
+            blocks.end - first
+        });
+        new_blocks.sum()
+    }
 }
 
 impl ScrubState {

@@ -6,6 +6,7 @@ use crate::types::config::Config;
 use crate::types::fence::FenceStatus;
 use crate::types::ids::{GroupId, GroupKey, NodeId, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
+use crate::types::scrub::Completeness;
 use crate::types::time::WallTime;
 
 /// How a set of statuses, one for each group, has changed.
@@ -62,6 +63,10 @@ pub struct ReplicaStatus {
     pub unvouched: bool,
     /// Bytes that failed their checksum and were fetched from another copy, since the node started.
     pub repaired_bytes: u64,
+    /// A copy that is not whole serves, but does not count as in sync.
+    pub completeness: Completeness,
+    /// The blocks with a sector that the copy cannot read, and that no other member could supply.
+    pub lost_blocks: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

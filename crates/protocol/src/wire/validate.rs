@@ -325,6 +325,7 @@ impl Validate for Report {
             fitness: _,
             omissions: Omissions { may_be_omitted: _, omitted, reconnected },
             damaged: _,
+            completeness: _,
             log_point,
             sealed,
             answered: _,

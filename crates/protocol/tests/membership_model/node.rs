@@ -274,6 +274,7 @@ impl Node {
             met: peers.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
             backlog: None,
+            completeness: Default::default(),
             shutting_down: self.run.shutting_down,
             clean_exit: false,
             target: None,

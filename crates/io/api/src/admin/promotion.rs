@@ -43,6 +43,9 @@ pub struct Image {
     /// The image has every write that was acknowledged before this time. Null if it is current, or
     /// of unknown age.
     pub as_of: Option<String>,
+    /// Whether the copy has found damage on its disk, so that it may be unable to read any number of
+    /// blocks, however old they are.
+    pub lacks_blocks: bool,
 }
 
 /// How old an image is.
@@ -93,6 +96,11 @@ impl PromotionPlan {
         self.images().any(|image| image.kind != ImageKind::Current)
     }
 
+    /// Whether any of the images may lack blocks that a copy elsewhere has.
+    pub fn lacks_blocks(&self) -> bool {
+        self.images().any(|image| image.lacks_blocks)
+    }
+
     pub fn loses_nothing(&self) -> bool {
         !self.goes_back() && self.shards_without_image().next().is_none()
     }
@@ -112,6 +120,10 @@ impl PromotionPlan {
                          different moments";
             clauses.push(order.to_owned());
         }
+        let damaged = self.images().filter(|image| image.lacks_blocks);
+        clauses.extend(damaged.map(|Image { node, .. }| {
+            format!("the disk of {node} is damaged, and any of its blocks may be gone")
+        }));
         if self.needs_link() {
             let link = "the group serves only while the link works, until one site has every shard";
             clauses.push(link.to_owned());

@@ -125,6 +125,13 @@ impl GroupView {
             && self.serving_sites.contains(&site)
     }
 
+    /// Whether some shard has only copies at `site` that may lack blocks.
+    pub fn lacks_blocks_at(&self, site: Site) -> bool {
+        let there = || self.copies.iter().filter(|copy| copy.site == site);
+        let is_covered = |shard| there().any(|copy| copy.shard == shard && copy.in_sync);
+        there().any(|copy| copy.condition == Condition::Refilling && !is_covered(copy.shard))
+    }
+
     /// The writes that only `site` holds.
     pub fn at_risk_at(&self, site: Site) -> Option<&AtRisk> {
         self.at_risk_by_site.iter().find(|share| share.site == Some(site))
@@ -143,7 +150,7 @@ impl GroupView {
 #[serde(rename_all = "kebab-case")]
 pub enum GroupState {
     InSync,
-    /// Both sites are current, but a copy is missing.
+    /// Both sites are current, but a copy is missing or is being refilled.
     Degraded,
     /// As `single-site`, and a copy is catching up.
     Resyncing,
@@ -171,7 +178,7 @@ pub struct CopyView {
     pub site: Site,
     pub shard: u16,
     /// Whether the copy is a member of the newest configuration, and has just reported that it
-    /// serves.
+    /// serves and lacks no block that another member may have.
     pub in_sync: bool,
     pub condition: Condition,
     /// Whether the group's witness hears the copy as a member, regardless of whether the manager
@@ -195,6 +202,8 @@ pub struct CopyView {
 #[serde(rename_all = "kebab-case")]
 pub enum Condition {
     Serving,
+    /// The copy serves, but may lack blocks, which it is fetching from the other copies.
+    Refilling,
     /// The copy's node does not report it to the manager.
     Silent,
     /// The copy's disk does not respond.

@@ -18,7 +18,8 @@ pub(super) enum Problem {
     SurvivorLost(Site),
     /// Some shard has no image at either site, and the others could go on at this site.
     LostVolumes(Site),
-    NoCurrentCopy,
+    /// No copy is current, and this site's images are the best to go on from.
+    NoCurrentCopy(Site),
     /// No witness runs, and a member is missing too.
     NeedsWitnessAndLacksNode,
     NeedsWitness,
@@ -35,6 +36,7 @@ pub(super) enum Problem {
     CutNode,
     Stalled,
     NoRoom,
+    Refilling,
     Paused,
     Held(Site),
     Warned,
@@ -71,12 +73,16 @@ pub(super) fn problems(
     let has = |condition| group.copies.iter().any(|copy| copy.condition == condition);
     let is_down = group.state == GroupState::Unavailable;
     let cut = if context.link_works { Problem::CutNode } else { Problem::CutLink };
+    // A member that waits for the operator resyncs nobody, so the others only look cut off.
+    let needs_link = is_down && group.needs_both_sites;
+    let is_cut_off = has(Condition::CutOff) && !needs_link && !(is_down && has(Condition::OldDisk));
     let all = [
         is_down.then(|| outage(group, context)),
         (group.needs_both_sites && !is_down).then_some(Problem::Crossed),
-        (has(Condition::CutOff) && !(is_down && group.needs_both_sites)).then_some(cut),
+        is_cut_off.then_some(cut),
         has(Condition::Stalled).then_some(Problem::Stalled),
         group.resync.as_ref().filter(|it| it.state == ResyncPhase::NoRoom).map(|_| Problem::NoRoom),
+        has(Condition::Refilling).then_some(Problem::Refilling),
         group.resync_paused.then_some(Problem::Paused),
         (!group.warnings.is_empty()).then_some(Problem::Warned),
         (context.a_witness_reports && !group.witness_ready && !is_down)
@@ -101,8 +107,9 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
         there.all(|copy| matches!(copy.condition, Condition::Behind | Condition::CutOff))
     };
     let lacks_witness = any(&|copy| copy.condition == Condition::Waiting && !copy.heard_by_witness);
-    let cost =
-        |plan: &&PromotionPlan| (plan.goes_back(), plan.needs_link(), plan.site != group.prefer);
+    let cost = |plan: &&PromotionPlan| {
+        (plan.goes_back(), plan.lacks_blocks(), plan.needs_link(), plan.site != group.prefer)
+    };
     let best = group.promotions.iter().min_by_key(cost);
     let incomplete = best.filter(|plan| plan.shards_without_image().next().is_some());
     if any(&|copy| copy.condition == Condition::Silent && copy.heard_by_witness) {
@@ -110,7 +117,7 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
     } else if let Some(plan) = incomplete.filter(|_| !lacks_witness) {
         Problem::LostVolumes(plan.site)
     } else if awaits("operator") {
-        Problem::NoCurrentCopy
+        Problem::NoCurrentCopy(best.map_or(group.prefer, |plan| plan.site))
     } else if lacks_witness && !context.a_witness_reports && any(&is_missed) {
         Problem::NeedsWitnessAndLacksNode
     } else if awaits("link") && !any(&is_missed) {
@@ -133,7 +140,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         Problem::Unseen => Advice::urgent(format!("The manager has lost sight of {them}"), text),
         Problem::SurvivorLost(_)
         | Problem::LostVolumes(_)
-        | Problem::NoCurrentCopy
+        | Problem::NoCurrentCopy(_)
         | Problem::NeedsWitnessAndLacksNode
         | Problem::NeedsNodesOrPromotion(_)
         | Problem::NeedsLink
@@ -145,6 +152,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         Problem::CutNode => Advice::urgent("A node is cut off", text),
         Problem::Stalled => Advice::urgent("A disk is full or has hung", text),
         Problem::NoRoom => Advice::urgent("No room to resync", text),
+        Problem::Refilling => Advice::urgent("A copy may lack blocks", text),
         Problem::Paused => Advice::non_urgent("A resync is paused", text),
         Problem::Held(_) => Advice::non_urgent("Hosts are kept out", text),
         Problem::Warned => Advice::urgent("Data may have been lost", text),
@@ -215,10 +223,9 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
              service, and one more lost disk can lose volumes. Start the missing nodes, on empty \
              folders if need be. Otherwise their copies are rebuilt on spare nodes, if there are any."
         ),
-        Problem::NoCurrentCopy => format!(
+        Problem::NoCurrentCopy(site) => format!(
             "No copy of {them} is current. Put the right disks back, or see what `twinsite group \
-             promote {name} --site {}` would cost.",
-            first.prefer
+             promote {name} --site {site}` would cost."
         ),
         Problem::NeedsWitness => format!(
             "Get the witness, or the other site, within reach of {}: until then nobody may serve \
@@ -251,6 +258,11 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
             let short: Vec<_> = short.map(words::shortage).collect();
             format!("Make room for the resync of {them}: {}.", short.join("; "))
         }
+        Problem::Refilling => format!(
+            "Keep the other copies of {them} running, or bring them back, until `twinsite wait \
+             in-sync` returns: {} found damage, and is refilled from them.",
+            nodes(Condition::Refilling)
+        ),
         Problem::Paused => {
             format!("Resync of {them} is paused: `twinsite resync resume --group {name}`.")
         }

@@ -1,8 +1,10 @@
 //! Chooses the members of a new configuration from those that answered a health check.
 //!
 //! Members that are out of date or omitted are dropped first. Of any two that cannot work together,
-//! one is dropped, in favour of the preferred site if that site can go on. A site that then lacks a
-//! shard normally leaves as a whole. If no site is whole, the last resort is to keep part of each.
+//! one is dropped, in favour of the preferred site if that site can go on. A copy that knows that
+//! it lacks blocks ranks below one that does not, whichever site is preferred. A site that then
+//! lacks a shard normally leaves as a whole. If no site is whole, the last resort is to keep part
+//! of each.
 //!
 //! Any choice made here is safe, provided that each shard keeps a trusted member, and that the
 //! members kept are a quorum.
@@ -12,6 +14,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, Seal};
 use crate::types::ids::{NodeId, Site};
 use crate::types::layout::Placement;
+use crate::types::scrub::Completeness;
 use crate::types::status::Rule;
 
 pub(super) struct Choice {
@@ -92,14 +95,16 @@ fn with_quorum(
     Some(choice)
 }
 
-/// For each site, the members that would remain if it won every dispute. The preferred site comes
-/// first, and a site that could not go on is left out.
+/// For each site, the members that would remain if it won every dispute. The site whose copies are
+/// more complete comes first, or else the preferred one. A site that could not go on is left out.
 fn possible_winners(
     config: &Config,
     able: &[(Placement, &Report)],
     lesser_rule: Rule,
 ) -> impl Iterator<Item = Choice> {
-    [config.prefer, config.prefer.other()].into_iter().filter_map(move |winner| {
+    let mut sites = [config.prefer, config.prefer.other()];
+    sites.sort_by_key(|site| std::cmp::Reverse(completeness_at(able, *site)));
+    sites.into_iter().filter_map(move |winner| {
         let (mut members, dispute) = resolve_disputes(able, winner);
         // A site that loses a shard leaves as a whole, so that its images keep the order of writes.
         // One that already lacked a shard has no such order to keep, and leaves only at a split.
@@ -115,7 +120,8 @@ fn possible_winners(
         if !config.is_covered_by(&members, |placement| is_trusted(able, placement.node)) {
             return None;
         }
-        // The other site wins a dispute only when the preferred one could not carry on alone.
+        // The other site wins a dispute only when the preferred one could not carry on alone, or
+        // lacks blocks.
         let rule = match dispute {
             Some(_) if winner != config.prefer && lesser_rule == Rule::Reissue => Rule::Unfit,
             Some(rule) if winner == config.prefer => rule,
@@ -162,6 +168,16 @@ fn cross_sites(
     is_viable.then_some(Choice { members, rule })
 }
 
+/// How complete the worst shard at `site` is, where a shard is as complete as its best copy there.
+fn completeness_at(able: &[(Placement, &Report)], site: Site) -> Completeness {
+    let there = || able.iter().filter(move |(placement, _)| placement.site == site);
+    let best_of = |shard| {
+        let copies = there().filter(move |(placement, _)| placement.shard == shard);
+        copies.map(|(_, report)| report.completeness).max()
+    };
+    there().filter_map(|(placement, _)| best_of(placement.shard)).min().unwrap_or_default()
+}
+
 fn is_trusted(able: &[(Placement, &Report)], node: NodeId) -> bool {
     able.iter()
         .any(|(placement, report)| placement.node == node && report.fitness == Fitness::Trusted)
@@ -170,14 +186,15 @@ fn is_trusted(able: &[(Placement, &Report)], node: NodeId) -> bool {
 /// Drops one member of each pair in which one suspects the other, sparing the site `winner`.
 /// Returns the members kept, and the kind of dispute if there was one.
 fn resolve_disputes(able: &[(Placement, &Report)], winner: Site) -> (Vec<Placement>, Option<Rule>) {
-    // Of two members at one site, the best is known to reach the other site, and the worst is known
-    // not to. A member finds that out only while it has suspects.
-    let connectivity = |node| {
+    // Of two members at one site, the more complete is better. Of two that are as complete, the best
+    // is known to reach the other site, and the worst is known not to. A member finds that out only
+    // while it has suspects.
+    let condition = |node| {
         let report = able.iter().find(|(placement, _)| placement.node == node);
-        report.map(|(_, it)| (it.reaches_other_site, it.suspects.is_empty()))
+        report.map(|(_, it)| (it.completeness, it.reaches_other_site, it.suspects.is_empty()))
     };
     let merit = |&Placement { site, node, .. }: &Placement| {
-        (site == winner, is_trusted(able, node), connectivity(node), std::cmp::Reverse(node))
+        (site == winner, is_trusted(able, node), condition(node), std::cmp::Reverse(node))
     };
     let mut kept: Vec<Placement> = able.iter().map(|(placement, _)| *placement).collect();
     let mut dispute = None;

@@ -155,6 +155,8 @@ impl Replica {
             }),
             unvouched: self.self_vouched,
             repaired_bytes: self.repaired_bytes,
+            completeness: self.completeness(durable),
+            lost_blocks: durable.lacking.lost().blocks(),
         }
     }
 

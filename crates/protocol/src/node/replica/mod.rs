@@ -27,6 +27,7 @@ use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId};
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
 use crate::types::log::View;
+use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
 use crate::types::store::Answer;
 use crate::types::time::{Instant, TICK};
@@ -83,6 +84,8 @@ pub(super) struct Replica {
     unrepaired: Vec<Damage>,
     /// Whether this copy may need another member's sectors, so that no member must be retired.
     repairing: bool,
+    /// The copy's completeness when it last reconciled.
+    reconciled_completeness: Completeness,
     repaired_bytes: u64,
 }
 
@@ -112,6 +115,7 @@ impl Replica {
             joiner: Joiner::default(),
             unrepaired: Vec::new(),
             repairing: false,
+            reconciled_completeness: Completeness::Whole,
             repaired_bytes: 0,
         }
     }
@@ -133,6 +137,7 @@ impl Replica {
             }
             self.advance_view(cx);
             self.needs_reconcile |= self.sources.advance(cx);
+            self.needs_reconcile |= self.completeness(cx.durable) != self.reconciled_completeness;
             if !self.needs_reconcile {
                 break;
             }
@@ -140,6 +145,22 @@ impl Replica {
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.durable);
         self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+    }
+
+    fn completeness(&self, durable: &DurableReplica) -> Completeness {
+        if durable.rescrub != Rescrub::NotNeeded {
+            Completeness::Unscrubbed
+        } else if self.repairing || durable.lacking.has_unasked() {
+            Completeness::Repairing
+        } else {
+            Completeness::Whole
+        }
+    }
+
+    /// Whether a member that is retired now might have had sectors that this copy needs.
+    fn needs_every_member(&self, durable: &DurableReplica) -> bool {
+        let stays = durable.layout.wants(durable.placement.node);
+        self.repairing || stays && self.completeness(durable) != Completeness::Whole
     }
 
     fn at_risk(&self, durable: &DurableReplica) -> Exposure {
@@ -165,6 +186,7 @@ impl Replica {
         self.publish_peer_status(cx);
         self.open_view_if_newest(cx);
         self.follow_witnesses(cx);
+        self.reconciled_completeness = self.completeness(cx.durable);
         self.report(cx);
         self.update_routes(cx);
     }

@@ -251,6 +251,7 @@ impl Replica {
             },
             sealed: cx.durable.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
             damaged: cx.durable.damage.exists(),
+            completeness: self.completeness(cx.durable),
             answered: self.proposer_client.answered(),
             suspects,
             reaches_other_site,
@@ -259,7 +260,7 @@ impl Replica {
             backlog: self.sources.backlog(),
             shutting_down,
             clean_exit: shutting_down && may_exit_cleanly(cx.durable),
-            target: target.filter(|_| !self.repairing),
+            target: target.filter(|_| !self.needs_every_member(cx.durable)),
         };
         self.proposer_client.report(cx, &report);
     }

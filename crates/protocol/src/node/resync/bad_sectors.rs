@@ -73,7 +73,7 @@ impl BadSectors {
         it.unconfirmed |= new;
     }
 
-    pub(super) fn confirm(&mut self, volume: VolumeId, extent: Extent) {
+    pub(in crate::node) fn confirm(&mut self, volume: VolumeId, extent: Extent) {
         if let Some(it) = self.volumes.get_mut(&volume) {
             it.unconfirmed.remove_range(sectors(extent));
         }

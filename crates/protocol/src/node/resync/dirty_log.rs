@@ -39,8 +39,6 @@ pub enum DirtyLogStep {
     Requeue,
     /// These sectors failed their checksum when they were read for a chunk.
     SentLost(VolumeId, Vec<Extent>),
-    /// No other member can read these sectors either.
-    LostEverywhere(VolumeId, Vec<Extent>),
 }
 
 /// The blocks that one absent replica lacks, and the state of its disk that they are relative to.
@@ -81,7 +79,7 @@ impl DirtyLogStep {
     pub(in crate::node) fn is_lazy(&self) -> bool {
         match self {
             DirtyLogStep::Sent { .. } | DirtyLogStep::Unsent { .. } => true,
-            DirtyLogStep::SentLost(..) | DirtyLogStep::LostEverywhere(..) => true,
+            DirtyLogStep::SentLost(..) => true,
             DirtyLogStep::Staged { upto, .. } => !upto.chunk.0.is_multiple_of(32),
             _ => false,
         }
@@ -188,9 +186,6 @@ impl DirtyLog {
                 for extent in extents.iter().filter(|_| log.volumes().contains_key(volume)) {
                     self.bad_sectors.note_sent(*volume, *extent);
                 }
-            }
-            DirtyLogStep::LostEverywhere(volume, extents) => {
-                extents.iter().for_each(|extent| self.bad_sectors.confirm(*volume, *extent));
             }
         }
     }

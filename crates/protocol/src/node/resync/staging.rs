@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::DirtyLog;
 use crate::mutants::{self, Mutant};
 use crate::node::durable_state::{AtRisk, DurableReplica};
+use crate::node::lacking::Lacking;
 use crate::types::config::{LogPoint, Seal, Timeline};
 use crate::types::extent::Piece;
 use crate::types::ids::{NodeId, VolumeId};
@@ -59,6 +60,8 @@ pub(in crate::node) struct Staging {
     resume_points: VecDeque<ResumePoint>,
     /// Whether any chunk contained lost sectors.
     has_lost_sectors: bool,
+    /// What the copy will lack once the layer has been admitted.
+    pub(in crate::node) lacking: Lacking,
     volumes: BTreeSet<VolumeId>,
     sealed: Option<Box<ReplicaSnapshot>>,
 }
@@ -106,6 +109,7 @@ impl DurableReplica {
                     id: *id,
                     resume_points,
                     has_lost_sectors: false,
+                    lacking: self.lacking.clone(),
                     volumes,
                     sealed: None,
                 });
@@ -114,6 +118,12 @@ impl DurableReplica {
                 staging.advance_to(*at);
                 staging.sealed = None;
                 staging.has_lost_sectors |= pieces.iter().any(Piece::is_lost);
+                for piece in pieces {
+                    match piece.is_lost() {
+                        true => staging.lacking.note_unreadable(*volume, piece.extent()),
+                        false => staging.lacking.note_readable(*volume, piece.extent()),
+                    }
+                }
                 staging.volumes.insert(*volume);
                 let (volume, pieces) = (image(volume), pieces.clone());
                 if mutants::active(Mutant::ResyncInPlace) {
@@ -157,7 +167,9 @@ impl DurableReplica {
 
     /// Makes the sealed layer part of the image, and replaces the log with the source's snapshot.
     pub(in crate::node) fn admit_staged(&mut self, changes: &mut Vec<Change>) {
-        let Some(Staging { mut volumes, sealed: Some(snapshot), .. }) = self.staging.take() else {
+        let Some(Staging { mut volumes, lacking, sealed: Some(snapshot), .. }) =
+            self.staging.take()
+        else {
             unreachable!("a seal without a sealed layer");
         };
         let ReplicaSnapshot { timeline, log, at_risk, dirty_logs } = *snapshot;
@@ -167,6 +179,8 @@ impl DurableReplica {
         changes.extend(gone.map(|volume| Change::DropVolume { volume: self.image(volume) }));
         (self.timeline, self.log, self.at_risk, self.dirty_logs) =
             (timeline, log, at_risk, dirty_logs);
+        self.lacking = lacking;
+        self.ask_again();
         self.damage.start_afresh();
         // The scrub continued while this replica was absent, so the replica needs a new pass.
         if self.rescrub == Rescrub::Running {

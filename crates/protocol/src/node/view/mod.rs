@@ -43,7 +43,7 @@ use crate::wire::message::{GroupMessage, Reached, ViewMessage};
 
 /// Why a view sent a query to the store.
 pub(super) enum ViewQuery {
-    Fetch(NodeId),
+    Fetch(NodeId, VolumeId),
     Compare(Index, VolumeId),
 }
 
@@ -362,7 +362,8 @@ impl OpenView {
 
     pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: ViewQuery, answer: Answer) {
         match (query, answer) {
-            (ViewQuery::Fetch(node), Answer::Read(pieces)) => {
+            (ViewQuery::Fetch(node, volume), Answer::Read(pieces)) => {
+                self.note_damage(cx, volume, &pieces);
                 self.send(cx, node, ViewMessage::Fetched(pieces));
             }
             (ViewQuery::Compare(index, volume), Answer::Digest(digests)) => {

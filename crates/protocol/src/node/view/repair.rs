@@ -7,18 +7,20 @@
 //!
 //! No repair is silently lost when a view ends. The scrub waits for its repairs and then checks
 //! them, a resync keeps its unconfirmed sectors in the durable state, and a gateway resends its
-//! read.
+//! read. What no member could supply is [recorded](crate::node::lacking), and asked for again when a
+//! copy returns.
 
 use std::collections::VecDeque;
 
 use super::OpenView;
 use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
+use crate::node::Step;
 use crate::node::shared::{Caller, Cx};
-use crate::node::{DirtyLogStep, Step};
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::Entry;
+use crate::types::scrub::Rescrub;
 use crate::types::store::Digests;
 use crate::wire::message::{PART_MAX, Reply, ViewMessage};
 
@@ -113,7 +115,24 @@ impl OpenView {
         self.repairer.jobs.iter().any(|job| job.caller.is_none())
     }
 
-    /// Repairs the damage that `next` returns, with at most one background repair queued at a time.
+    /// Records the lost sectors in what was read for another member, so that they are repaired too.
+    pub(super) fn note_damage(&mut self, cx: &mut Cx, volume: VolumeId, pieces: &[Piece]) {
+        let (lacking, rescrub) = (&cx.durable.lacking, cx.durable.rescrub);
+        let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
+        let lost: Vec<_> = lost.filter(|extent| lacking.is_news(volume, *extent)).collect();
+        if !lost.is_empty() && rescrub == Rescrub::NotNeeded && !lacking.has_overflowed() {
+            cx.record(Step::Lacks(volume, lost));
+            self.follows_layout &= cx.durable.rescrub == rescrub;
+        }
+    }
+
+    /// A member that is alone keeps its unasked sectors until there is another member to ask.
+    fn next_unasked(&self, cx: &Cx) -> Option<Damage> {
+        self.others.first().and_then(|_| cx.durable.lacking.next_unasked())
+    }
+
+    /// Repairs the damage that `next` returns, and then the sectors that this copy is known to
+    /// lack. At most one background repair is queued at a time.
     pub(in crate::node) fn repair_in_background(
         &mut self,
         cx: &mut Cx,
@@ -121,7 +140,7 @@ impl OpenView {
     ) {
         while self.established
             && !self.has_background_repair()
-            && let Some(damage) = next(cx)
+            && let Some(damage) = next(cx).or_else(|| self.next_unasked(cx))
         {
             self.add_job(cx, None, damage);
         }
@@ -155,20 +174,10 @@ impl OpenView {
         else {
             return;
         };
-        let unconfirmed = cx
-            .durable
-            .dirty_logs
-            .iter()
-            .filter(|(_, dirty_log)| dirty_log.bad_sectors.has_unconfirmed());
-        for joiner in unconfirmed
-            .map(|(joiner, _)| *joiner)
-            .filter(|_| !extents.is_empty())
-            .collect::<Vec<_>>()
-        {
-            cx.record(Step::DirtyLog(
-                joiner,
-                DirtyLogStep::LostEverywhere(volume, extents.clone()),
-            ));
+        let is_known = |extent: &Extent| cx.durable.lacking.is_unavailable(volume, *extent);
+        let is_awaited = cx.durable.dirty_logs.values().any(|it| it.bad_sectors.has_unconfirmed());
+        if !extents.iter().all(|extent| is_known(extent) && !is_awaited) {
+            cx.record(Step::LostEverywhere(volume, extents));
         }
         if let Some(caller) = caller {
             cx.reply(caller, if changed { Reply::Retry } else { Reply::Failed(Failure::Lost) });

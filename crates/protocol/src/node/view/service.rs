@@ -240,7 +240,7 @@ impl OpenView {
                     cx.query(Query::Map { volume, extent }, Purpose::Client(caller, volume));
                 }
                 Read::Fetch(node, volume, extents) => {
-                    let purpose = Purpose::View(self.id, ViewQuery::Fetch(node));
+                    let purpose = Purpose::View(self.id, ViewQuery::Fetch(node, volume));
                     cx.query(read_query(volume, extents), purpose);
                 }
             }

@@ -17,6 +17,8 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
         group.witness_ready && members.all(|copy| copy.heard_by_witness)
     };
     let without_witness: Vec<_> = current.into_iter().filter(|group| !could_win(group)).collect();
+    let lacking = status.groups.iter().filter(|group| group.lacks_blocks_at(left));
+    let lacking = Vec::from_iter(lacking.map(|group| group.name.as_str()));
     let holdings = behind.iter().filter_map(|group| group.at_risk_at(lost));
     let writes: u64 = holdings.map(|risk| risk.writes).sum();
     let has_gateway = status.roles.gateways.iter().any(|it| it.site == Some(left) && it.reachable);
@@ -26,6 +28,9 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
         (writes > 0).then(|| format!("At least {} would be lost with it.", count(writes, "write"))),
         stop(&without_witness)
             .map(|groups| format!("{groups}, for want of a witness that hears site {left}.")),
+        (!lacking.is_empty()).then(|| {
+            format!("Site {left} may lack blocks of {} until it is refilled.", some_of(lacking))
+        }),
         (!has_gateway).then(|| format!("No gateway reports from site {left}.")),
     ];
     match Vec::from_iter(problems.into_iter().flatten()).join(" ") {

@@ -63,7 +63,9 @@ fn meaning(group: &GroupView) -> &'static str {
             "every volume is served, but neither site is current for all of them"
         }
         GroupState::InSync => "every copy is current",
-        GroupState::Degraded => "both sites are current, but a copy is missing",
+        GroupState::Degraded => {
+            "both sites are current, but a copy is missing or is being refilled"
+        }
         GroupState::Resyncing => "one site is current, and the other is catching up",
         GroupState::SingleSite => "only one site is current for every volume",
         GroupState::Unavailable => "some or all of its volumes are not known to be served",
@@ -100,6 +102,7 @@ fn policy(group: &GroupView) -> String {
 fn row(copy: &CopyView) -> [String; 4] {
     let condition = match copy.condition {
         Condition::Serving => "in sync",
+        Condition::Refilling => "may lack blocks; being refilled",
         Condition::Silent => "not reporting",
         Condition::Stalled => "its disk does not answer",
         Condition::Waiting => "current, but waiting",

@@ -146,3 +146,19 @@ fn a_group_that_is_in_sync_but_held_at_both_sites_is_down() {
     held.held_sites = std::mem::take(&mut held.serving_sites);
     assert_eq!(deployment([held]).summary.health, summary::Health::Down);
 }
+
+#[test]
+fn the_promotion_of_a_copy_that_has_lost_its_blocks_is_not_suggested_beside_a_whole_one() {
+    let mut down = group(0, Unavailable, [OldDisk, CutOff]);
+    down.waiting_for = vec!["operator".into()];
+    let plan = |site, kind, lacks_blocks| {
+        let image = json!({"node": "n", "site": site, "kind": kind, "lacks_blocks": lacks_blocks});
+        json!({"site": site, "shards": [{"shard": 0, "volumes": [], "image": image}]})
+    };
+    let plans = json!([plan("a", "older", true), plan("b", "from-split", false)]);
+    down.promotions = serde_json::from_value(plans).unwrap();
+    assert!(down.promotions[0].consequences().iter().any(|it| it.contains("may be gone")));
+    let advice = deployment([down]).summary.advice;
+    assert!(advice[0].contains("promote group-0 --site b"), "{advice:?}");
+    assert!(advice.iter().all(|it| !it.contains("Mend the link")), "{advice:?}");
+}

@@ -32,23 +32,40 @@ pub(crate) struct LastKnown {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Finding {
     Unvouched,
-    /// This variant and the next two count the blocks that a scrub found in that state.
+    /// Blocks that none of the shard's copies can read.
     Lost(u64),
+    /// This variant and the next count the blocks that a scrub found in that state.
     Different(u64),
     Unrepaired(u64),
     Diverged(Timeline),
+    /// Blocks that no member can read, while some copy is absent and may have them.
+    Unreadable(u64),
 }
 
 impl Finding {
     pub(crate) fn of(copy: &ReplicaStatus) -> impl Iterator<Item = Finding> + use<> {
         let scrub = copy.scrub.and_then(|scrub| scrub.last_pass).unwrap_or_default();
+        // Every member lacks the same blocks, so only the sequencer's count is used.
+        let lost = if copy.scrub.is_some() { copy.lost_blocks } else { 0 };
+        let is_member = |node| copy.config.as_ref().is_some_and(|config| config.has(node));
+        let mut holders = copy.settings.placements.iter().chain(&copy.settings.vacating);
+        let all_were_asked =
+            holders.all(|it| it.shard != copy.placement.shard || is_member(it.node));
         let findings = [
             copy.unvouched.then_some(Finding::Unvouched),
-            (scrub.blocks_lost > 0).then_some(Finding::Lost(scrub.blocks_lost)),
+            (lost > 0 && all_were_asked).then_some(Finding::Lost(lost)),
+            (lost > 0 && !all_were_asked).then_some(Finding::Unreadable(lost)),
             (scrub.blocks_different > 0).then_some(Finding::Different(scrub.blocks_different)),
             (scrub.blocks_unrepaired > 0).then_some(Finding::Unrepaired(scrub.blocks_unrepaired)),
         ];
         findings.into_iter().flatten()
+    }
+
+    /// Whether the two differ at most in a count that changes with every read of a lost block.
+    pub(crate) fn repeats(self, other: Finding) -> bool {
+        use Finding::{Lost, Unreadable};
+        self == other
+            || matches!((self, other), (Lost(_), Lost(_)) | (Unreadable(_), Unreadable(_)))
     }
 }
 

@@ -14,6 +14,10 @@ pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
             "{node} found {blocks} block(s) with no good copy; restore them from a backup, or \
              write them again"
         ),
+        Finding::Unreadable(blocks) => format!(
+            "{node} cannot read {blocks} block(s), which a copy that is absent may have; they are \
+             repaired when that copy is back, so do not restore them from a backup yet"
+        ),
         Finding::Different(blocks) => format!(
             "{node} found {blocks} block(s) that differ between copies; this is a bug, so keep \
              the disks and report it"

@@ -26,9 +26,15 @@ impl State {
         // Other findings can clear and recur, but a timeline diverges only once, so that finding is
         // kept.
         last_known.findings.retain(|(at, finding)| {
-            *at != node || matches!(finding, Finding::Diverged(_)) || found.contains(finding)
+            *at != node
+                || matches!(finding, Finding::Diverged(_))
+                || found.iter().any(|it| it.repeats(*finding))
         });
-        let new = found.into_iter().filter(|finding| last_known.findings.insert((node, *finding)));
+        let known = &mut last_known.findings;
+        let new = found.into_iter().filter(|finding| {
+            !known.iter().any(|(at, it)| *at == node && it.repeats(*finding))
+                && known.insert((node, *finding))
+        });
         let (name, node) = (group.name.clone(), self.fleet.name(node));
         for finding in new.collect::<Vec<_>>() {
             let message = warnings::describe(&name, &node, finding);

@@ -80,6 +80,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         met: SmallVec::new(),
         joiners: Vec::new(),
         backlog: None,
+        completeness: Default::default(),
         shutting_down: false,
         clean_exit: false,
         target: None,

@@ -53,6 +53,7 @@ impl GroupHealth<'_> {
         let is_member = self.is_member(placement.node);
         match copy.state {
             _ if self.is_in_sync(placement) => Condition::Serving,
+            _ if self.is_in_service(placement) => Condition::Refilling,
             ReplicaState::Waiting(Wait::Disk) => Condition::Stalled,
             _ if self.progress_of(placement.node).is_some() => Condition::CatchingUp,
             ReplicaState::Waiting(Wait::Promotion) if is_member => Condition::OldDisk,
@@ -66,6 +67,7 @@ impl GroupHealth<'_> {
         let node = placement.node;
         match (self.condition(placement), self.copy(node).map(|copy| &copy.state)) {
             (Condition::Serving, _) => "serves",
+            (Condition::Refilling, _) => "may lack blocks, and is being refilled",
             (Condition::Silent, _) if self.is_heard_by_witness(node) => {
                 "is not reporting, though the witness hears it"
             }

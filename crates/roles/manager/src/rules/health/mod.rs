@@ -18,6 +18,7 @@ use twinsite_api::{Name, words};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaState, ReplicaStatus, Wait};
 
 use super::{diverged, fences, unlisted, warnings};
@@ -199,17 +200,18 @@ impl<'a> GroupHealth<'a> {
     /// counts while it is in sync.
     fn has_all_copies(&self) -> bool {
         let wanted = usize::from(self.group.options.copies_per_site);
+        let in_sync = |shard, site| self.holders(shard, site).filter(|it| self.is_in_sync(*it));
         let is_full =
-            |shard| Site::BOTH.into_iter().all(|site| self.in_sync(shard, site) >= wanted);
+            |shard| Site::BOTH.into_iter().all(|site| in_sync(shard, site).count() >= wanted);
         self.group.shards().all(is_full)
     }
 
-    fn in_sync(&self, shard: ShardIndex, site: Site) -> usize {
-        let there = self
-            .group
-            .holders()
-            .filter(|placement| (placement.shard, placement.site) == (shard, site));
-        there.filter(|placement| self.is_in_sync(**placement)).count()
+    fn holders(&self, shard: ShardIndex, site: Site) -> impl Iterator<Item = Placement> {
+        self.group.holders().copied().filter(move |it| (it.shard, it.site) == (shard, site))
+    }
+
+    fn in_service(&self, shard: ShardIndex, site: Site) -> usize {
+        self.holders(shard, site).filter(|placement| self.is_in_service(*placement)).count()
     }
 
     /// Whether the node is up, and nothing is known to be wrong with its disk.
@@ -223,23 +225,23 @@ impl<'a> GroupHealth<'a> {
     }
 
     fn is_served(&self, shard: ShardIndex) -> bool {
-        Site::BOTH.into_iter().any(|site| self.in_sync(shard, site) > 0)
+        Site::BOTH.into_iter().any(|site| self.in_service(shard, site) > 0)
     }
 
     fn serves_a_shard_at(&self, site: Site) -> bool {
-        self.group.shards().any(|shard| self.in_sync(shard, site) > 0)
+        self.group.shards().any(|shard| self.in_service(shard, site) > 0)
     }
 
     /// One of the copies in service, if the group serves.
     pub(crate) fn server(&self) -> Option<NodeId> {
-        let placement = self.group.holders().find(|placement| self.is_in_sync(**placement))?;
+        let placement = self.group.holders().find(|placement| self.is_in_service(**placement))?;
         self.serves().then_some(placement.node)
     }
 
     /// Returns a copy that serves its own shard and that `witness` does not hear, even if the group
     /// as a whole is unavailable.
     pub(crate) fn server_unheard_by(&self, witness: Option<&GroupStatus>) -> Option<NodeId> {
-        let servers = self.group.holders().filter(|placement| self.is_in_sync(**placement));
+        let servers = self.group.holders().filter(|placement| self.is_in_service(**placement));
         servers
             .map(|placement| placement.node)
             .find(|node| witness.is_none_or(|it| !it.heard.contains(node)))
@@ -248,7 +250,7 @@ impl<'a> GroupHealth<'a> {
     /// Whether every shard has a copy in service at the site, even if its hosts are held. If the
     /// group serves although neither site has every shard, it serves at both.
     pub(crate) fn serves_at(&self, site: Site) -> bool {
-        let has_all = |site| self.group.shards().all(|shard| self.in_sync(shard, site) > 0);
+        let has_all = |site| self.group.shards().all(|shard| self.in_service(shard, site) > 0);
         self.serves() && (has_all(site) || !has_all(site.other()))
     }
 
@@ -329,7 +331,16 @@ impl<'a> GroupHealth<'a> {
         self.copies.iter().copied().find(|copy| copy.placement.node == node)
     }
 
+    /// Whether the copy serves, and knows of no block that it lacks and that another member may have.
     fn is_in_sync(&self, placement: Placement) -> bool {
+        self.is_in_service(placement) && self.is_whole(placement.node)
+    }
+
+    fn is_whole(&self, node: NodeId) -> bool {
+        self.copy(node).is_none_or(|copy| copy.completeness == Completeness::Whole)
+    }
+
+    fn is_in_service(&self, placement: Placement) -> bool {
         self.config().is_some_and(|newest| newest.has(placement.node))
             && self.copy(placement.node).is_some_and(|copy| copy.state == ReplicaState::Serving)
     }

@@ -61,6 +61,8 @@ impl GroupHealth<'_> {
             ImageAge::Unknown => (ImageKind::Older, None),
         };
         let (node, site) = (self.fleet.name(image.placement.node), image.placement.site);
-        Image { node, site, kind, as_of: as_of.map(clock::rfc3339) }
+        let has_lost = self.copy(image.placement.node).is_some_and(|copy| copy.lost_blocks > 0);
+        let lacks_blocks = has_lost || !self.is_whole(image.placement.node);
+        Image { node, site, kind, as_of: as_of.map(clock::rfc3339), lacks_blocks }
     }
 }

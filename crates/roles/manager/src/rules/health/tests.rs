@@ -71,6 +71,8 @@ impl Fixture {
                 scrub: None,
                 unvouched: false,
                 repaired_bytes: 0,
+                completeness: Completeness::Whole,
+                lost_blocks: 0,
             });
         }
         self
@@ -292,5 +294,28 @@ fn a_site_is_held_until_its_loss_is_acknowledged() {
         assert_eq!(view.state, InSync);
         assert_eq!(view.held_sites.contains(&Site::B), held);
         assert_eq!(view.serving_sites.contains(&Site::B), !held);
+    }
+}
+
+#[test]
+fn a_copy_that_lacks_blocks_serves_but_is_not_in_sync() {
+    for completeness in [Completeness::Unscrubbed, Completeness::Repairing] {
+        let mut fixture = pair("a0 b0").says("a0 b0", Serving);
+        fixture.copies[1].completeness = completeness;
+        let view = fixture.view();
+        assert_eq!((view.state, &view.serving_sites[..]), (Degraded, &Site::BOTH[..]));
+        assert_eq!(Vec::from_iter(view.copies.iter().map(|copy| copy.in_sync)), [true, false]);
+        assert_eq!(Site::BOTH.map(|site| view.lacks_blocks_at(site)), [false, true]);
+        assert!(!fixture.with_health(|health| health.is_fully_in_sync()));
+    }
+}
+
+#[test]
+fn a_backup_is_advised_only_once_every_copy_has_been_asked() {
+    for (members, advice) in [("a0", "do not restore them"), ("a0 b0", "; restore them")] {
+        let mut fixture = pair(members).says(members, Serving);
+        (fixture.copies[0].lost_blocks, fixture.copies[0].scrub) = (3, Some(Default::default()));
+        let warnings = fixture.view().warnings;
+        assert!(warnings.len() == 1 && warnings[0].contains(advice), "{warnings:?}");
     }
 }

@@ -1,0 +1,134 @@
+//! The sectors that a copy knows that it cannot read.
+//!
+//! A sector is **unasked** until every other member has been asked for it. If none has it, it is
+//! **unavailable**. A copy that was absent may have it, so it becomes unasked again whenever a copy
+//! is admitted. The record is durable, so no restart or change of view ends a repair early.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::extent::Extent;
+use crate::types::ids::VolumeId;
+use crate::types::scrub::LostSectors;
+use crate::util::extent_set::ExtentSet;
+use crate::wire::message::PART_MAX;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Lacking {
+    unasked: ExtentSet,
+    unavailable: ExtentSet,
+    /// Whether some sectors have been left out, to keep within [`LostSectors::RUNS_MAX`]. Only a
+    /// pass of the scrub finds them again.
+    overflowed: bool,
+}
+
+impl Lacking {
+    pub(super) fn has_unasked(&self) -> bool {
+        !self.unasked.is_empty()
+    }
+
+    pub(super) fn has_overflowed(&self) -> bool {
+        self.overflowed
+    }
+
+    /// Whether any sector of `extent` is missing from the record.
+    pub(super) fn is_news(&self, volume: VolumeId, extent: Extent) -> bool {
+        let mut gaps = self.unavailable.gaps(volume, extent).into_iter();
+        gaps.any(|gap| !self.unasked.gaps(volume, gap).is_empty())
+    }
+
+    pub(super) fn is_unavailable(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.unavailable.gaps(volume, extent).is_empty()
+            && self.unasked.within(volume, extent).next().is_none()
+    }
+
+    /// The sectors that no member could supply.
+    pub(super) fn lost(&self) -> LostSectors {
+        match self.overflowed {
+            true => LostSectors::Unlisted,
+            false => LostSectors::Listed(self.unavailable.iter().collect()),
+        }
+    }
+
+    /// As many unasked sectors as one fetch can ask for.
+    pub(super) fn next_unasked(&self) -> Option<(VolumeId, Vec<Extent>)> {
+        let (first, _) = self.unasked.iter().next()?;
+        let mut left = PART_MAX;
+        let extents = self.unasked.iter().map_while(|(volume, run)| {
+            let len = run.len.min(left);
+            left -= len;
+            (volume == first && len > 0).then_some(Extent { len, ..run })
+        });
+        Some((first, extents.collect()))
+    }
+
+    pub(super) fn note_unreadable(&mut self, volume: VolumeId, extent: Extent) {
+        for gap in self.unavailable.gaps(volume, extent) {
+            let before = self.run_count();
+            self.unasked.insert(volume, gap);
+            if self.has_grown_too_large(before) {
+                self.unasked.remove(volume, gap);
+                self.overflowed = true;
+            }
+        }
+    }
+
+    pub(super) fn note_unavailable(&mut self, volume: VolumeId, extent: Extent) {
+        self.note_readable(volume, extent);
+        let before = self.run_count();
+        self.unavailable.insert(volume, extent);
+        if self.has_grown_too_large(before) {
+            self.unavailable.remove(volume, extent);
+            self.overflowed = true;
+        }
+    }
+
+    /// A full record splits no run. It then lists readable sectors too, which costs only a fetch.
+    pub(super) fn note_readable(&mut self, volume: VolumeId, extent: Extent) {
+        let is_full = self.run_count() >= LostSectors::RUNS_MAX;
+        for set in [&mut self.unasked, &mut self.unavailable] {
+            let before = set.run_count();
+            set.remove(volume, extent);
+            if is_full && set.run_count() > before {
+                set.insert(volume, extent);
+            }
+        }
+    }
+
+    pub(super) fn retain_volumes(&mut self, keeps: impl Fn(VolumeId) -> bool) {
+        self.unasked.retain_volumes(&keeps);
+        self.unavailable.retain_volumes(&keeps);
+    }
+
+    /// Makes every sector unasked again, because the members have changed.
+    pub(super) fn ask_again(&mut self) {
+        let unavailable = std::mem::take(&mut self.unavailable);
+        unavailable.iter().for_each(|(volume, run)| self.unasked.insert(volume, run));
+    }
+
+    fn run_count(&self) -> usize {
+        self.unasked.run_count() + self.unavailable.run_count()
+    }
+
+    fn has_grown_too_large(&self, before: usize) -> bool {
+        self.run_count() > before.max(LostSectors::RUNS_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VOLUME: VolumeId = VolumeId(1);
+
+    #[test]
+    fn it_stays_bounded_and_says_when_it_has_left_sectors_out() {
+        let (mut lacking, runs) = (Lacking::default(), LostSectors::RUNS_MAX as u64);
+        let run = |number: u64| Extent::of_blocks(4 * number..4 * number + 3);
+        (0..runs).for_each(|number| lacking.note_unavailable(VOLUME, run(number)));
+        lacking.note_readable(VOLUME, Extent::of_blocks(1..2));
+        assert!(!lacking.has_overflowed());
+        lacking.note_unreadable(VOLUME, run(runs));
+        assert_eq!(lacking.lost(), LostSectors::Unlisted);
+        assert_eq!(lacking.run_count(), LostSectors::RUNS_MAX);
+    }
+}

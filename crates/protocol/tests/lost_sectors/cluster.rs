@@ -1,0 +1,339 @@
+//! Real nodes, a real witness and a real gateway at each site, over model stores.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use twinsite_protocol::gateway::{
+    Command, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag, VolumeAddress,
+};
+use twinsite_protocol::node::{DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record};
+use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
+use twinsite_protocol::types::ids::{
+    GatewayId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
+};
+use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
+use twinsite_protocol::types::scrub::Completeness;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::store::StoreOp;
+use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::wire::message::Message;
+use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::{Effect, Event, Machine};
+
+use crate::common::{layout, poll};
+use crate::store::{self, Sectors, Store};
+
+/// These two have the group's first copies, and site a is preferred.
+pub(crate) const A: NodeId = NodeId(0);
+pub(crate) const B: NodeId = NodeId(1);
+pub(crate) const SPARE_A: NodeId = NodeId(2);
+pub(crate) const SPARE_B: NodeId = NodeId(3);
+const NODES: [NodeId; 4] = [A, B, SPARE_A, SPARE_B];
+const WITNESS: Peer = Peer::Witness(WitnessId(0));
+const VOLUME: VolumeSpec = VolumeSpec { id: VolumeId(1), shard: ShardIndex(0), size: 1 << 40 };
+
+struct Host {
+    node: Node,
+    journal: Vec<Record>,
+    store: Store,
+    diverged: Sectors,
+    is_running: bool,
+}
+
+pub(crate) struct Cluster {
+    now: Instant,
+    layout: Layout,
+    hosts: Vec<Host>,
+    witness: Witness,
+    gateways: [Gateway; 2],
+    /// What is on its way over each open connection, by sender and receiver.
+    in_flight: BTreeMap<(Peer, Peer), VecDeque<Message>>,
+    is_split: bool,
+    answers: BTreeMap<Tag, Result<Outcome, Failure>>,
+    requests: u64,
+}
+
+fn placement(node: NodeId) -> Placement {
+    Placement { shard: ShardIndex(0), site: Site::BOTH[node.0 as usize % 2], node }
+}
+
+fn site_of(peer: Peer) -> Option<Site> {
+    match peer {
+        Peer::Node(node) => Some(placement(node).site),
+        Peer::Gateway(gateway) => Some(Site::BOTH[gateway.0 as usize]),
+        Peer::Witness(_) => None,
+    }
+}
+
+fn start(id: NodeId, journal: &[Record], now: Instant) -> Node {
+    let mut durable_state = DurableState::default();
+    journal.iter().for_each(|record| durable_state.apply(record, &mut Vec::new()));
+    let (witnesses, seed) = (vec![WitnessId(0)], now.0 + u64::from(id.0));
+    Node::new(NodeOptions { id, witnesses, seed }, durable_state, Lsn(0), now)
+}
+
+impl Cluster {
+    /// Founds a group with one volume on [`A`] and [`B`], and waits until it is in sync.
+    pub(crate) fn in_sync() -> Cluster {
+        let now = Instant(0);
+        let host = |id| Host {
+            node: start(id, &[], now),
+            journal: Vec::new(),
+            store: Store::default(),
+            diverged: Sectors::new(),
+            is_running: true,
+        };
+        let gateway =
+            |id: u32| Gateway::new(GatewayId(id), Site::BOTH[id as usize], id.into(), now);
+        let mut cluster = Cluster {
+            now,
+            layout: layout(),
+            hosts: NODES.map(host).into(),
+            witness: Witness::new(WitnessId(0), 0, Vec::new(), now),
+            gateways: [0, 1].map(gateway),
+            in_flight: BTreeMap::new(),
+            is_split: false,
+            answers: BTreeMap::new(),
+            requests: 0,
+        };
+        cluster.place(&[A, B], &[]);
+        cluster.await_members(&[A, B]);
+        (cluster.layout.founded, cluster.layout.volumes) = (true, vec![VOLUME]);
+        cluster.place(&[A, B], &[]);
+        cluster.run_for(2000);
+        cluster
+    }
+
+    /// Gives every process a layout with these placements.
+    pub(crate) fn place(&mut self, wanted: &[NodeId], vacating: &[NodeId]) {
+        let placements = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().map(placement));
+        self.layout.revision += 1;
+        (self.layout.placements, self.layout.vacating) = (placements(wanted), placements(vacating));
+        NODES.into_iter().for_each(|node| self.tell(node, NodeInput::Layout(self.layout.clone())));
+        for gateway in &mut self.gateways {
+            let input = GatewayInput::Placements(self.layout.group, placements(&NODES));
+            gateway.handle(self.now, Event::Local(input));
+        }
+    }
+
+    pub(crate) fn tell(&mut self, node: NodeId, input: NodeInput) {
+        self.hosts[node.0 as usize].node.handle(self.now, Event::Local(input));
+    }
+
+    pub(crate) fn cut_link(&mut self) {
+        self.is_split = true;
+    }
+
+    pub(crate) fn heal_link(&mut self) {
+        self.is_split = false;
+    }
+
+    pub(crate) fn stop(&mut self, node: NodeId) {
+        self.hosts[node.0 as usize].is_running = false;
+        self.in_flight.retain(|(from, to), _| ![*from, *to].contains(&Peer::Node(node)));
+    }
+
+    pub(crate) fn restart(&mut self, node: NodeId) {
+        self.stop(node);
+        let host = &mut self.hosts[node.0 as usize];
+        (host.node, host.is_running) = (start(node, &host.journal, self.now), true);
+        self.tell(node, NodeInput::Layout(self.layout.clone()));
+    }
+
+    /// Restarts a node that has lost its data file, and whose recovery has noticed.
+    pub(crate) fn restart_without_data(&mut self, node: NodeId) {
+        self.rot(node, 0..u64::MAX);
+        self.hosts[node.0 as usize].journal.push(Record::Damaged);
+        self.restart(node);
+    }
+
+    pub(crate) fn rot(&mut self, node: NodeId, sectors: Range<u64>) {
+        let image = &mut self.hosts[node.0 as usize].store.image;
+        image.range_mut(sectors).for_each(|(_, value)| *value = None);
+    }
+
+    /// Whether the node's own store has `value` in all these sectors.
+    pub(crate) fn holds(&self, node: NodeId, mut sectors: Range<u64>, value: u8) -> bool {
+        let image = &self.hosts[node.0 as usize].store.image;
+        sectors.all(|sector| image.get(&sector) == Some(&Some(value)))
+    }
+
+    /// The sectors that the node has saved as diverged data, with their values.
+    pub(crate) fn diverged(&self, node: NodeId) -> Vec<(u64, Option<u8>)> {
+        self.hosts[node.0 as usize].diverged.clone().into_iter().collect()
+    }
+
+    pub(crate) fn status(&self, node: NodeId) -> Option<ReplicaStatus> {
+        self.hosts[node.0 as usize].node.status(self.now).pop()
+    }
+
+    pub(crate) fn completeness(&self, node: NodeId) -> Option<Completeness> {
+        self.status(node).map(|status| status.completeness)
+    }
+
+    /// The members of the newest configuration, once they all serve under it.
+    pub(crate) fn serving_members(&self) -> Option<BTreeSet<NodeId>> {
+        let config = self.witness.status().pop()?.config;
+        let members = BTreeSet::from_iter(config.members.iter().map(|it| it.node));
+        let serves = |status: ReplicaStatus| {
+            status.state == ReplicaState::Serving && status.config.as_ref() == Some(&config)
+        };
+        members.iter().all(|node| self.status(*node).is_some_and(serves)).then_some(members)
+    }
+
+    #[track_caller]
+    pub(crate) fn await_members(&mut self, nodes: &[NodeId]) {
+        let wanted = Some(BTreeSet::from_iter(nodes.iter().copied()));
+        self.run_until("these are the members", |it| it.serving_members() == wanted);
+    }
+
+    /// Waits until these are the members, and none knows of a block that it could fetch.
+    #[track_caller]
+    pub(crate) fn await_whole(&mut self, nodes: &[NodeId]) {
+        self.await_members(nodes);
+        self.run_until("the members are whole", |it| {
+            nodes.iter().all(|node| it.completeness(*node) == Some(Completeness::Whole))
+        });
+    }
+
+    /// Sends a write, and does not wait for its answer.
+    pub(crate) fn submit(&mut self, site: Site, sectors: Range<u64>, value: u8) -> Tag {
+        let len = (sectors.end - sectors.start) * SECTOR;
+        let content = match value {
+            0 => Content::Zero(len),
+            _ => Content::Data(vec![value; len as usize].into()),
+        };
+        let write =
+            Command::Write(Piece { offset: sectors.start * SECTOR, content }, <_>::default());
+        let address =
+            VolumeAddress { group: self.layout.group, shard: VOLUME.shard, volume: VOLUME.id };
+        self.requests += 1;
+        let request = GatewayInput::Request(Tag(self.requests), address, write, Duration::ZERO);
+        self.gateways[site.index()].handle(self.now, Event::Local(request));
+        Tag(self.requests)
+    }
+
+    /// Whether a write has succeeded, once it has been answered.
+    pub(crate) fn outcome(&self, tag: Tag) -> Option<bool> {
+        self.answers.get(&tag).map(Result::is_ok)
+    }
+
+    #[track_caller]
+    pub(crate) fn write(&mut self, site: Site, sectors: Range<u64>, value: u8) {
+        let tag = self.submit(site, sectors, value);
+        self.run_until("the write is answered", |it| it.outcome(tag).is_some());
+        assert_eq!(self.outcome(tag), Some(true));
+    }
+
+    pub(crate) fn run_for(&mut self, millis: u64) {
+        let end = self.now + Duration::from_millis(millis);
+        self.run_until("the time has passed", |it| it.now >= end);
+    }
+
+    #[track_caller]
+    pub(crate) fn run_until(&mut self, goal: &str, is_reached: impl Fn(&Cluster) -> bool) {
+        let deadline = self.now + Duration::from_secs(60);
+        while !is_reached(self) {
+            assert!(self.now < deadline, "it never came about that {goal}");
+            self.step();
+        }
+    }
+
+    /// Each message, sync and query takes one step.
+    pub(crate) fn step(&mut self) {
+        self.now = self.now + TICK / 5;
+        self.connect();
+        let arrived = self.in_flight.iter_mut().map(|(path, queue)| (*path, std::mem::take(queue)));
+        for (path, queue) in arrived.collect::<Vec<_>>() {
+            queue.into_iter().for_each(|message| self.deliver(path, Some(message)));
+        }
+        for node in NODES {
+            if self.hosts[node.0 as usize].is_running {
+                self.poll_node(node);
+            }
+        }
+        for effect in poll(&mut self.witness, self.now) {
+            if let Some(WitnessOutput::Save(save, ..)) = self.carry_out(WITNESS, effect) {
+                self.witness.handle(self.now, Event::Local(WitnessInput::Saved(save)));
+            }
+        }
+        for id in 0..2 {
+            for effect in poll(&mut self.gateways[id], self.now) {
+                let output = self.carry_out(Peer::Gateway(GatewayId(id as u32)), effect);
+                if let Some(GatewayOutput::Done(tag, result)) = output {
+                    self.answers.insert(tag, result);
+                }
+            }
+        }
+    }
+
+    fn connect(&mut self) {
+        let running = NODES.into_iter().filter(|node| self.hosts[node.0 as usize].is_running);
+        let nodes = Vec::from_iter(running.map(Peer::Node));
+        let others = [WITNESS, Peer::Gateway(GatewayId(0)), Peer::Gateway(GatewayId(1))];
+        for &node in &nodes {
+            for &other in nodes.iter().chain(&others).filter(|other| **other != node) {
+                let crosses = site_of(other).is_some_and(|site| Some(site) != site_of(node));
+                for path in [(node, other), (other, node)] {
+                    if crosses && self.is_split {
+                        self.in_flight.remove(&path);
+                    } else if !self.in_flight.contains_key(&path) {
+                        self.deliver(path, None);
+                        self.in_flight.insert(path, VecDeque::new());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Gives the receiver a message, or else the news of a connection.
+    fn deliver(&mut self, (from, to): (Peer, Peer), message: Option<Message>) {
+        fn event<I>(from: Peer, message: Option<Message>) -> Event<I> {
+            message.map_or(Event::Connected(from), |message| Event::Message(from, message))
+        }
+        match to {
+            Peer::Node(id) => self.hosts[id.0 as usize].node.handle(self.now, event(from, message)),
+            Peer::Gateway(id) => {
+                self.gateways[id.0 as usize].handle(self.now, event(from, message))
+            }
+            Peer::Witness(_) => self.witness.handle(self.now, event(from, message)),
+        }
+    }
+
+    fn poll_node(&mut self, id: NodeId) {
+        for effect in poll(&mut self.hosts[id.0 as usize].node, self.now) {
+            let output = self.carry_out(Peer::Node(id), effect);
+            let host = &mut self.hosts[id.0 as usize];
+            match output {
+                Some(NodeOutput::Journal(lsn, record)) => {
+                    host.journal.push(record);
+                    self.tell(id, NodeInput::Synced(lsn));
+                }
+                Some(NodeOutput::Store(StoreOp::Change(change))) => host.store.apply(change),
+                Some(NodeOutput::Store(StoreOp::Query(query_id, query, _))) => {
+                    let answer = host.store.answer(query);
+                    self.tell(id, NodeInput::Answer(query_id, answer));
+                }
+                Some(NodeOutput::GiveUp(save, diverged)) => {
+                    diverged.pieces.iter().for_each(|it| store::write(&mut host.diverged, it));
+                    self.tell(id, NodeInput::DivergedSaved(save));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the effect if it does not concern the network.
+    fn carry_out<O>(&mut self, from: Peer, effect: Effect<O>) -> Option<O> {
+        match effect {
+            Effect::Send(to, message) => self.in_flight.get_mut(&(from, to))?.push_back(message),
+            Effect::Close(to) => {
+                self.in_flight.retain(|path, _| *path != (from, to) && *path != (to, from))
+            }
+            Effect::Dial(_) | Effect::StopDialling(_) => {}
+            Effect::Local(output) => return Some(output),
+        }
+        None
+    }
+}

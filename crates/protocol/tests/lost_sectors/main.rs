@@ -1,0 +1,8 @@
+//! Refills, resyncs and moves, in histories that need damage to particular sectors or a fault at a
+//! particular moment.
+
+mod cluster;
+#[path = "../common/mod.rs"]
+mod common;
+mod refill;
+mod store;

@@ -1,0 +1,73 @@
+//! A copy that lacks blocks says so, does not win against a whole one, and is refilled in the end.
+
+use std::ops::Range;
+
+use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::scrub::Completeness;
+
+use crate::cluster::{A, B, Cluster, SPARE_A};
+
+const DATA: Range<u64> = 0..16_384;
+
+/// Node a has lost its data file, and has just become a member again.
+fn refilling() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, DATA, 1);
+    cluster.run_for(100);
+    cluster.restart_without_data(A);
+    cluster.await_members(&[A, B]);
+    assert!(!cluster.holds(A, DATA, 1));
+    cluster
+}
+
+#[test]
+fn a_copy_is_not_whole_until_it_has_been_refilled() {
+    let mut cluster = refilling();
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, DATA, 1));
+}
+
+#[test]
+fn a_copy_that_lacks_blocks_loses_a_split_although_its_site_is_preferred() {
+    let mut cluster = refilling();
+    cluster.cut_link();
+    cluster
+        .run_until("one site has won", |it| it.serving_members().is_some_and(|it| it.len() == 1));
+    assert_eq!(cluster.serving_members(), Some([B].into()));
+    cluster.heal_link();
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, DATA, 1) && cluster.diverged(A).is_empty());
+}
+
+#[test]
+fn a_refill_goes_on_when_the_whole_copy_returns_whatever_has_restarted() {
+    let mut cluster = refilling();
+    cluster.stop(B);
+    cluster.await_whole(&[A]);
+    assert!(cluster.status(A).unwrap().lost_blocks > 0);
+    cluster.restart(A);
+    cluster.await_members(&[A]);
+
+    cluster.restart(B);
+    cluster.await_members(&[A, B]);
+    assert_eq!(cluster.completeness(A), Some(Completeness::Repairing));
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, DATA, 1));
+    assert_eq!(cluster.status(A).unwrap().lost_blocks, 0);
+}
+
+#[test]
+fn sectors_that_no_member_could_read_are_repaired_when_a_copy_that_has_them_returns() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..64, 1);
+    cluster.run_for(100);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.rot(A, 8..16);
+    cluster.place(&[A, SPARE_A, B], &[]);
+    cluster.await_whole(&[A, SPARE_A]);
+
+    cluster.restart(B);
+    cluster.await_whole(&[A, SPARE_A, B]);
+    assert!([A, SPARE_A, B].iter().all(|node| cluster.holds(*node, 0..64, 1)));
+}

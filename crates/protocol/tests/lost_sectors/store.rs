@@ -1,0 +1,91 @@
+//! A model of a store with one volume, in which every byte of a sector has the same value.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use twinsite_protocol::types::store::{Answer, Change, Digests, Query};
+
+const SECTORS_PER_BLOCK: u64 = BLOCK / SECTOR;
+
+/// The value of each sector that is not zero, or `None` if it is lost.
+pub(crate) type Sectors = BTreeMap<u64, Option<u8>>;
+
+#[derive(Default)]
+pub(crate) struct Store {
+    pub(crate) image: Sectors,
+    staged: Vec<Piece>,
+}
+
+fn sectors(extent: Extent) -> Range<u64> {
+    extent.offset / SECTOR..extent.end() / SECTOR
+}
+
+pub(crate) fn write(image: &mut Sectors, piece: &Piece) {
+    let range = sectors(piece.extent());
+    image.extract_if(range.clone(), |_, _| true).for_each(drop);
+    match &piece.content {
+        Content::Zero(_) => {}
+        Content::Lost(_) => image.extend(range.map(|sector| (sector, None))),
+        Content::Data(data) => {
+            image.extend(range.zip(data.chunks(SECTOR as usize).map(|bytes| Some(bytes[0]))))
+        }
+    }
+}
+
+impl Store {
+    pub(crate) fn apply(&mut self, change: Change) {
+        match change {
+            Change::Write { piece, .. } => write(&mut self.image, &piece),
+            Change::DropVolume { .. } => *self = Store::default(),
+            Change::Stage { pieces, .. } => self.staged.extend(pieces),
+            Change::AdmitStaged { .. } => {
+                self.staged.drain(..).for_each(|piece| write(&mut self.image, &piece))
+            }
+            Change::DiscardStaged { .. } => self.staged.clear(),
+        }
+    }
+
+    pub(crate) fn answer(&self, query: Query) -> Answer {
+        match query {
+            Query::Read { extents, .. } => {
+                Answer::Read(extents.into_iter().flat_map(|extent| self.read(extent)).collect())
+            }
+            Query::Digest { from, limit, .. } => Answer::Digest(self.digests(from, limit as usize)),
+            Query::Map { .. } => unreachable!("no host asks for a map"),
+        }
+    }
+
+    fn read(&self, extent: Extent) -> Vec<Piece> {
+        let (mut pieces, mut next) = (Vec::new(), extent.offset);
+        let zeros = |offset, end| {
+            (offset < end).then(|| Piece { offset, content: Content::Zero(end - offset) })
+        };
+        for (sector, value) in self.image.range(sectors(extent)) {
+            let offset = sector * SECTOR;
+            let data = |value| Content::Data(vec![value; SECTOR as usize].into());
+            pieces.extend(zeros(next, offset));
+            pieces.push(Piece { offset, content: value.map_or(Content::Lost(SECTOR), data) });
+            next = offset + SECTOR;
+        }
+        pieces.extend(zeros(next, extent.end()));
+        pieces
+    }
+
+    fn digests(&self, from: u64, limit: usize) -> Digests {
+        let held = self.image.range(from * SECTORS_PER_BLOCK..);
+        let held = BTreeSet::from_iter(held.map(|(sector, _)| sector / SECTORS_PER_BLOCK));
+        let digest = |block: &u64| {
+            let mut fingerprint = Some([0; 16]);
+            for (sector, value) in self.image.range(sectors(Extent::of_blocks(*block..block + 1))) {
+                fingerprint = fingerprint.zip(*value).map(|(mut bytes, value)| {
+                    bytes[(sector % SECTORS_PER_BLOCK) as usize] = value;
+                    bytes
+                });
+            }
+            (*block, fingerprint)
+        };
+        let next = held.iter().nth(limit).copied().unwrap_or(Digests::END);
+        Digests { blocks: held.iter().take(limit).map(digest).collect(), next }
+    }
+}
