@@ -105,6 +105,10 @@ pub enum Mutant {
     AcceptForgottenProposal,
     /// A health check or a proposal goes on although a member has restarted.
     PollAcrossRestart,
+    /// A promotion takes a member that is being resynced for one that is current.
+    PromoteResigned,
+    /// A witness calls a member current although another witness may have removed it.
+    VouchForOtherWitness,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
     /// A group that needs both sites serves with only another shard's lease, which no promotion ends.
@@ -160,6 +164,8 @@ impl Mutant {
         Mutant::ReuseViewNumber,
         Mutant::KeepOmitted,
         Mutant::TrustOmitted,
+        Mutant::VouchForOtherWitness,
+        Mutant::PromoteResigned,
         Mutant::ServeCrossedInSplit,
         Mutant::ServeCrossedAfterPromotion,
         Mutant::AdmitPartOfSite,

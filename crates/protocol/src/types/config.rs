@@ -71,6 +71,8 @@ pub struct RemovedReplica {
     pub omitted: bool,
     /// Whether an older image has since been promoted, so that this copy has diverged writes.
     pub passed_over: bool,
+    /// Whether it was a member until a promotion left it out.
+    pub deposed: bool,
 }
 
 /// A stretch of time in which all the members of one shard lie in one site.

@@ -185,6 +185,9 @@ pub struct PromotedImage {
 pub enum ImageAge {
     /// It is a member's, and as new as the witness knows its log to be.
     Current,
+    /// It is a member's, but the missing members may have gone on without it through a witness whose
+    /// record this one lacks.
+    Unconfirmed,
     /// It is from the moment when its site dropped out, and so are those of the other shards.
     LeftWithSite(WallTime),
     /// It is from this moment, and is an [`OlderImage`].

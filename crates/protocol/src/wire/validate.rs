@@ -390,7 +390,7 @@ impl Validate for Config {
         let mut shards = members.chunk_by(|one, next| one.shard == next.shard);
         shards.try_for_each(|shard| at_most(shard.len(), SHARD_MEMBERS_MAX))?;
         placements(self.placements())?;
-        for RemovedReplica { node: _, at: _, log_point, omitted: _, passed_over: _ } in
+        for RemovedReplica { node: _, at: _, log_point, omitted: _, passed_over: _, deposed: _ } in
             removed_replicas
         {
             log_point.validate()?;

@@ -122,6 +122,7 @@ impl Referee {
         witness: WitnessId,
         status: &GroupStatus,
     ) -> Verdict {
+        p2_exposure::on_preview(world, evidence, witness, status)?;
         self.reports.on_status(evidence, witness, status, world.now)
     }
 

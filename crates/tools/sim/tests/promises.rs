@@ -131,6 +131,8 @@ fn every_deliberate_bug_is_caught() {
             Mutant::LoneSurvivorOfFour
             | Mutant::StandbySkipsMember
             | Mutant::PromoteOmitted
+            | Mutant::PromoteResigned
+            | Mutant::VouchForOtherWitness
             | Mutant::TrustLoneDisk
             | Mutant::OmitWithoutConsent
             | Mutant::OmitWithoutLeaseWait

@@ -54,6 +54,9 @@ pub struct Image {
 pub enum ImageKind {
     /// The image has every write that is known to have been acknowledged.
     Current,
+    /// The image was current when its node last heard the other members. They may have gone on
+    /// without it, through another witness or before this witness lost its records.
+    Unconfirmed,
     /// The image is from the moment when its site dropped out, as are those of the site's other
     /// shards.
     FromSplit,
@@ -66,6 +69,10 @@ impl std::fmt::Display for Image {
         write!(f, "the image on {} is ", self.node)?;
         match (self.kind, &self.as_of) {
             (ImageKind::Current, _) => f.write_str("current"),
+            (ImageKind::Unconfirmed, _) => f.write_str(
+                "from when that node last heard the others, which may have gone on without this \
+                 witness's knowledge",
+            ),
             (_, Some(time)) => write!(f, "from {time}"),
             (_, None) => f.write_str("of unknown age, and may lack writes"),
         }
@@ -91,7 +98,7 @@ impl PromotionPlan {
         self.shards.iter().filter(|shard| shard.image.is_none())
     }
 
-    /// Whether any volume that has an image goes back in time.
+    /// Whether any volume that has an image goes back in time, or may.
     pub fn goes_back(&self) -> bool {
         self.images().any(|image| image.kind != ImageKind::Current)
     }
@@ -144,6 +151,9 @@ impl ShardPlan {
             None => format!("{subject} has no image at either site, and is lost"),
             Some(image) if image.kind == ImageKind::Current => {
                 format!("{subject} stays current, on {}", image.node)
+            }
+            Some(image) if image.kind == ImageKind::Unconfirmed => {
+                format!("{subject} may go back: {image}")
             }
             Some(image) => format!("{subject} goes back: {image}"),
         }

@@ -185,7 +185,7 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         ),
         Problem::SurvivorLost(site) => format!(
             "Bring back {} for {them}, and nothing is lost. Failing that, `twinsite group promote \
-             {name} --site {site}` shows what going on from site {site}'s older image would cost.",
+             {name} --site {site}` shows what going on from site {site}'s image would cost.",
             awaited()
         ),
         Problem::LostVolumes(site) => {

@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use super::{Proposer, StepContext, Watermarks};
 use crate::membership::{Fitness, Report};
 use crate::mutants::{self, Mutant};
-use crate::types::config::{Config, LogPoint, RemovedReplica};
+use crate::types::config::{Config, LogPoint, RemovedReplica, Term};
 use crate::types::ids::{NodeId, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::status::{ImageAge, OlderImage, PromotedImage};
@@ -163,6 +163,14 @@ impl Proposer {
                 Age::Omitted
             }
             None if self.may_have_been_omitted(base, report) => Age::Omitted,
+            // A member that is out lacks committed writes, unless it has yet to hear that the
+            // configuration which gives it its place is active.
+            None if report.is_out()
+                && report.accepted_id() != Some(base.id)
+                && !mutants::active(Mutant::PromoteResigned) =>
+            {
+                Age::Omitted
+            }
             _ if log_point < owed && !mutants::active(Mutant::TrustOldCandidate) => Age::RolledBack,
             // A damaged member may have lost entries beyond its watermark, and nothing would show
             // it.
@@ -175,6 +183,17 @@ impl Proposer {
             self.peer_reports(base, placement).filter(|it| it.placement.site == placement.site);
         let behind_sibling = siblings.any(|it| it.omissions.omitted.contains(&placement.node));
         Some(Candidate { placement, log_point, damaged: report.damaged, behind_sibling, age })
+    }
+
+    /// Whether the other members can have gone on without `node` only through this witness. Another
+    /// witness takes a group over only with every member's promise. So it is enough that this one has
+    /// decided before, and is the last that the member has heard decide or has promised.
+    fn would_know_of_removal(&self, node: NodeId) -> bool {
+        let witness = |term: Option<Term>| term.map(|term| term.witness);
+        let is_ours =
+            |it: &Report| it.has_sole_witness && witness(it.promised) == witness(self.term);
+        (self.has_decided && self.live(node).is_some_and(is_ours))
+            || mutants::active(Mutant::VouchForOtherWitness)
     }
 
     /// The images that a promotion of each site would take now. There are none while every member
@@ -190,7 +209,10 @@ impl Proposer {
         };
         let describe = |candidate: Candidate| {
             let age = match (candidate.age, base.removed_replica(candidate.placement.node)) {
-                (Age::Latest, None) => ImageAge::Current,
+                (Age::Latest, None) if self.would_know_of_removal(candidate.placement.node) => {
+                    ImageAge::Current
+                }
+                (Age::Latest, None) => ImageAge::Unconfirmed,
                 (Age::Latest, Some(removed_replica)) => ImageAge::LeftWithSite(removed_replica.at),
                 (Age::LeftEarlier(at), _) => ImageAge::LeftEarlier(at),
                 (Age::RolledBack | Age::Omitted, _) => ImageAge::Unknown,
@@ -222,6 +244,7 @@ impl Proposer {
                     log_point,
                     omitted,
                     passed_over: false,
+                    deposed: false,
                 }
             })
         };

@@ -77,10 +77,10 @@ impl DivergedExport {
         let acceptor = &cx.durable.acceptor;
         let config = acceptor.active_config.as_ref()?;
         let superseded = cx.durable.timeline != config.id.timeline;
-        // A replica that was merely behind has nothing that the group lacks. `fallback` is cleared
-        // when any replica in this site is admitted, so a survivor is recognised by its unique
-        // writes instead.
-        let deposed = cx.durable.deposed && config.fallback.contains(&cx.shared.id);
+        // A replica that was merely behind has nothing that the group lacks. Nothing shows that of
+        // a member which a promotion left out, at either site.
+        let deposed = config.removed_replica(cx.shared.id).is_some_and(|it| it.deposed)
+            || (cx.durable.deposed && config.fallback.contains(&cx.shared.id));
         let ahead = deposed || has_unique_writes(cx);
         (superseded && ahead && acceptor.image != Image::Blank).then(DivergedExport::default)
     }

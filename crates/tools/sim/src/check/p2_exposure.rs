@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{GroupId, ShardIndex, Site, WitnessId};
-use twinsite_protocol::types::status::{Exposure, GroupStatus};
+use twinsite_protocol::types::ids::{GroupId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::types::status::{Exposure, GroupStatus, ImageAge, PromotedImage};
 use twinsite_protocol::witness::PromotionRefused;
 
 use super::{Verdict, Violation, require, unless};
 use crate::agenda::{Time, ms};
 use crate::evidence::{Evidence, Inquest, Membership, Verb};
-use crate::world::World;
+use crate::scenario::Weather;
+use crate::world::{Route, World};
 
 /// How old the reported figures may be.
 const STALENESS: Duration = ms(5000);
@@ -151,6 +152,31 @@ pub(crate) fn on_refusal(
         );
     }
     Ok(())
+}
+
+/// No witness calls the image of a removed copy current, once it has had time to hear that copy. An
+/// old disk can deceive it, so only the scripts that replace no disk are judged.
+pub(crate) fn on_preview(
+    world: &World,
+    evidence: &Evidence,
+    witness: WitnessId,
+    status: &GroupStatus,
+) -> Verdict {
+    let Weather::Scripted(script) = &evidence.scenario.weather else { return Ok(()) };
+    let (membership, since) =
+        (evidence.membership(status.group), world.now.saturating_sub(STALENESS));
+    let is_misjudged = |image: &&PromotedImage| {
+        let node = image.placement.node;
+        // While it saves an admission, its images are ahead of the configuration that it shows.
+        image.age == ImageAge::Current
+            && world.has_saved_all(witness)
+            && membership.since(since).all(|config| !config.has(node))
+            && world
+                .is_in_touch(Route { from: Peer::Node(node), to: Peer::Witness(witness) }, since)
+            && !script.actions.iter().any(|(_, action)| action.replaces_a_disk())
+    };
+    let image = status.promoted_images.iter().flatten().find(is_misjudged);
+    unless("P2 a removed copy is called current", image.map(|it| format!("{witness:?} {it:?}")))
 }
 
 /// A promoted copy has everything from before it dropped out.

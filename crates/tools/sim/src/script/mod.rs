@@ -52,6 +52,15 @@ pub(crate) enum Action {
     PromoteRegardless(Site),
 }
 
+impl Action {
+    pub(crate) fn replaces_a_disk(self) -> bool {
+        matches!(
+            self,
+            Action::ReplaceSpareDisk(..) | Action::Wipe(_) | Action::ReplaceWitnessDisk(_)
+        )
+    }
+}
+
 /// A fault that lasts until it is ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outage {

@@ -6,10 +6,11 @@ use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
 use crate::rng::Rng;
 use crate::scenario::Scenario;
+use crate::world::Death;
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 11] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 13] = [
         witness_forgets_a_survivor,
         witness_forgets_a_split,
         site_returns_with_an_old_disk,
@@ -21,6 +22,8 @@ pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
         view_is_opened_unheard,
         member_is_suspected_while_it_serves,
         omitted_copy_is_promoted,
+        resyncing_member_is_promoted,
+        each_site_reaches_one_witness,
     ];
     rng.one_of(&scripts)(rng)
 }
@@ -233,6 +236,44 @@ fn omitted_copy_is_promoted(rng: &mut Rng) -> Scenario {
     script.wait(2000..=3000);
     script.act(Action::Promote(site));
     script.wait(3000..=4000);
+    script.finish()
+}
+
+/// A member that was omitted has begun to resync when both sites lose power. It returns alone, with
+/// the witness, and the operator promotes it.
+fn resyncing_member_is_promoted(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
+    let site = script.any_site();
+    let [resyncing, _] = script.shuffled(script.nodes_of(0, site)).map(Peer::Node);
+    let nodes = script.topology.nodes();
+    let witness = script.lose_witness_until_noticed();
+    nodes.for_each(|node| script.act(Action::PauseResync(node, true)));
+    let outage = script.stop(resyncing);
+    script.wait(2500..=3000);
+    script.end(outage);
+    script.wait(2000..=3000);
+    Site::BOTH.into_iter().for_each(|site| _ = script.cut_power(site));
+    script.wait(10..=500);
+    script.end_each(vec![witness, Outage::Stopped(resyncing, Death::PowerLoss)]);
+    script.wait(2000..=3000);
+    script.act(Action::PromoteRegardless(site));
+    script.wait(3000..=4000);
+    script.end_each(script.open.clone());
+    script.wait(2000..=2000);
+    script.topology.nodes().for_each(|node| script.act(Action::PauseResync(node, false)));
+    script.finish()
+}
+
+/// One partition leaves the first witness with one site, and the standby with the other.
+fn each_site_reaches_one_witness(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 1);
+    script.topology.witnesses = 2;
+    let site = script.any_site();
+    for (site, witness) in [(site, Peer::Witness(WitnessId(1))), (site.other(), WITNESS)] {
+        script.begin(Outage::PairCut(Peer::Node(script.nodes_of(0, site)[0]), witness));
+    }
+    script.begin(Outage::LinkCut);
+    script.wait(7000..=8000);
     script.finish()
 }
 

@@ -105,6 +105,7 @@ impl Proposer {
         self.note_removed_replicas(&mut promoted, context);
         let ConfigInner { absent, removed_replicas, .. } = &mut *promoted;
         for (placement, removed_replica) in absent.iter().zip(removed_replicas) {
+            removed_replica.deposed |= base.has(placement.node);
             let mut older = candidates.iter().filter(|candidate| candidate.as_older().is_some());
             removed_replica.passed_over |= older.any(|candidate| {
                 candidate.placement.shard == placement.shard

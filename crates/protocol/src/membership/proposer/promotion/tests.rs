@@ -24,6 +24,7 @@ fn removed_replica(node: u32, index: u64) -> RemovedReplica {
         log_point: log_point(index),
         omitted: false,
         passed_over: false,
+        deposed: false,
     }
 }
 
@@ -140,7 +141,7 @@ fn the_newest_image_is_taken_and_an_older_one_only_by_consent() {
             Vec::from_iter(older.map(|left| OlderImage { placement: placement(candidate), left }));
         let [at_a, _] = proposer.promoted_images(context.watermarks);
         let foreseen = at_a.iter().filter_map(|image| match image.age {
-            ImageAge::Current | ImageAge::LeftWithSite(_) => None,
+            ImageAge::Current | ImageAge::Unconfirmed | ImageAge::LeftWithSite(_) => None,
             ImageAge::LeftEarlier(at) => {
                 Some(OlderImage { placement: image.placement, left: Some(at) })
             }
@@ -273,4 +274,51 @@ fn one_trusted_member_that_may_have_been_omitted_does_not_prevent_a_promotion() 
     };
     assert!(proposer.decides());
     assert_eq!(proposer.promote(order, &context), Ok(()));
+}
+
+/// The others went on without node 1, which then resigned to be resynced. Only it has returned.
+#[test]
+fn a_member_that_is_being_resynced_is_an_older_image() {
+    let (mut proposer, context) = (Proposer::restored(four_members()), context(0, 0));
+    let resigned =
+        Report { omissions: Default::default(), ..member_report(1, Fitness::Stale, &[]) };
+    proposer.hear(NodeId(1), resigned);
+    assert_eq!(images_at_a(&proposer), [(1, ImageAge::Unknown)]);
+
+    let order = |accept_older| Promotion {
+        site: Site::A,
+        known: Timeline::default(),
+        accept_older,
+        emptied: Vec::new(),
+    };
+    let older = vec![OlderImage { placement: placement(1), left: None }];
+    assert_eq!(proposer.promote(order(false), &context), Err(PromotionRefused::OlderImages(older)));
+    proposer.promote(order(true), &context).unwrap();
+    let proposal = proposer.announcement(NodeId(1), context.connected).unwrap().proposal.unwrap();
+    let sibling = proposal.removed_replica(NodeId(2)).unwrap();
+    assert!(sibling.passed_over && sibling.deposed);
+}
+
+#[test]
+fn only_the_witness_that_would_know_of_a_removal_calls_a_member_current() {
+    // Whether witness 0 has decided before; whom the member has promised; whether it has heard that
+    // witness decide; and the verdict.
+    for (has_decided, witness, has_sole_witness, age) in [
+        (true, 0, true, ImageAge::Current),
+        (true, 1, true, ImageAge::Unconfirmed),
+        (true, 0, false, ImageAge::Unconfirmed),
+        (false, 0, true, ImageAge::Unconfirmed),
+    ] {
+        let reopen = if has_decided { Proposer::restored } else { Proposer::learned };
+        let mut proposer = reopen(four_members());
+        let report = Report {
+            promised: Some(Term { counter: 1, witness: WitnessId(witness), nonce: 0 }),
+            has_sole_witness,
+            omissions: Default::default(),
+            ..member_report(1, Fitness::Trusted, &[])
+        };
+        proposer.hear(NodeId(1), report);
+        proposer.step(&context(0, 0));
+        assert_eq!(images_at_a(&proposer), [(1, age)]);
+    }
 }

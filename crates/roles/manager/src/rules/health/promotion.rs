@@ -56,6 +56,7 @@ impl GroupHealth<'_> {
     fn image(&self, image: &PromotedImage) -> Image {
         let (kind, as_of) = match image.age {
             ImageAge::Current => (ImageKind::Current, None),
+            ImageAge::Unconfirmed => (ImageKind::Unconfirmed, None),
             ImageAge::LeftWithSite(at) => (ImageKind::FromSplit, Some(at)),
             ImageAge::LeftEarlier(at) => (ImageKind::Older, Some(at)),
             ImageAge::Unknown => (ImageKind::Older, None),
