@@ -1,0 +1,111 @@
+/* Faults that the lab cannot stage by itself. This library is preloaded into every process of a lab, and shim.py sets its knobs. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <netdb.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+enum call { READ, WRITE, SYNC };
+
+/* The order of the fields is that of KNOBS in shim.py. */
+struct knobs {
+    long errors_left, errors_given, error_call, error_number, error_from, error_to;
+    long delay_us[3], hung, lookup_us, clock_can_stop, hidden_ns, clock_reads;
+    char error_file[64];
+};
+
+static struct knobs no_faults;
+static volatile struct knobs *knobs = &no_faults;
+
+static int stoppable_clock(clockid_t id, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, id, time);
+    if (id == CLOCK_BOOTTIME) {
+        long ns = time->tv_sec * 1000000000L + time->tv_nsec - knobs->hidden_ns;
+        *time = (struct timespec){ns / 1000000000L, ns % 1000000000L};
+        knobs->clock_reads++;
+    }
+    return result;
+}
+
+/* A node calls the vDSO without libc, so a jump is written over this process's own copy of that entry. */
+static void redirect_clock(void) {
+#ifdef __x86_64__
+    void *entry = dlsym(dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD), "__vdso_clock_gettime");
+    void *target = stoppable_clock;
+    unsigned char jump[12] = {0x48, 0xb8, [10] = 0xff, 0xe0};
+    memcpy(jump + 2, &target, sizeof target);
+    int memory = open("/proc/self/mem", O_RDWR);
+    if (pwrite(memory, jump, sizeof jump, (off_t)entry) < 0) perror("cannot redirect the clock");
+    close(memory);
+#endif
+}
+
+/* A process's knobs are in a file that is named after its settings file. */
+__attribute__((constructor)) static void map_knobs(int argc, char **argv) {
+    for (int i = 1; i + 1 < argc; i++) {
+        if (strcmp(argv[i], "--config")) continue;
+        char path[4096];
+        snprintf(path, sizeof path, "%s/%s", getenv("CHECK_KNOBS"), basename(argv[i + 1]));
+        int file = open(path, O_RDWR | O_CREAT, 0600);
+        if (file < 0 || ftruncate(file, 4096)) abort();
+        knobs = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        close(file);
+        if (knobs->clock_can_stop) redirect_clock();
+    }
+}
+
+/* Holds a call up, and returns whether it is to fail. */
+static int fails(enum call call, int file, long at, long length) {
+    while (knobs->hung) usleep(10000);
+    if (knobs->delay_us[call]) {
+        prctl(PR_SET_TIMERSLACK, 1);
+        usleep(knobs->delay_us[call]);
+    }
+    if (knobs->errors_left <= 0 || knobs->error_call != call) return 0;
+    if (at >= knobs->error_to || at + length <= knobs->error_from) return 0;
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(basename(path), (char *)knobs->error_file)) return 0;
+    if (__sync_fetch_and_sub(&knobs->errors_left, 1) <= 0) return 0;
+    __sync_fetch_and_add(&knobs->errors_given, 1);
+    errno = knobs->error_number;
+    return 1;
+}
+
+ssize_t pread64(int file, void *buffer, size_t length, off64_t at) {
+    return fails(READ, file, at, length) ? -1 : syscall(SYS_pread64, file, buffer, length, at);
+}
+
+ssize_t pwrite64(int file, const void *buffer, size_t length, off64_t at) {
+    return fails(WRITE, file, at, length) ? -1 : syscall(SYS_pwrite64, file, buffer, length, at);
+}
+
+/* A sync that fails has been carried out, as when only the device's flush reports an error. */
+int fsync(int file) {
+    int result = syscall(SYS_fsync, file);
+    return fails(SYNC, file, 0, 1) ? -1 : result;
+}
+
+int fdatasync(int file) {
+    int result = syscall(SYS_fdatasync, file);
+    return fails(SYNC, file, 0, 1) ? -1 : result;
+}
+
+/* The name 127.1.2.3.example stands for the address 127.1.2.3. */
+int getaddrinfo(const char *host, const char *service, const struct addrinfo *hints, struct addrinfo **found) {
+    __typeof__(&getaddrinfo) real = dlsym(RTLD_NEXT, "getaddrinfo");
+    const char *suffix = host ? strstr(host, ".example") : NULL;
+    if (!suffix) return real(host, service, hints, found);
+    char address[64];
+    snprintf(address, sizeof address, "%.*s", (int)(suffix - host), host);
+    usleep(knobs->lookup_us);
+    return real(address, service, hints, found);
+}
