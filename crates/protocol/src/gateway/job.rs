@@ -6,6 +6,7 @@ use super::{Command, Failure, GatewayOutput, Outcome, Tag};
 use crate::types::class::BULK_PART;
 use crate::types::extent::{Content, Extent, Piece};
 use crate::wire::message::PART_MAX;
+use crate::wire::validate::SPAN_MAX;
 
 /// A piece of a host's request that is small enough for one message.
 pub(super) struct Part {
@@ -96,6 +97,12 @@ fn split(command: Command) -> Vec<Command> {
                 )
             };
             cut(Extent { offset, len: data.len() as u64 }, BULK_PART).map(write).collect()
+        }
+        Command::Write(Piece { offset, content: Content::Zero(len) }, token) if len > SPAN_MAX => {
+            let zeros =
+                |part: Extent| Piece { offset: part.offset, content: Content::Zero(part.len) };
+            let parts = cut(Extent { offset, len }, SPAN_MAX);
+            parts.map(|part| Command::Write(zeros(part), token)).collect()
         }
         whole => vec![whole],
     }

@@ -115,7 +115,8 @@ impl Fixture {
                 self.nodes[node].handle(self.now, event)
             && self.replies
         {
-            let reply = Reply::Done(Outcome::Read(Vec::new()));
+            let reply =
+                Reply::Done(Outcome::Read(vec![Piece { offset: 0, content: Content::Zero(512) }]));
             self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply));
         }
     }

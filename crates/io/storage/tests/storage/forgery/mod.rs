@@ -38,16 +38,16 @@ fn an_invalid_checkpoint_is_refused() {
     let inputs: [(&str, &[u8]); 12] = [
         ("the ring has no size", &[1, 1, 1, 0]),
         ("batches have no alignment", &[3, 1, 1, 0]),
-        ("a volume has no layer", &[28, 2, 1, 0]),
-        ("a layer is used twice", &[34, 1, 1, 2]),
-        ("the next layer exists already", &[35, 1, 1, 2]),
-        ("a leaf reaches beyond its zone", &[40, 1, 1, 8]),
-        ("a page is used twice", &[42, 1, 1, 2]),
-        ("a page is free", &[42, 1, 1, 100]),
-        ("segments have no blocks", &[73, 1, 1, 0]),
-        ("blocks lie beyond their segment", &[73, 1, 1, 1]),
-        ("files have no segments", &[74, 1, 1, 0]),
-        ("folding would never end", &[90, 1, 1, 0]),
+        ("a volume has no layer", &[29, 2, 1, 0]),
+        ("a layer is used twice", &[35, 1, 1, 2]),
+        ("the next layer exists already", &[36, 1, 1, 2]),
+        ("a leaf reaches beyond its zone", &[41, 1, 1, 8]),
+        ("a page is used twice", &[43, 1, 1, 2]),
+        ("a page is free", &[43, 1, 1, 100]),
+        ("segments have no blocks", &[74, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[74, 1, 1, 1]),
+        ("files have no segments", &[75, 1, 1, 0]),
+        ("folding would never end", &[91, 1, 1, 0]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");
