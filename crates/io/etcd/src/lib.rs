@@ -50,6 +50,11 @@ impl Client {
         Client { timeout, ..self.clone() }
     }
 
+    /// Sends the next call to the next member.
+    pub fn try_another_member(&self) {
+        self.failures.fetch_add(1, Ordering::Relaxed);
+    }
+
     fn call<Reply: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<Reply, Error> {
         let failures = self.failures.load(Ordering::Relaxed);
         let url = &self.urls[failures % self.urls.len()];

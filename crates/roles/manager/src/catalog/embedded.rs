@@ -1,23 +1,38 @@
 //! The catalog of a single manager, in one redb file. Records are JSON, so that they can gain
 //! fields.
+//!
+//! A commit that fails may be in the file all the same. The file is then replaced by one that is
+//! written from the records in memory, so that the change does not appear at the next start.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use anyhow::anyhow;
+use redb::backends::FileBackend;
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use twinsite_storage::{Folder, Owner};
 
-use super::{Catalog, CatalogError, Edit, Record};
+use super::records::{self, Records};
+use super::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Record};
 
 const FILE: &str = "catalog.redb";
+const DRAFT: &str = "catalog.redb.new";
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
+/// The key of the row that holds the checksum of all other rows.
+const CHECKSUM: &str = "checksum";
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
+type OpenDatabase = Box<dyn Fn(File) -> Result<Database, DatabaseError> + Send>;
 
 pub(crate) struct Embedded {
-    /// redb refuses all work after an I/O error, so the database is closed after a failure and
-    /// reopened at the next use. This lets the catalog recover from a full disk.
+    /// The records as of the last commit that succeeded.
+    records: Records,
+    /// `None` while the file is missing, or may differ from `records`.
     database: Option<Database>,
+    open_database: OpenDatabase,
+    pub(super) commit_timeout: Duration,
     /// This field is declared last, so that the folder's lock is released after the database
     /// closes.
     folder: Folder,
@@ -25,54 +40,126 @@ pub(crate) struct Embedded {
 
 impl Embedded {
     pub(crate) fn open(dir: &Path) -> anyhow::Result<Embedded> {
-        let mut catalog = Embedded { database: None, folder: Folder::claim(dir, Owner::Manager)? };
-        // Creates the file and its table, and makes the file's name durable too.
+        let open_database = |file| Database::builder().create_with_backend(FileBackend::new(file)?);
+        Embedded::open_with(dir, Box::new(open_database))
+    }
+
+    /// Tests supply a database whose disk fails.
+    pub(super) fn open_with(dir: &Path, open_database: OpenDatabase) -> anyhow::Result<Embedded> {
+        let (folder, records) = (Folder::claim(dir, Owner::Manager)?, Records::default());
+        let mut catalog = Embedded {
+            records,
+            database: None,
+            open_database,
+            commit_timeout: COMMIT_TIMEOUT,
+            folder,
+        };
+        let path = dir.join(FILE);
+        catalog.read(&path).map_err(|failure| {
+            anyhow!(
+                "cannot read the catalog in {}: {failure}. If it is damaged, move it aside, start \
+                 the manager, and use `twinsite catalog restore` or `twinsite catalog adopt`",
+                path.display()
+            )
+        })?;
         catalog.commit(&[])?;
-        File::open(dir)?.sync_all()?;
         Ok(catalog)
     }
 
-    fn with_database<T>(
-        &mut self,
-        work: impl FnOnce(&Database) -> Result<T, Failure>,
-    ) -> Result<T, CatalogError> {
-        let database = match self.database.take() {
-            Some(database) => database,
-            None => Database::create(self.folder.path().join(FILE))
-                .map_err(|error| disk_error(error.into()))?,
+    fn read(&mut self, path: &Path) -> Result<(), Failure> {
+        let file = match File::options().read(true).write(true).open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            file => file?,
         };
-        let result = work(&database).map_err(disk_error)?;
+        if file.metadata()?.len() == 0 {
+            return Ok(());
+        }
+        let mut database = (self.open_database)(file)?;
+        // redb trusts a file that was closed cleanly, and would follow a damaged page.
+        database.check_integrity()?;
+        let mut checksum = None;
+        for row in database.begin_read()?.open_table(RECORDS)?.iter()? {
+            let (key, value) = row?;
+            let text = String::from_utf8(value.value().to_vec())?;
+            match key.value() {
+                CHECKSUM => checksum = Some(text),
+                key => self.records.set(key.to_owned(), Some(text)),
+            }
+        }
+        if checksum.ok_or("it has no checksum")? != self.records.checksum().to_string() {
+            return Err("its records do not match their checksum".into());
+        }
         self.database = Some(database);
-        Ok(result)
+        Ok(())
+    }
+
+    /// Atomically replaces the file by one that holds `records`. Nothing of the old file is reused,
+    /// because after a failed sync it is not known which of its pages are on the disk.
+    fn rewrite(&self) -> Result<Database, Failure> {
+        let (dir, draft) = (self.folder.path(), self.folder.path().join(DRAFT));
+        let file =
+            File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
+        let database = (self.open_database)(file)?;
+        let rows = self.records.iter().map(|(key, json)| (key, Some(json)));
+        write(&database, rows, self.records.checksum())?;
+        fs::rename(draft, dir.join(FILE))?;
+        File::open(dir)?.sync_all()?;
+        Ok(database)
     }
 }
 
-fn disk_error(failure: Failure) -> CatalogError {
-    CatalogError(format!("{failure}; check its disk").into())
+fn write<'a>(
+    database: &Database,
+    rows: impl Iterator<Item = (&'a String, Option<&'a String>)>,
+    checksum: u64,
+) -> Result<(), Failure> {
+    let transaction = database.begin_write()?;
+    let mut table = transaction.open_table(RECORDS)?;
+    for (key, json) in rows {
+        match json {
+            Some(json) => table.insert(key.as_str(), json.as_bytes())?,
+            None => table.remove(key.as_str())?,
+        };
+    }
+    table.insert(CHECKSUM, checksum.to_string().as_bytes())?;
+    drop(table);
+    Ok(transaction.commit()?)
+}
+
+fn disk_error(failure: Failure, outcome: &str) -> CatalogError {
+    CatalogError(format!("{failure}; check its disk. {outcome}").into())
 }
 
 impl Catalog for Embedded {
     fn load(&mut self) -> Result<Vec<Record>, CatalogError> {
-        self.with_database(|database| {
-            let table = database.begin_read()?.open_table(RECORDS)?;
-            table.iter()?.map(|row| Ok(serde_json::from_slice(row?.1.value())?)).collect()
-        })
+        self.records.decode()
     }
 
     fn commit(&mut self, edits: &[Edit]) -> Result<(), CatalogError> {
-        self.with_database(|database| {
-            let transaction = database.begin_write()?;
-            let mut table = transaction.open_table(RECORDS)?;
-            for edit in edits {
-                match edit {
-                    Edit::Put(record) => {
-                        table.insert(&*record.key().to_string(), &*serde_json::to_vec(record)?)?
-                    }
-                    Edit::Remove(key) => table.remove(&*key.to_string())?,
-                };
+        let (began, unchanged) = (Instant::now(), "Nothing was changed");
+        let database = self.database.take().map_or_else(|| self.rewrite(), Ok);
+        let database = database.map_err(|failure| disk_error(failure, unchanged))?;
+        let changes = records::changes(edits);
+        let rows = changes.iter().map(|(key, json)| (key, json.as_ref()));
+        let failure = match write(&database, rows, self.records.checksum_after(&changes)) {
+            // The operator has been told by now that the command failed.
+            Ok(()) if began.elapsed() > self.commit_timeout => "a write took too long".into(),
+            Ok(()) => {
+                self.records.apply(changes);
+                self.database = Some(database);
+                return Ok(());
             }
-            drop(table);
-            Ok(transaction.commit()?)
-        })
+            Err(failure) => failure,
+        };
+        drop(database);
+        self.database = self.rewrite().ok();
+        let outcome = match self.database {
+            Some(_) => unchanged,
+            None => {
+                "The change is undone once the disk works, but may take effect if the manager is \
+                 restarted before then"
+            }
+        };
+        Err(disk_error(failure, outcome))
     }
 }

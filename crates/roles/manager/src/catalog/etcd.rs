@@ -11,19 +11,19 @@
 //! the value that this manager last wrote. Every write also gives the head a new nonce. So a write
 //! cannot take effect after its manager has lost leadership, nor twice, nor out of order.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use twinsite_etcd::{Client, Op};
 
+use super::records::{self, Records};
 use super::{Catalog, CatalogError, Edit, Record};
 
 /// The etcd key that names the leading manager. It is deleted when that manager's lease expires.
 pub(crate) const LEADER_KEY: &str = "twinsite/office";
 const HEAD: &str = "twinsite/head";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const CHUNK_BYTES: usize = 512 << 10;
 const CHUNKS_PER_READ: u32 = 64;
 /// The log is compacted once it exceeds twice the size of the live records by this many bytes.
@@ -41,7 +41,9 @@ enum Failure {
     NotLeader,
     #[error("etcd holds a catalog of format {0}, and this version knows only {FORMAT}")]
     Format(u32),
-    #[error("the catalog in etcd is damaged; empty etcd and restore a backup")]
+    #[error(
+        "the catalog in etcd is damaged; if every member says so, empty etcd and restore a backup"
+    )]
     Damaged,
 }
 
@@ -52,6 +54,9 @@ struct Head {
     /// The log is the chunks `first..end`.
     first: u64,
     end: u64,
+    /// The checksum of the records that the log adds up to.
+    #[serde(default)]
+    checksum: u64,
     nonce: u64,
 }
 
@@ -65,9 +70,6 @@ struct HeadState {
     is_writing: bool,
 }
 
-/// The JSON of each live record, by key.
-type Records = BTreeMap<String, String>;
-
 pub(crate) struct Etcd {
     etcd: Client,
     /// The value of [`LEADER_KEY`] while this manager is the leader.
@@ -75,7 +77,6 @@ pub(crate) struct Etcd {
     head: Head,
     head_tracker: HeadTracker,
     records: Records,
-    record_bytes: usize,
     log_bytes: usize,
 }
 
@@ -94,13 +95,12 @@ impl Etcd {
                 head: found,
                 is_writing: false,
             }))),
-            records: Records::new(),
-            record_bytes: 0,
+            records: Records::default(),
             log_bytes: 0,
         };
         catalog.write(head, &[])?;
-        let log = catalog.read_log()?;
-        catalog.replay(&log)?;
+        // The damage may be one member's, so the next attempt reads from another.
+        catalog.replay_log().inspect_err(|_| catalog.etcd.try_another_member())?;
         Ok(catalog)
     }
 
@@ -121,23 +121,20 @@ impl Etcd {
         String::from_utf8(log).map_err(|_| Failure::Damaged)
     }
 
-    fn replay(&mut self, log: &str) -> Result<(), Failure> {
+    fn replay_log(&mut self) -> Result<(), Failure> {
+        let log = self.read_log()?;
         for line in log.lines() {
             let (key, json) = line.split_once(' ').ok_or(Failure::Damaged)?;
-            self.record_bytes -= self.records.remove(key).map_or(0, |old| key.len() + old.len());
-            if !json.is_empty() {
-                self.record_bytes += key.len() + json.len();
-                self.records.insert(key.to_owned(), json.to_owned());
-            }
+            self.records.set(key.to_owned(), (!json.is_empty()).then(|| json.to_owned()));
         }
-        self.log_bytes += log.len();
-        Ok(())
+        self.log_bytes = log.len();
+        if self.records.checksum() == self.head.checksum { Ok(()) } else { Err(Failure::Damaged) }
     }
 
     /// Atomically appends `text` to the log and drops the chunks before `first`.
-    fn append(&mut self, text: &str, first: u64) -> Result<(), Failure> {
+    fn append(&mut self, text: &str, first: u64, checksum: u64) -> Result<(), Failure> {
         let (before, chunks) = (self.head, text.as_bytes().chunks(CHUNK_BYTES));
-        let after = Head { first, end: before.end + chunks.len() as u64, ..before };
+        let after = Head { first, end: before.end + chunks.len() as u64, checksum, ..before };
         let (oldest, kept) = (chunk_key(0), chunk_key(first));
         for (number, chunk) in (before.end..).zip(chunks) {
             let key = chunk_key(number);
@@ -152,7 +149,7 @@ impl Etcd {
 
     fn rewrite(&mut self) -> Result<(), Failure> {
         let text: String = self.records.iter().map(|(key, json)| line(key, json)).collect();
-        self.append(&text, self.head.end)?;
+        self.append(&text, self.head.end, self.head.checksum)?;
         self.log_bytes = text.len();
         Ok(())
     }
@@ -181,27 +178,26 @@ impl Etcd {
 impl Catalog for Etcd {
     /// Reads from memory, so that a backup can be taken even while etcd is down.
     fn load(&mut self) -> Result<Vec<Record>, CatalogError> {
-        let parse = |json: &String| serde_json::from_str(json).map_err(|_| Failure::Damaged.into());
-        self.records.values().map(parse).collect()
+        self.records.decode()
     }
 
     fn commit(&mut self, edits: &[Edit]) -> Result<(), CatalogError> {
-        if self.log_bytes > 2 * self.record_bytes + SLACK_BYTES {
+        if self.log_bytes > 2 * self.records.bytes() + SLACK_BYTES {
             self.rewrite()?;
         }
-        let text = String::from_iter(edits.iter().map(|edit| match edit {
-            Edit::Put(record) => {
-                line(record.key(), &serde_json::to_string(record).expect("records are plain data"))
-            }
-            Edit::Remove(key) => line(key, ""),
-        }));
-        self.append(&text, self.head.first)?;
-        Ok(self.replay(&text)?)
+        let changes = records::changes(edits);
+        let lines =
+            changes.iter().map(|(key, json)| line(key, json.as_deref().unwrap_or_default()));
+        let text = String::from_iter(lines);
+        self.append(&text, self.head.first, self.records.checksum_after(&changes))?;
+        self.records.apply(changes);
+        self.log_bytes += text.len();
+        Ok(())
     }
 }
 
 impl Head {
-    const EMPTY: Head = Head { format: FORMAT, first: 0, end: 0, nonce: 0 };
+    const EMPTY: Head = Head { format: FORMAT, first: 0, end: 0, checksum: 0, nonce: 0 };
 
     fn parse(bytes: &[u8]) -> Result<Head, Failure> {
         let head: Head = serde_json::from_slice(bytes).map_err(|_| Failure::Damaged)?;

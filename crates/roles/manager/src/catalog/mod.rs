@@ -6,8 +6,11 @@ mod etcd;
 mod group;
 mod last_known;
 mod node;
+mod records;
 #[cfg(test)]
 mod tests;
+
+use std::time::Duration;
 
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
@@ -17,6 +20,9 @@ pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{Event, ResyncControl};
 use twinsite_protocol::types::ids::{GroupId, NodeId};
+
+/// How long a command waits for one commit. The embedded catalog undoes a commit that took longer.
+pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A transactional store of [`Record`]s.
 pub(crate) trait Catalog: Send {

@@ -2,8 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use redb::StorageBackend;
+use redb::backends::FileBackend;
 use tempfile::TempDir;
 use twinsite_api::admin::AdminState;
 use twinsite_etcd::{Client, Op};
@@ -126,4 +130,106 @@ fn a_former_leader_changes_nothing_even_if_it_is_elected_again() {
     assert!(!first.head_tracker().is_current(&etcd.client).unwrap());
     first.commit(&[put(4, "planned on an old state")]).unwrap_err();
     assert_eq!(Vec::from_iter(contents(&mut etcd.open_as("third")).into_keys()), [1, 3]);
+}
+
+/// Turns every `db-1` into `db-3`, which is one bit.
+fn flip_a_bit(bytes: &mut [u8]) {
+    let places = Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"db-1")));
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| bytes[at + 3] ^= 2);
+}
+
+#[test]
+fn an_embedded_catalog_with_a_flipped_bit_is_refused() {
+    let folder = TempDir::new().unwrap();
+    Embedded::open(folder.path()).unwrap().commit(&[put(1, "db-1")]).unwrap();
+    let path = folder.path().join("catalog.redb");
+    let mut file = std::fs::read(&path).unwrap();
+    flip_a_bit(&mut file);
+    std::fs::write(&path, file).unwrap();
+    let error = Embedded::open(folder.path()).map(drop).unwrap_err();
+    assert!(error.to_string().contains("move it aside"), "{error}");
+}
+
+#[test]
+fn a_catalog_in_etcd_with_a_flipped_bit_is_refused() {
+    let etcd = Member::start();
+    etcd.open_as("one").commit(&[put(1, "db-1")]).unwrap();
+    let key = "twinsite/log/0000000000000000";
+    let mut chunk = etcd.client.get(key).unwrap().unwrap().value;
+    flip_a_bit(&mut chunk);
+    assert!(etcd.client.transact(&[], &[Op::Put(key, &chunk)]).unwrap());
+    let error = Etcd::open(&etcd.client, b"one").map(drop).unwrap_err();
+    assert!(error.to_string().contains("damaged"), "{error}");
+}
+
+/// A file whose next syncs fail, although what was written before them stays in it.
+#[derive(Debug)]
+struct FailingSyncs(FileBackend, Arc<AtomicUsize>);
+
+impl StorageBackend for FailingSyncs {
+    fn len(&self) -> std::io::Result<u64> {
+        self.0.len()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> std::io::Result<()> {
+        self.0.read(offset, out)
+    }
+
+    fn set_len(&self, len: u64) -> std::io::Result<()> {
+        self.0.set_len(len)
+    }
+
+    fn sync_data(&self) -> std::io::Result<()> {
+        if self.1.load(Ordering::SeqCst) == 0 {
+            return self.0.sync_data();
+        }
+        self.1.fetch_sub(1, Ordering::SeqCst);
+        Err(std::io::Error::other("the sync failed"))
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> std::io::Result<()> {
+        self.0.write(offset, data)
+    }
+
+    fn close(&self) -> std::io::Result<()> {
+        self.0.close()
+    }
+}
+
+#[test]
+fn a_commit_that_failed_does_not_appear_after_a_restart() {
+    for failing_syncs in [1, 2] {
+        let (folder, failures) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let shared = failures.clone();
+        let open_database = move |file| {
+            let backend = FailingSyncs(FileBackend::new(file)?, shared.clone());
+            redb::Database::builder().create_with_backend(backend)
+        };
+        let mut catalog = Embedded::open_with(folder.path(), Box::new(open_database)).unwrap();
+        catalog.commit(&[put(1, "kept")]).unwrap();
+        failures.store(failing_syncs, Ordering::SeqCst);
+        let error = catalog.commit(&[Edit::Remove(Key::Node(NodeId(1)))]).unwrap_err();
+        assert_eq!(
+            error.to_string().contains("Nothing was changed"),
+            failing_syncs == 1,
+            "{error}"
+        );
+        if failing_syncs > 1 {
+            catalog.commit(&[]).unwrap();
+        }
+        drop(catalog);
+        let mut catalog = Embedded::open(folder.path()).unwrap();
+        assert_eq!(Vec::from_iter(contents(&mut catalog).into_values()), ["kept"]);
+    }
+}
+
+#[test]
+fn a_commit_that_took_too_long_is_undone() {
+    let folder = TempDir::new().unwrap();
+    let mut catalog = Embedded::open(folder.path()).unwrap();
+    catalog.commit_timeout = Duration::ZERO;
+    catalog.commit(&[put(1, "late")]).unwrap_err();
+    drop(catalog);
+    assert!(contents(&mut Embedded::open(folder.path()).unwrap()).is_empty());
 }

@@ -1,0 +1,15 @@
+# L18: A `volume delete` that had failed was carried out at the manager's next restart
+
+**How it showed.** One sync of the embedded catalog failed during `volume delete`. The command failed, the volume stayed `ready`, and hosts went on writing. The next start of the manager deleted it at both sites.
+
+**Cause.** The commit was in the file although its sync had failed. The manager went on from the state before it, and later commits wrote only other keys. Any other change could have done the same.
+
+**Fix.** After a failed commit the catalog writes a new file from the records in memory and renames it over the old one. It tries at once, and again before any other commit. Writing the old values back into the
+same file would not do, because after a failed sync it is not known which pages are on the disk. A commit that succeeds only after a minute, when its command has been given up, is undone in the same way.
+
+**Test.** `a_commit_that_failed_does_not_appear_after_a_restart` and `a_commit_that_took_too_long_is_undone`.
+
+**Cost.** After a failure the catalog needs room for a second copy of its file.
+
+**What remains.** If the disk takes no write from the failure until the manager stops, the change may be in the file at the next start. No fix is possible: that file is the same as one whose commit succeeded just before a
+crash, and such a change must be kept. In this case the command's error says that the change may take effect, and `status` shows the catalog as down until it has been undone.
