@@ -7,10 +7,12 @@
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, Restored, ResyncControl};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, ShardIndex};
+use twox_hash::XxHash3_64;
 
 use super::record;
 use super::resync::CAP_MIN;
@@ -20,12 +22,20 @@ use crate::manager::Manager;
 use crate::rules::unlisted;
 use crate::state::{REPORT_TTL, State};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Backup {
     twinsite_catalog_format: u32,
-    records: Vec<Record>,
+    /// It covers the records' contents and not their text, so a backup may be reformatted.
+    #[serde(default)]
+    checksum: String,
+    records: Value,
+}
+
+fn checksum(records: &mut Value) -> String {
+    records.sort_all_objects();
+    format!("{:016x}", XxHash3_64::oneshot(records.to_string().as_bytes()))
 }
 
 /// Returns every record except the event history. A catalog that is known to be incomplete is
@@ -34,7 +44,8 @@ pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
     unlisted::require_none(&manager.state())?;
     let mut records = manager.records().await?;
     records.retain(|record| !matches!(record, Record::Event(..)));
-    Ok(Backup { twinsite_catalog_format: FORMAT, records })
+    let mut records = serde_json::to_value(records).expect("records are plain data");
+    Ok(Backup { twinsite_catalog_format: FORMAT, checksum: checksum(&mut records), records })
 }
 
 pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored, Error> {
@@ -73,12 +84,18 @@ pub(super) async fn await_confirmation(manager: &Manager) {
 }
 
 fn parse(file: &[u8]) -> Result<Vec<Record>, Error> {
-    let backup: Backup = serde_json::from_slice(file)
-        .map_err(|error| refusal(format!("that is not a whole backup of a catalog ({error})")))?;
-    match backup.twinsite_catalog_format {
-        FORMAT => Ok(backup.records),
-        other => Err(refusal(format!("the backup has format {other}, and only {FORMAT} is known"))),
+    let incomplete = |error| refusal(format!("that is not a whole backup of a catalog ({error})"));
+    let mut backup: Backup = serde_json::from_slice(file).map_err(incomplete)?;
+    let format = backup.twinsite_catalog_format;
+    if format != FORMAT {
+        return Err(refusal(format!("the backup has format {format}, and only {FORMAT} is known")));
     }
+    if checksum(&mut backup.records) != backup.checksum {
+        let reason = "the backup does not match its checksum, so it is damaged or has been edited; \
+            restore another, or use `twinsite catalog adopt`";
+        return Err(refusal(reason.to_owned()));
+    }
+    serde_json::from_value(backup.records).map_err(incomplete)
 }
 
 /// Applies the checks that the commands which wrote the records would have applied.
@@ -155,7 +172,11 @@ fn plan(
         match record {
             Record::Group(saved) if !saved.founded || state.is_deleted(saved.id) => {}
             Record::Group(saved) => {
-                let (current, saved) = (state.wanted.get(saved.id), saved.into_restored());
+                let (current, mut saved) = (state.wanted.get(saved.id), saved.into_restored());
+                // A volume that is in service outranks a record of its deletion.
+                let in_service = state.reports.serving_copies(saved.id).flat_map(|it| &it.volumes);
+                let in_service: HashSet<_> = in_service.map(|(volume, _)| *volume).collect();
+                saved.deleted_volumes.retain(|(volume, _)| !in_service.contains(volume));
                 let volumes = lost_volumes(state, &saved, current)?;
                 restored.volumes += volumes.len();
                 match current {

@@ -28,7 +28,12 @@ fn export(lab: &Deployment) -> Value {
     serde_json::from_slice(&lab.client.back_up_catalog().unwrap()).unwrap()
 }
 
+/// Restores a backup that may have been edited, with the checksum that a manager would have given it.
 fn import(lab: &Deployment, backup: &Value) -> Result<(), twinsite_api::admin::Error> {
+    let mut backup = backup.clone();
+    backup.sort_all_objects();
+    let checksum = twox_hash::XxHash3_64::oneshot(backup["records"].to_string().as_bytes());
+    backup["checksum"] = json!(format!("{checksum:016x}"));
     lab.client.restore_catalog(backup.to_string().into_bytes()).map(drop)
 }
 
@@ -320,6 +325,35 @@ fn a_backup_is_checked_before_anything_is_restored() {
     assert_refused(import(&lab, &edited), "which is in use");
     assert_refused(lab.client.group(&name("g")), "there is no group");
     assert_eq!(lab.client.volumes(None).unwrap(), []);
+}
+
+#[test]
+fn a_backup_with_a_flipped_bit_is_refused() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = lab.client.back_up_catalog().unwrap();
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    for at in (0..backup.len()).filter(|at| backup[*at].is_ascii_alphanumeric()) {
+        let mut damaged = backup.clone();
+        damaged[at] ^= 1;
+        assert_refused(lab.client.restore_catalog(damaged), "nothing was restored");
+    }
+    let reformatted = format!("{:#}", serde_json::from_slice::<Value>(&backup).unwrap());
+    assert_eq!(lab.client.restore_catalog(reformatted.into_bytes()).unwrap().volumes, 1);
+}
+
+#[test]
+fn a_backup_deletes_no_volume_that_is_in_service() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let mut backup = export(&lab);
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    let group = group_in(&mut backup);
+    group["deleted_volumes"] = json!([[group["volumes"][0]["spec"]["id"], "v"]]);
+    group["volumes"] = json!([]);
+    import(&lab, &backup).unwrap();
+
+    assert_eq!(lab.client.adopt_unlisted().unwrap().volumes, 1);
+    lab.create_volume("w", MIB).unwrap();
+    assert_eq!(lab.world().only_group().volumes.len(), 2);
 }
 
 #[test]
