@@ -38,10 +38,15 @@ pub enum Command {
     Drain(Named),
     /// Let a drained node take copies again, and cancel its unfinished moves.
     Undrain(Named),
+    /// Check that a stopped node's disk may be emptied: every group that it holds serves without it.
+    Check(Named),
     /// Remove a node that is empty or lost. Every process then refuses its credential.
     Remove {
         #[command(flatten)]
         node: Named,
+        /// Remove a lost node even if it may have the only current copy of a group, or diverged data.
+        #[arg(long)]
+        accept_data_loss: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -75,11 +80,21 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
                 )
             })
         }
-        Command::Remove { node: Named { name, format }, confirmation } => {
+        Command::Check(Named { name, format }) => {
+            client.check_node(&name)?;
+            format.print(&serde_json::json!({"spare": true}), |_| {
+                format!("No group needs the disk of {name}.")
+            })
+        }
+        Command::Remove { node: Named { name, format }, accept_data_loss, confirmation } => {
             confirmation.ask(&name, || {
                 Ok(format!("{name} will be refused by every process, until it is added again."))
             })?;
-            format.print(&client.remove_node(&name)?, |_| format!("Removed {name}."))
+            let nodes = match accept_data_loss {
+                true => client.remove_node_with_its_data(&name)?,
+                false => client.remove_node(&name)?,
+            };
+            format.print(&nodes, |_| format!("Removed {name}."))
         }
     }
 }

@@ -110,6 +110,17 @@ pub(crate) enum Error {
          `twinsite group diverged {group}`"
     )]
     NodeKeepsDiverged { node: Name, group: Name },
+    #[error(
+        "{node} may have the only current copy of group {group}, which is in service on no other \
+         node; keep its disk, and see `twinsite status`. If the disk is gone for good, \
+         `twinsite node remove` takes --accept-data-loss"
+    )]
+    NodeMayHaveOnlyCopy { node: Name, group: Name },
+    #[error(
+        "{0} is running, and could become the only current copy of a group at any moment; stop it \
+         first"
+    )]
+    NodeRunning(Name),
     #[error("group {0} resumes by itself; only one created with --resume manual is ever held")]
     ResumesByItself(Name),
     #[error("group {0} is already being promoted or deleted; see `twinsite status`")]

@@ -209,7 +209,7 @@ fn a_lost_shard_is_diverged_after_its_nodes_have_been_removed() {
     let lab = &scene.lab;
     scene.control("kill", &[("a", 0), ("b", 0)]);
     for site in SITES {
-        let remove = format!("node remove {}", scene.node(site, 0));
+        let remove = format!("node remove {} --accept-data-loss", scene.node(site, 0));
         eventually("it counts as lost", || lab.admin(&remove).output().unwrap().status.success());
     }
     scene.give_up_v();

@@ -71,6 +71,14 @@ pub struct AddNode {
     pub host: Option<String>,
 }
 
+/// The options of a node's removal.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct RemoveNode {
+    /// Removes a lost node even if it may hold data that no other node does.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
 impl Nodes {
     /// Whether no copy is moving, or is still to be moved.
     pub fn is_settled(&self) -> bool {

@@ -57,6 +57,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/nodes" list_nodes: "List the nodes",
         post_with "/nodes" add_node: "Let a new node take copies",
         delete_with "/nodes/{node}" remove_node: "Remove a node that is empty or lost, and refuse its credential",
+        post_with "/nodes/{node}/check" check_node: "Wait until no data depends on a stopped node's disk",
         post_with "/nodes/{node}/drain" drain_node: "Begin to move all copies off a node",
         post_with "/nodes/{node}/undrain" undrain_node: "Let a drained node take copies again",
         post_with "/rebalance" rebalance: "Begin to even out the nodes' loads",
@@ -186,8 +187,16 @@ async fn undrain_node(Acting(manager): Acting, name: NamePath) -> Answer<Nodes> 
     run_detached(nodes::undrain(manager, name?.0)).await
 }
 
-async fn remove_node(Acting(manager): Acting, name: NamePath) -> Answer<Nodes> {
-    run_detached(nodes::remove(manager, name?.0)).await
+async fn check_node(State(manager): State<Manager>, name: NamePath) -> Answer<()> {
+    nodes::check(manager, name?.0).await.map(Json)
+}
+
+async fn remove_node(
+    Acting(manager): Acting,
+    name: NamePath,
+    options: Result<Query<RemoveNode>, QueryRejection>,
+) -> Answer<Nodes> {
+    run_detached(nodes::remove(manager, name?.0, options?.0)).await
 }
 
 async fn rebalance(Acting(manager): Acting) -> Json<Nodes> {

@@ -100,6 +100,8 @@ fn status_of(error: &Error) -> StatusCode {
         | NowhereToGo { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
+        | NodeMayHaveOnlyCopy { .. }
+        | NodeRunning(_)
         | ResumesByItself(_)
         | PromotionUnderWay(_)
         | StillSavingDiverged(_)

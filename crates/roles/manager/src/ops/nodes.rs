@@ -3,17 +3,18 @@
 use std::collections::HashMap;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{AddNode, AdminState, Liveness, NodeView, Nodes};
+use twinsite_api::admin::{AddNode, AdminState, Liveness, NodeView, Nodes, RemoveNode};
 use twinsite_api::sync::Removal;
 use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::time::{LEASE, with_drift};
 
 use super::record;
 use crate::catalog::{Edit, Node, Record};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{relocation, unlisted};
-use crate::state::{REPORT_TTL, State};
+use crate::rules::{relocation, spare, unlisted};
+use crate::state::{Moment, REPORT_TTL, State};
 
 /// The copies that one node holds, summed over all groups.
 #[derive(Clone, Copy, Default)]
@@ -147,12 +148,38 @@ pub(crate) async fn undrain(manager: Manager, name: Name) -> Result<Nodes, Error
     Ok(list(&manager.state()))
 }
 
-/// Removes a node that is empty or lost. Every process refuses its credential from then on.
-pub(crate) async fn remove(manager: Manager, name: Name) -> Result<Nodes, Error> {
+/// Waits until the node has stopped and every shard of which it has a copy serves without it, so
+/// that its disk may be emptied. Reports from within a lease of the call prove nothing, because a
+/// copy that has lost its peers goes on saying that it serves until its leases expire.
+pub(crate) async fn check(manager: Manager, name: Name) -> Result<(), Error> {
+    let id = find(&manager.state(), &name)?.id;
+    let after = manager.now() + with_drift(LEASE);
+    let verdict = |state: &State| {
+        if state.reports.hears(id, state.now) {
+            return Err(Error::NodeRunning(name.clone()));
+        }
+        spare::require_spare(state, id, &name, after)
+    };
+    let patience = with_drift(LEASE) + REPORT_TTL + manager.command_timeout() / 2;
+    let passed = manager.wait_until(patience, |state| verdict(state).ok()).await;
+    passed.map_or_else(|| verdict(&manager.state()), Ok)
+}
+
+/// Removes a node that is empty, or lost and not needed. Every process refuses its credential from
+/// then on.
+pub(crate) async fn remove(
+    manager: Manager,
+    name: Name,
+    RemoveNode { accept_data_loss }: RemoveNode,
+) -> Result<Nodes, Error> {
     change(&manager, format!("{name} removed"), move |state| {
         let node = find(state, &name)?;
-        if !state.failure_detector.is_lost(node.id) {
-            require_empty(state, node.id, name)?;
+        let is_lost = state.failure_detector.is_lost(node.id);
+        if !is_lost {
+            require_empty(state, node.id, name.clone())?;
+        }
+        if !(is_lost && accept_data_loss) {
+            spare::require_spare(state, node.id, &name, Moment::ZERO)?;
         }
         let revision = next_removal_revision(state, node.id);
         Ok(node.with_removal(Removal { revision, removed: true }))
@@ -168,15 +195,10 @@ fn next_removal_revision(state: &State, node: NodeId) -> u64 {
 }
 
 fn require_empty(state: &State, id: NodeId, node: Name) -> Result<(), Error> {
-    if let Some(holding) = holdings(state).get(&id) {
-        return Err(Error::NodeNotEmpty { node, copies: holding.copies + holding.leaving });
-    }
-    let keeps = |group: &&_| {
-        state.reports.diverged(group).any(|(at, kept)| at == id && !kept.sets.is_empty())
-    };
-    let unlisted = unlisted::groups(state);
-    match state.wanted.groups().chain(unlisted.iter().map(|it| &it.group)).find(keeps) {
-        Some(group) => Err(Error::NodeKeepsDiverged { node, group: group.name.clone() }),
+    match holdings(state).get(&id) {
+        Some(holding) => {
+            Err(Error::NodeNotEmpty { node, copies: holding.copies + holding.leaving })
+        }
         None => Ok(()),
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod placement;
 pub(crate) mod reconcile;
 pub(crate) mod relocation;
 pub(crate) mod revisions;
+pub(crate) mod spare;
 pub(crate) mod unlisted;
 mod volumes;
 pub(crate) mod warnings;

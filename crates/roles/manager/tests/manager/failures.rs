@@ -170,3 +170,37 @@ fn a_witness_that_does_not_hear_a_serving_shard_is_not_asked_to_promote() {
     assert_refused(lab.client.promote(&name("g"), PROMOTE_B), "a current copy is reachable");
     assert_eq!(lab.world().witness_orders, []);
 }
+
+#[test]
+fn a_lost_node_with_the_only_current_copy_is_removed_only_if_the_loss_is_accepted() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    lab.arbitrate(&[Site::A], Rule::Preference);
+    let id = lab.world().only_group().config.members[0].node;
+    lab.nodes.remove(&id);
+    lab.settings.repair_after_seconds = Some(1);
+    lab.restart_manager(SHORT);
+    let survivor = || lab.client.nodes().unwrap().nodes.into_iter().find(|it| it.id == id).unwrap();
+    eventually(Liveness::Lost, || survivor().presence);
+    let node = name(&survivor().name);
+    assert_refused(lab.client.remove_node(&node), "only current copy of group g");
+    lab.client.remove_node_with_its_data(&node).unwrap();
+}
+
+#[test]
+fn a_disk_may_be_emptied_only_if_its_node_is_stopped_and_its_groups_serve_without_it() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.restart_manager(SHORT);
+    lab.arbitrate(&[Site::A], Rule::Preference);
+    assert_refused(lab.client.check_node(&name("b-node-0")), "stop it first");
+    lab.nodes.remove(&A0);
+    assert_refused(lab.client.check_node(&name("a-node-0")), "only current copy of group g");
+    // While the survivor is down, the old copy is all that a promotion could take.
+    lab.nodes.remove(&B0);
+    assert_refused(lab.client.check_node(&name("b-node-0")), "only current copy of group g");
+
+    lab.start_node(A0);
+    lab.restart_manager(LONG);
+    lab.client.check_node(&name("b-node-0")).unwrap();
+}

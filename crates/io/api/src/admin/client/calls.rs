@@ -91,6 +91,16 @@ impl Client {
         self.delete(&format!("nodes/{node}"))
     }
 
+    /// Removes a lost node even if it may hold data that no other node does.
+    pub fn remove_node_with_its_data(&self, node: &Name) -> Result<Nodes, Error> {
+        self.delete(&format!("nodes/{node}?accept_data_loss=true"))
+    }
+
+    /// Succeeds once the node has stopped, and no data depends on its disk.
+    pub fn check_node(&self, node: &Name) -> Result<(), Error> {
+        self.post(&format!("nodes/{node}/check"), &(), Some(CHANGE_TIMEOUT))
+    }
+
     /// Starts to rebalance the nodes. It returns before the copies have moved.
     pub fn rebalance(&self) -> Result<Nodes, Error> {
         self.post("rebalance", &(), Some(CHANGE_TIMEOUT))

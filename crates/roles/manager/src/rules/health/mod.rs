@@ -228,6 +228,16 @@ impl<'a> GroupHealth<'a> {
         Site::BOTH.into_iter().any(|site| self.in_service(shard, site) > 0)
     }
 
+    /// Whether the node has no copy of the group, or its shard has one in sync on another node.
+    pub(crate) fn does_without(&self, node: NodeId) -> bool {
+        let members = self.config().into_iter().flat_map(|config| &config.members);
+        let copies = self.group.holders().chain(members);
+        copies.filter(|copy| copy.node == node).all(|copy| {
+            let mut others = self.group.holders().filter(|it| it.shard == copy.shard);
+            others.any(|other| other.node != node && self.is_in_sync(*other))
+        })
+    }
+
     fn serves_a_shard_at(&self, site: Site) -> bool {
         self.group.shards().any(|shard| self.in_service(shard, site) > 0)
     }

@@ -1,0 +1,37 @@
+//! Decides whether the deployment can do without one node's disk.
+
+use twinsite_api::Name;
+use twinsite_protocol::types::ids::NodeId;
+
+use super::health::GroupHealth;
+use super::unlisted;
+use crate::catalog::Group;
+use crate::error::Error;
+use crate::state::{Moment, State};
+
+/// Fails if the node may hold data that no other node does, by the reports that were gathered after
+/// `moment`. A shard that does not serve elsewhere may need even an old copy, for a promotion.
+pub(crate) fn require_spare(
+    state: &State,
+    id: NodeId,
+    node: &Name,
+    moment: Moment,
+) -> Result<(), Error> {
+    let check = |group: &Group, health: GroupHealth| {
+        let mut diverged = state.reports.diverged(group);
+        if diverged.any(|(at, kept)| at == id && !kept.sets.is_empty()) {
+            return Err(Error::NodeKeepsDiverged { node: node.clone(), group: group.name.clone() });
+        }
+        if !health.does_without(id) {
+            return Err(Error::NodeMayHaveOnlyCopy {
+                node: node.clone(),
+                group: group.name.clone(),
+            });
+        }
+        Ok(())
+    };
+    for group in state.wanted.groups().filter(|group| group.founded) {
+        check(group, GroupHealth::gathered_after(state, group, moment))?;
+    }
+    unlisted::groups(state).iter().try_for_each(|it| check(&it.group, it.health(state, moment)))
+}
