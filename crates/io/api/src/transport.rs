@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use twinsite_identity::{Credential, Identity, Role, server_name};
+use twinsite_names::Names;
 use ureq::Agent;
 use ureq::config::Config;
-use ureq::unversioned::resolver::DefaultResolver;
+use ureq::http::Uri;
+use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, TcpConnector, Transport,
     TransportAdapter,
@@ -19,7 +21,7 @@ use ureq::unversioned::transport::{
 pub fn tls_agent(credential: &Credential, server: Role, connect_timeout: Duration) -> Agent {
     let connector =
         ().chain(TcpConnector::default()).chain(RoleConnector(server, credential.client()));
-    Agent::with_parts(config(connect_timeout), connector, DefaultResolver::default())
+    Agent::with_parts(config(connect_timeout), connector, CachedResolver(Names::system()))
 }
 
 pub(crate) fn plain_agent(connect_timeout: Duration) -> Agent {
@@ -30,6 +32,31 @@ pub(crate) fn plain_agent(connect_timeout: Duration) -> Agent {
 fn config(connect_timeout: Duration) -> Config {
     let builder = Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
     builder.timeout_connect(Some(connect_timeout)).build()
+}
+
+/// Resolves names from a cache. ureq asks before every call, even on a connection that is open, so
+/// its own resolver would make each call wait for a name server.
+#[derive(Debug)]
+struct CachedResolver(Names);
+
+impl Resolver for CachedResolver {
+    fn resolve(
+        &self,
+        uri: &Uri,
+        _: &Config,
+        timeout: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        /// As many as ureq takes.
+        const ADDRESSES_MAX: usize = 16;
+        let name = uri.scheme().zip(uri.authority());
+        let name = name.and_then(|(scheme, host)| DefaultResolver::host_and_port(scheme, host));
+        let name = name.ok_or_else(|| ureq::Error::BadUri(uri.to_string()))?;
+        let addresses =
+            self.0.resolve(&name, *timeout.after).map_err(|_| ureq::Error::HostNotFound)?;
+        let mut resolved = self.empty();
+        addresses.into_iter().take(ADDRESSES_MAX).for_each(|address| resolved.push(address));
+        Ok(resolved)
+    }
 }
 
 /// A TLS connector that checks the role in the server's certificate. ureq's own would check the

@@ -11,10 +11,11 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use twinsite_identity::Credential;
+use twinsite_names::Names;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::wire::message::Lane;
 
-use crate::addresses::{AddressBook, Destination};
+use crate::addresses::{AddressBook, Destination, keep_resolved};
 use crate::cuts::Mutes;
 use crate::open::{AuthenticatedPeer, Endpoint, Opened, Tls, accept_forever, dial_forever};
 use crate::ready::Ready;
@@ -116,13 +117,20 @@ impl Connection {
 impl<P: Payload> Network<P> {
     /// Starts to accept, on the current runtime.
     pub fn start(options: Options) -> io::Result<Network<P>> {
+        Network::start_with(options, Names::system())
+    }
+
+    /// Like [`Network::start`], with another source of addresses than the system's resolver.
+    pub fn start_with(options: Options, names: Names) -> io::Result<Network<P>> {
         let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
         let mutes = Mutes::follow(options.cuts_file)?;
         let me = options.credential.identity().role().peer().expect("only peers have a network");
         let (tls, revocations) = (Tls::new(&options.credential), options.revocations);
         let revoked = revocations.subscribe();
-        let endpoint = Endpoint { me, tls, mutes, revocations, opened: sender };
+        let endpoint =
+            Endpoint { me, tls, mutes, revocations, names: names.clone(), opened: sender };
         let mut openers = JoinSet::new();
+        openers.spawn(keep_resolved(names, options.addresses.values().cloned().collect()));
         if let Some(listener) = options.listener {
             openers.spawn(accept_forever(endpoint.clone(), listener));
         }

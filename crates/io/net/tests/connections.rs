@@ -19,6 +19,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::ClientConfig;
 use twinsite_identity::{Anonymous, Authority, Identity, Role, Terms, server_name};
+use twinsite_names::Names;
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
 use twinsite_net::{Arrival, Compression, Network, Options, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
@@ -123,6 +124,36 @@ async fn connected_pair(cuts_file: Option<PathBuf>) -> (End, End) {
     assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
     assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
     (dialler, acceptor)
+}
+
+/// The name server answers once, and is then lost. The first address that it gave leads nowhere.
+#[tokio::test]
+async fn a_peer_is_first_dialled_after_the_name_server_has_been_lost() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = vec![silent.local_addr().unwrap(), address.parse().unwrap()];
+    let (asked, mut was_asked) = tokio::sync::mpsc::channel(1);
+    let answer = std::sync::Mutex::new(Some(addresses));
+    let names = Names::new(move |_| {
+        _ = asked.try_send(());
+        answer.lock().unwrap().take().ok_or(std::io::ErrorKind::TimedOut.into())
+    });
+    let options = Options {
+        credential: credential(DIALLER),
+        listener: None,
+        addresses: [(ACCEPTOR, "acceptor.invalid:1".to_owned())].into(),
+        cuts_file: None,
+        compression: Compression::Off,
+        revocations: Default::default(),
+    };
+    let network = Network::start_with(options, names).unwrap();
+    let mut dialler = End { network, revocations: Default::default(), arrivals: VecDeque::new() };
+    timeout(Duration::from_secs(60), was_asked.recv())
+        .await
+        .expect("the name is looked up unasked");
+    dialler.network.dial(ACCEPTOR);
+    assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
+    assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
 }
 
 /// A dialler played by hand.

@@ -19,7 +19,9 @@ pub mod wire;
 use std::time::Duration;
 
 use twinsite_identity::{Credential, Role};
+use twinsite_names::Names;
 
+use crate::leader::split_list;
 use crate::transport::tls_agent;
 
 pub use directory::{Directory, Listing};
@@ -50,6 +52,8 @@ pub struct Contact {
 
 impl Contact {
     fn agent(&self) -> ureq::Agent {
+        // A standby's name is needed only after a failure, which the name server may share.
+        split_list(&self.address).for_each(|name| drop(Names::system().known(name)));
         tls_agent(&self.credential, Role::Manager, CONNECT_TIMEOUT)
     }
 }

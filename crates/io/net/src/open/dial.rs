@@ -1,11 +1,13 @@
 //! The dialling side of the connection handshake.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::wire::message::Lane;
 
@@ -42,13 +44,22 @@ pub(crate) async fn dial_forever(
     let mut looked_up = Instant::now();
     let mut last_failure = LastFailure::default();
     let mut lost: Option<Instant> = None;
+    // A name's addresses are tried in turn, so that one which drops packets cannot hide the others.
+    let mut turn = 0;
     loop {
         endpoint.revocations.wait_until_accepted(peer).await;
         endpoint.mutes.lifted(peer).await;
         let retry_at = Instant::now() + RETRY_PAUSE;
         let eager = lost.is_some_and(|at| at.elapsed() < EAGER_FOR);
-        let attempt = timeout(HANDSHAKE_TIMEOUT, dial(&endpoint, peer, &address, compress, eager));
-        match attempt.await.unwrap_or(Err(Error::TimedOut)) {
+        let attempt = async {
+            let mut addresses = resolve(&endpoint.names, &address).await?;
+            let first = turn % addresses.len();
+            addresses.rotate_left(first);
+            dial(&endpoint, peer, &addresses, compress, eager).await
+        };
+        let outcome = timeout(HANDSHAKE_TIMEOUT, attempt).await.unwrap_or(Err(Error::TimedOut));
+        turn += usize::from(outcome.is_err());
+        match outcome {
             Ok((proven, heartbeat, data)) => {
                 last_failure = LastFailure::default();
                 let (in_use, dropped) = oneshot::channel();
@@ -73,10 +84,20 @@ pub(crate) async fn dial_forever(
     }
 }
 
+/// Returns at least one address. It waits only for a name that has never been resolved.
+async fn resolve(names: &Names, name: &str) -> io::Result<Vec<SocketAddr>> {
+    let known = names.known(name);
+    if !known.is_empty() {
+        return Ok(known);
+    }
+    let (names, name) = (names.clone(), name.to_owned());
+    tokio::task::spawn_blocking(move || names.resolve(&name, CONNECT_TIMEOUT)).await?
+}
+
 async fn dial(
     endpoint: &Endpoint,
     peer: Peer,
-    address: &str,
+    address: &[SocketAddr],
     compress: bool,
     eager: bool,
 ) -> Result<(AuthenticatedPeer, Socket, Socket), Error> {
@@ -93,7 +114,7 @@ async fn dial(
 
 async fn greet(
     endpoint: &Endpoint,
-    address: &str,
+    address: &[SocketAddr],
     hello: Hello,
     eager: bool,
 ) -> Result<(Socket, AuthenticatedPeer), Error> {
@@ -112,7 +133,7 @@ async fn greet(
 /// Opens a TCP connection. The kernel retransmits a lost SYN only after a second, so an eager
 /// dialler starts further attempts sooner. The first attempt stays open, in case the path is merely
 /// slow.
-async fn connect(address: &str, eager: bool) -> io::Result<TcpStream> {
+async fn connect(address: &[SocketAddr], eager: bool) -> io::Result<TcpStream> {
     let afresh = async {
         sleep(RETRY_PAUSE).await;
         loop {

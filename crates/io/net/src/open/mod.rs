@@ -16,6 +16,7 @@ pub(crate) use dial::dial_forever;
 pub(crate) use tls::{AuthenticatedPeer, Socket, Tls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
+use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
 
 use crate::cuts::Mutes;
@@ -35,6 +36,7 @@ pub(crate) struct Endpoint {
     pub(crate) tls: Tls,
     pub(crate) mutes: Mutes,
     pub(crate) revocations: Revocations,
+    pub(crate) names: Names,
     pub(crate) opened: mpsc::Sender<Opened>,
 }
 

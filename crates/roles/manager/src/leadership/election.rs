@@ -83,6 +83,8 @@ pub(crate) fn start(
 fn connect(settings: &EtcdSettings) -> anyhow::Result<Client> {
     let credential = Credential::load_as(&settings.credential, Role::Manager)?;
     let agent = transport::tls_agent(&credential, Role::Catalog, CALL_TIMEOUT);
+    // Most members' names are needed only after a failure, which the name server may share.
+    settings.members.iter().for_each(|name| drop(twinsite_names::Names::system().known(name)));
     let urls = settings.members.iter().map(|address| format!("https://{address}"));
     Ok(Client::new(agent, urls.collect(), CALL_TIMEOUT))
 }
