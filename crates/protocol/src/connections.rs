@@ -14,6 +14,10 @@
 //! row make TCP stall a stream for most of a lease. So while echoes are late, each heartbeat is
 //! also sent on the data lane.
 //!
+//! A path that carries heartbeats may still fail to carry data. That is judged over all of a peer's
+//! connections, by the rule in `pace`. Nothing else need cross a path once it has failed, so the
+//! node that found the failure asks for [`Message::Padding`], to see when large messages pass again.
+//!
 //! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
 //! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
 //! one wakes for a few batches of heartbeats instead of for each.
@@ -21,10 +25,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::types::ids::{GroupId, Peer};
+use crate::pace::PathPace;
+use crate::types::ids::{GroupId, Incarnation, Peer};
 use crate::types::time::{Instant, LEASE, with_drift};
+use crate::util::rng::Rng;
+use crate::window::cost;
 use crate::wire::message::{GroupMessage, Message};
 use crate::wire::validate::{Invalid, Validate};
 use crate::{Effect, Event};
@@ -50,6 +58,9 @@ const DATA_LANE_TIMEOUT: Duration = Duration::from_secs(3);
 /// arrive.
 const LINGER: Duration = Duration::from_secs(5);
 
+/// The length of a [`Message::Padding`], which is more than the largest packet.
+const PADDING_LEN: usize = 16 << 10;
+
 /// The periodic message that shows a process to be alive and renews its peer's lease.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -63,6 +74,10 @@ pub struct Heartbeat {
     sent: u64,
     /// How many of those messages must have arrived for the echo to count as a lease.
     barrier: u64,
+    /// Whether the sender holds copies out because of the path from the receiver.
+    holds_out: bool,
+    /// Whether that path has failed, and has delivered all that it was given.
+    wants_padding: bool,
 }
 
 /// An event that is left for a machine to handle once `Connections` has handled the heartbeats.
@@ -89,6 +104,15 @@ pub(crate) enum Change {
     Down(Peer),
 }
 
+/// What the pace of a path means for the copies at its ends.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct PathVerdict {
+    /// Whether the path from the peer has failed, so that the two cannot be members together.
+    pub(crate) has_failed: bool,
+    /// Whether either end has found that, so lately that neither may be admitted beside the other.
+    pub(crate) holds_out: bool,
+}
+
 /// The state of one connection to a peer.
 #[derive(Default)]
 struct Connection {
@@ -107,11 +131,15 @@ struct Connection {
     received: u64,
     /// Since when messages have been outstanding on the data lane without any arriving.
     data_stalled_since: Option<Instant>,
+    /// How many messages the peer had sent by its last heartbeat.
+    announced: u64,
+    owes_padding: bool,
 }
 
 impl Connection {
     fn handle_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
         self.peer_clock = Some((heartbeat.clock, now));
+        (self.announced, self.owes_padding) = (heartbeat.sent, heartbeat.wants_padding);
         if heartbeat.sent > self.received {
             self.data_stalled_since.get_or_insert(now);
         }
@@ -150,6 +178,10 @@ struct PeerState {
     /// at once.
     went_silent: bool,
     granted_until: Instant,
+    pace: PathPace,
+    /// What the peer's last heartbeat said of the path towards it.
+    peer_holds_out: bool,
+    verdict: PathVerdict,
 }
 
 /// Whether this process keeps dialling a peer.
@@ -181,6 +213,8 @@ pub(crate) struct Connections {
     changes: Vec<Change>,
     /// The latest rejection for each peer, until the driver takes it.
     rejections: BTreeMap<Peer, Rejection>,
+    /// The peers whose [`PathVerdict`] changed at the last tick.
+    new_verdicts: Vec<Peer>,
     outgoing: Vec<Outgoing>,
 }
 
@@ -194,6 +228,7 @@ impl Connections {
             withdrawn: false,
             changes: Vec::new(),
             rejections: BTreeMap::new(),
+            new_verdicts: Vec::new(),
             outgoing: Vec::new(),
         }
     }
@@ -220,9 +255,15 @@ impl Connections {
                     self.reject(peer, group, invalid);
                     return None;
                 }
+                self.peers.get_mut(&peer)?.pace.note_arrival(cost(message.payload()));
                 // The peer sends messages only once it has heard us.
                 self.mark_up(peer);
                 return Some(Heard::Group(peer, group, message));
+            }
+            Event::Message(peer, Message::Padding(padding)) => {
+                let state = self.peers.get_mut(&peer)?;
+                state.connection.as_mut()?.count_message();
+                state.pace.note_arrival(padding.len() as u64);
             }
             Event::Tick => {
                 self.tick(now);
@@ -323,6 +364,28 @@ impl Connections {
         self.peers.get(&peer).is_some_and(|state| state.went_silent)
     }
 
+    pub(crate) fn verdict(&self, peer: Peer) -> PathVerdict {
+        self.peers.get(&peer).map(|state| state.verdict).unwrap_or_default()
+    }
+
+    /// The peers whose verdict changed at the last tick.
+    pub(crate) fn new_verdicts(&self) -> &[Peer] {
+        &self.new_verdicts
+    }
+
+    /// Notes that a log entry has been numbered and committed over the present connection.
+    pub(crate) fn note_commit(&mut self, peer: Peer) {
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.pace.note_commit();
+        }
+    }
+
+    pub(crate) fn note_incarnation(&mut self, peer: Peer, incarnation: Incarnation) {
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.pace.note_incarnation(incarnation);
+        }
+    }
+
     pub(crate) fn round_trip(&self, peer: Peer) -> Option<Duration> {
         self.connection(peer)?.round_trip
     }
@@ -381,7 +444,9 @@ impl Connections {
         self.outgoing
             .retain(|it| !matches!(it, Outgoing::Send(to, _) | Outgoing::Close(to) if *to == peer));
         let Some(state) = self.peers.get_mut(&peer) else { return };
-        if state.connection.take().is_some_and(|connection| connection.up) {
+        let was_up = state.connection.take().is_some_and(|connection| connection.up);
+        state.pace.note_close(self.last_tick, was_up && !self.withdrawn);
+        if was_up {
             state.went_silent = self.last_tick.since(state.last_heard) > ECHO_LATE;
             self.changes.push(Change::Down(peer));
         }
@@ -411,6 +476,8 @@ impl Connections {
             state.last_heard = now;
         }
         connection.handle_heartbeat(now, heartbeat);
+        state.pace.note_announced(now, heartbeat.sent);
+        state.peer_holds_out = heartbeat.holds_out;
         if now + ROUND_EARLY_MAX >= self.next_round {
             self.heartbeat_round(now);
         } else if first {
@@ -422,7 +489,18 @@ impl Connections {
     }
 
     fn tick(&mut self, now: Instant) {
-        self.last_tick = now;
+        let span = now.since(std::mem::replace(&mut self.last_tick, now));
+        self.new_verdicts.clear();
+        for (peer, state) in &mut self.peers {
+            state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
+            let verdict = PathVerdict {
+                has_failed: state.pace.has_failed(),
+                holds_out: state.pace.holds_out(now) || state.peer_holds_out,
+            };
+            if std::mem::replace(&mut state.verdict, verdict) != verdict {
+                self.new_verdicts.push(*peer);
+            }
+        }
         self.close_unused(now);
         self.close_where(|connection| connection.has_failed(now));
         if now >= self.next_round {
@@ -459,7 +537,11 @@ impl Connections {
 
 impl PeerState {
     fn heartbeat(&mut self, now: Instant, peer: Peer, outgoing: &mut Vec<Outgoing>) {
-        let Some(connection) = &self.connection else { return };
+        let Some(connection) = &mut self.connection else { return };
+        if std::mem::take(&mut connection.owes_padding) && self.pace.joins_nodes() {
+            connection.sent += 1;
+            outgoing.push(Outgoing::Send(peer, Message::Padding(padding(now))));
+        }
         if let Some((_, arrived)) = connection.peer_clock {
             self.granted_until = self.granted_until.max(arrived + with_drift(LEASE));
         }
@@ -471,10 +553,18 @@ impl PeerState {
             echo_held,
             sent: connection.sent,
             barrier: connection.barrier,
+            holds_out: self.pace.holds_out(now),
+            wants_padding: self.pace.has_failed() && connection.received >= connection.announced,
         };
         outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
         if now.since(connection.echoed) > ECHO_LATE {
             outgoing.push(Outgoing::Send(peer, Message::RedundantHeartbeat(heartbeat)));
         }
     }
+}
+
+/// Bytes that compression does not shorten.
+fn padding(now: Instant) -> Bytes {
+    let mut rng = Rng::new(now.0);
+    (0..PADDING_LEN / 8).flat_map(|_| rng.next_u64().to_le_bytes()).collect()
 }

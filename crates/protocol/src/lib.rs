@@ -10,6 +10,7 @@ pub mod machine;
 pub mod membership;
 pub mod mutants;
 pub mod node;
+mod pace;
 pub mod types;
 pub mod util;
 mod window;

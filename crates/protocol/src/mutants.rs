@@ -69,6 +69,8 @@ pub enum Mutant {
     DropUnmarked,
     /// A leader goes on sending data to a member whose disk is full.
     FillReserve,
+    /// A path or disk that does too little is never taken to have failed.
+    IgnoreDeficit,
     /// Each run of the journal takes the last one's salt plus one, and replay accepts batches that overlap.
     PredictableSalt,
     /// Recovery takes the first copy of the checkpoint for the current one, without checking.
@@ -151,6 +153,7 @@ impl Mutant {
         Mutant::DropRepairs,
         Mutant::DropUnmarked,
         Mutant::FillReserve,
+        Mutant::IgnoreDeficit,
         Mutant::PredictableSalt,
         Mutant::TrustFirstCheckpoint,
         Mutant::IgnoreSuperblock,

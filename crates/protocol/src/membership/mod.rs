@@ -79,7 +79,8 @@ pub struct Report {
     /// The backlog of the resync that this copy feeds at the absent site, if the group has several
     /// shards.
     pub backlog: Option<Backlog>,
-    /// Whether the copy asks to be removed, because its node is shutting down or its disk is full.
+    /// Whether the copy asks to be removed, because its node is shutting down, or its disk is full
+    /// or too slow.
     pub shutting_down: bool,
     /// Whether the copy asks to be removed, and its site's hosts would have no stale caches even if
     /// the whole site left with it.

@@ -80,6 +80,19 @@ impl Record {
         }
     }
 
+    /// The bytes of volumes' data that this record holds.
+    pub(super) fn payload(&self) -> u64 {
+        match self {
+            Record::Step(_, Step::Append(entry)) => entry.payload(),
+            Record::Step(_, Step::Enter(_, tail)) => tail.payload(),
+            Record::Step(
+                _,
+                Step::Repair(_, pieces) | Step::Staging(StagingStep::Chunk { pieces, .. }),
+            ) => pieces.iter().map(Piece::payload).sum(),
+            _ => 0,
+        }
+    }
+
     /// The part of a host's write that this record holds, if any.
     pub fn write(&self) -> Option<&Piece> {
         match self {

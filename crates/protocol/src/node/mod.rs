@@ -55,6 +55,7 @@ pub struct Node {
     changed: Set<GroupId>,
     /// Set once the node is shutting down.
     shutdown: Option<Shutdown>,
+    last_tick: Instant,
 }
 
 impl Node {
@@ -67,6 +68,7 @@ impl Node {
             shared,
             changed: Set::default(),
             shutdown: None,
+            last_tick: now,
         };
         node.wake_all(now);
         node
@@ -203,7 +205,29 @@ impl Node {
         }
     }
 
+    /// Times the journal, and wakes the replicas that a new verdict on it or on a path concerns.
+    fn mind_pace(&mut self, now: Instant) {
+        let Shared { connections, journal, disk, .. } = &mut self.shared;
+        // Time for which this process was paused is not the disk's.
+        let since = std::mem::replace(&mut self.last_tick, now).max(connections.awake_since());
+        journal.pace.tick(now, now.since(since));
+        if connections.is_withdrawn() {
+            journal.pace.excuse();
+        }
+        let verdict = journal.pace.verdict(now);
+        let is_node = |peer: &Peer| matches!(peer, Peer::Node(_));
+        if std::mem::replace(disk, verdict) != verdict
+            || connections.new_verdicts().iter().any(is_node)
+        {
+            self.wake_all(now);
+        }
+        if self.shared.journal.pace.wants_probe() {
+            self.record(Record::Flush);
+        }
+    }
+
     fn handle_tick(&mut self, now: Instant) {
+        self.mind_pace(now);
         let clock =
             |witness: &_| self.shared.connections.estimate_peer_clock(now, Peer::Witness(*witness));
         self.shared.resync.sync_clock(now, self.shared.witnesses.iter().find_map(clock));
@@ -238,7 +262,10 @@ impl Node {
                 };
                 self.shared.outputs.push(outcome);
             }
-            NodeInput::Synced(lsn) => self.shared.handle_synced(lsn),
+            NodeInput::Synced(lsn) => {
+                self.shared.journal.pace.note_synced(now, lsn);
+                self.shared.handle_synced(lsn);
+            }
             NodeInput::Answer(id, answer) => {
                 if let Some((group, purpose)) = self.shared.queries.pending.remove(&id) {
                     self.touch(now, group, |replica, cx| {

@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use super::shared::Cx;
+use super::shared::{Cx, Shared};
 use crate::types::config::Config;
 use crate::types::ids::{Incarnation, NodeId, Peer};
 use crate::types::layout::Placement;
 use crate::types::log::View;
 use crate::types::time::{Instant, LEASE, with_drift};
 use crate::util::tables::SmallVec;
-use crate::wire::message::{MemberState, PeerStatus, Reached, Readiness, ViewNonce};
+use crate::wire::message::{DiskSpeed, MemberState, PeerStatus, Reached, Readiness, ViewNonce};
 
 /// How long a member may be silent or unconfirmed before it is suspected.
 const SUSPICION: Duration = Duration::from_secs(1);
@@ -107,7 +107,22 @@ impl PeerReplica {
         (self.peer_status, self.reached, self.spent) = (None, None, None);
     }
 
+    /// The speed of the peer's disk, unless the peer is out of touch.
+    pub(super) fn disk(&self) -> Option<DiskSpeed> {
+        self.peer_status.as_ref().map(|peer_status| peer_status.disk)
+    }
+
+    /// Whether the peer's disk, or the path to it, is too slow for it to be admitted.
+    pub(super) fn is_held_out(&self, shared: &Shared) -> bool {
+        self.disk() == Some(DiskSpeed::TooSlow) || shared.connections.verdict(self.id()).holds_out
+    }
+
     fn is_suspect(&mut self, cx: &mut Cx, config: &Config) -> bool {
+        if cx.shared.connections.verdict(self.id()).has_failed
+            || self.disk() == Some(DiskSpeed::TooSlow)
+        {
+            return true;
+        }
         let grace = match self.member_state(config) {
             Some(MemberState::Out) => return true,
             Some(MemberState::Member { readiness: Readiness::Blocked, .. }) => SUSPICION_OF_BLOCKED,
@@ -223,6 +238,14 @@ impl PeerReplicas {
     pub(super) fn unreachable(&self, cx: &Cx, config: &Config) -> SmallVec<NodeId> {
         let down = self.members(config).filter(|peer| !cx.shared.connections.is_up(peer.id()));
         down.map(|peer| peer.placement.node).collect()
+    }
+
+    /// The members that a copy which is out could not work with, if it were admitted now.
+    pub(super) fn obstacles(&self, cx: &Cx, config: &Config) -> SmallVec<NodeId> {
+        let connections = &cx.shared.connections;
+        let is_obstacle = |peer| !connections.is_up(peer) || connections.verdict(peer).holds_out;
+        let members = self.members(config).filter(|peer| is_obstacle(peer.id()));
+        members.map(|peer| peer.placement.node).collect()
     }
 
     pub(super) fn suspects(&mut self, cx: &mut Cx, config: &Config) -> SmallVec<NodeId> {

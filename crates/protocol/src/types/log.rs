@@ -180,6 +180,11 @@ pub struct Tail {
 }
 
 impl Tail {
+    /// The bytes of hosts' data that it holds.
+    pub(crate) fn payload(&self) -> u64 {
+        self.entries.iter().map(|(_, entry)| entry.payload()).sum()
+    }
+
     fn last(&self) -> Index {
         Index(self.base.index.0 + self.entries.len() as u64)
     }

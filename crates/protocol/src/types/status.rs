@@ -58,6 +58,8 @@ pub struct ReplicaStatus {
     pub verify: Option<VerifyStatus>,
     /// The progress of the shard's scrub. Only the sequencer reports it.
     pub scrub: Option<ScrubStatus>,
+    /// What is too slow for the copy to stay a member, or to become one.
+    pub slowness: Option<Slowness>,
     /// Whether the copy went on alone after a restart, with no watermark at the witness to check
     /// its disk against. If that disk was old, writes have been lost.
     pub unvouched: bool,
@@ -67,6 +69,13 @@ pub struct ReplicaStatus {
     pub completeness: Completeness,
     /// The blocks with a sector that the copy cannot read, and that no other member could supply.
     pub lost_blocks: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Slowness {
+    Disk,
+    /// The path between the copy and some member carries heartbeats, but too little data.
+    Path,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::connections::Heartbeat;
@@ -39,6 +40,8 @@ pub enum Message {
     Group(GroupId, GroupMessage),
     /// A copy of a heartbeat, for when the heartbeats' own lane may be stuck.
     RedundantHeartbeat(Heartbeat),
+    /// Bytes with no meaning, which test a path that has failed.
+    Padding(Bytes),
 }
 
 impl Message {
@@ -48,7 +51,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Message::Heartbeat(_) => Lane::Heartbeat,
-            Message::Group(..) | Message::RedundantHeartbeat(_) => Lane::Data,
+            Message::Group(..) | Message::RedundantHeartbeat(_) | Message::Padding(_) => Lane::Data,
         }
     }
 }
@@ -100,6 +103,26 @@ impl GroupMessage {
         match self {
             GroupMessage::Report(key, _) | GroupMessage::Active { key, .. } => Some(*key),
             _ => None,
+        }
+    }
+
+    /// The bytes of volumes' data that the message carries.
+    pub fn payload(&self) -> u64 {
+        let sum = |pieces: &[Piece]| pieces.iter().map(Piece::payload).sum();
+        match self {
+            GroupMessage::Request(_, Request::Write { write, .. }) => write.piece.payload(),
+            GroupMessage::Open(opening) => opening.suffix.payload(),
+            GroupMessage::InView(
+                _,
+                ViewMessage::Forward { entry, .. } | ViewMessage::Append(_, entry),
+            ) => entry.payload(),
+            GroupMessage::InView(_, ViewMessage::Fetched(pieces))
+            | GroupMessage::Reply(_, Reply::Done(Outcome::Read(pieces))) => sum(pieces),
+            GroupMessage::Resync(_, message) => match &**message {
+                ResyncMessage::Chunk { pieces, .. } => sum(pieces),
+                _ => 0,
+            },
+            _ => 0,
         }
     }
 }
@@ -169,8 +192,21 @@ pub struct PeerStatus {
     pub member_state: MemberState,
     /// Whether its disk has no room for more data.
     pub full: bool,
+    pub disk: DiskSpeed,
     /// Whether a witness that can decide is within its reach.
     pub has_witness: bool,
+}
+
+/// Whether a copy's disk keeps up the least pace that is asked of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskSpeed {
+    #[default]
+    Normal,
+    /// It has lately been too slow, so no other copy leaves for being slow beside it.
+    Slow,
+    /// It has been too slow for seconds while other members' disks have not, so the copy leaves the
+    /// shard, or stays out.
+    TooSlow,
 }
 
 /// A token that is good for entering one view. A newer nonce says that its holder has left that

@@ -291,6 +291,7 @@ impl Validate for PeerStatus {
             has_accepted: _,
             member_state,
             full: _,
+            disk: _,
             has_witness: _,
         } = self;
         placement.validate().and(active_config.validate())?;

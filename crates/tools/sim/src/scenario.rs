@@ -12,14 +12,14 @@ use crate::actors::draw_first_placements;
 use crate::agenda::{Time, ms};
 use crate::evidence::sector::Pattern;
 use crate::rng::Rng;
-use crate::script::{Script, availability, safety};
+use crate::script::{Script, availability, safety, slowness};
 use crate::topology::Topology;
 use crate::world::Medium;
 
 /// A kind of scenario that a campaign can be limited to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Family {
-    /// Any deployment under random faults, with a share of the last five families.
+    /// Any deployment under random faults, with a share of the five families about membership.
     #[default]
     Mixed,
     /// Data rots while copies move and resync.
@@ -38,6 +38,8 @@ pub enum Family {
     Counterexamples,
     /// Each site loses a different shard, and more is lost after that.
     CrossedShards,
+    /// A path or a disk is up, but does too little.
+    Slowness,
 }
 
 impl Family {
@@ -56,6 +58,7 @@ impl Family {
             WitnessStorms => Scenario::witness_storm(rng),
             Counterexamples => safety::counterexample(rng),
             CrossedShards => safety::crossed_shards(rng),
+            Slowness => slowness::draw(rng),
         }
     }
 }

@@ -97,6 +97,12 @@ fn two_ordinary_faults_cost_only_a_stall() {
 }
 
 #[test]
+fn the_rest_go_on_without_a_path_or_disk_that_does_too_little() {
+    let summary = sweep(0..SEEDS / 12, only(Family::Slowness), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+}
+
+#[test]
 fn an_omitted_member_never_causes_a_wrong_answer() {
     let summary = sweep(0..SEEDS / 6, only(Family::Counterexamples), cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
@@ -142,6 +148,7 @@ fn every_deliberate_bug_is_caught() {
             Mutant::ServeCrossedInSplit
             | Mutant::ServeCrossedAfterPromotion
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
+            Mutant::IgnoreDeficit => Family::Slowness,
             _ => Family::Mixed,
         });
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);

@@ -153,6 +153,7 @@ impl Replica {
                 passes: scrub.passes,
                 last_pass: scrub.last_pass,
             }),
+            slowness: self.slowness(durable, shared),
             unvouched: self.self_vouched,
             repaired_bytes: self.repaired_bytes,
             completeness: self.completeness(durable),

@@ -9,6 +9,7 @@ mod access;
 mod omission;
 mod opening;
 mod peer_status;
+mod slowness;
 mod space;
 mod trust;
 

@@ -11,7 +11,9 @@ use crate::types::config::{Config, LogPoint};
 use crate::types::ids::{NodeId, Peer, Site};
 use crate::types::time::{LEASE, with_drift};
 use crate::util::tables::SmallVec;
-use crate::wire::message::{Credit, GroupMessage, MemberState, PeerStatus, QuorumState, Readiness};
+use crate::wire::message::{
+    Credit, DiskSpeed, GroupMessage, MemberState, PeerStatus, QuorumState, Readiness,
+};
 
 impl Replica {
     /// Takes in that `config` has become active.
@@ -72,6 +74,7 @@ impl Replica {
         else {
             return;
         };
+        cx.shared.connections.note_incarnation(peer.id(), peer_status.view_nonce.incarnation);
         peer.hear(cx.now, peer_status);
         if asks {
             self.repeat_peer_status(cx, from);
@@ -185,6 +188,7 @@ impl Replica {
             has_accepted: cx.durable.acceptor.accepted.is_some(),
             member_state: self.member_state(cx),
             full: cx.shared.space.full,
+            disk: self.disk_speed(cx.durable, cx.shared),
             // Only a shard with two members a site uses this. In any other it is constant, so that
             // the loss of a witness does not make every copy resend its status.
             has_witness: self.proposer_client.has_witness()
@@ -218,7 +222,7 @@ impl Replica {
             Some(config) if cx.membership().is_some() => {
                 (self.peers.suspects(cx, &config), self.peers.met(&config))
             }
-            Some(config) => (self.peers.unreachable(cx, &config), SmallVec::new()),
+            Some(config) => (self.peers.obstacles(cx, &config), SmallVec::new()),
             None => Default::default(),
         };
         self.suspects_a_peer = cx.membership().is_some() && !suspects.is_empty();
@@ -235,7 +239,9 @@ impl Replica {
             Image::Stale => Fitness::Stale,
             Image::Current => self.trust,
         };
-        let shutting_down = self.shutting_down || self.leaves_for_lack_of_room(cx);
+        let shutting_down = self.shutting_down
+            || self.leaves_for_lack_of_room(cx)
+            || self.disk_speed(cx.durable, cx.shared) == DiskSpeed::TooSlow;
         let report = Report {
             placement: cx.durable.placement,
             incarnation: cx.shared.incarnation,

@@ -96,6 +96,9 @@ pub(super) struct Source {
     ask_space_at: Instant,
     /// A joiner whose disk is full is not admitted, even with nothing to stage.
     pub(super) joiner_is_full: bool,
+    /// Copying goes on to a joiner whose disk or path is too slow, and so shows when that is over.
+    /// But no write waits for it.
+    pub(super) joiner_is_held_out: bool,
     /// How many deleted volumes the joiner has been told of.
     deletions_sent: usize,
     last_turn: Option<Instant>,
@@ -125,6 +128,7 @@ impl Source {
             has_unconfirmed: false,
             ask_space_at: cx.now,
             joiner_is_full: false,
+            joiner_is_held_out: false,
             deletions_sent: 0,
             last_turn: None,
             lockstep: None,
@@ -261,6 +265,7 @@ impl Source {
         self.blocked_by = self.find_blocker(cx);
         self.update_lockstep(cx, frozen);
         if self.blocked_by.is_some()
+            || self.joiner_is_held_out
             || self.is_yielding()
             || cx.shared.resync.is_held_by_cap(cx.now)
         {

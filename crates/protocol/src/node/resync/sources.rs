@@ -130,6 +130,7 @@ impl Sources {
             }
             if let Some(source) = self.running.get_mut(&joiner) {
                 source.joiner_is_full = peer.full_since.is_some();
+                source.joiner_is_held_out = peer.is_held_out(cx.shared);
                 let mut lockstep = source.lockstep.take().unwrap_or_default();
                 lockstep.group_backlog =
                     announcement.and_then(|announcement| announcement.group_backlog);

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use crate::Effect;
 use crate::node::{NodeOutput, Record};
+use crate::pace::DiskPace;
 use crate::types::ids::{GroupId, Lsn};
 use crate::types::store::{Asker, Change, Query, QueryId, StoreOp, Unencoded};
 
@@ -17,6 +18,7 @@ pub(in crate::node) struct Journal {
     store_ops: VecDeque<(Lsn, StoreOp)>,
     /// The groups to advance once a record is durable, in the order of the records.
     waiters: VecDeque<(Lsn, GroupId)>,
+    pub(in crate::node) pace: DiskPace,
 }
 
 impl Journal {
@@ -27,6 +29,7 @@ impl Journal {
             records: Vec::new(),
             store_ops: VecDeque::new(),
             waiters: VecDeque::new(),
+            pace: DiskPace::default(),
         }
     }
 
@@ -85,6 +88,9 @@ impl Journal {
 
     fn push(&mut self, record: Record) -> Lsn {
         self.last.0 += 1;
+        if !record.is_lazy() {
+            self.pace.note_record(self.last, record.payload());
+        }
         self.records.push((self.last, record));
         self.last
     }

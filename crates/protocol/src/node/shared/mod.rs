@@ -17,6 +17,7 @@ use super::replica::Purpose;
 use super::resync::{Diverged, Scheduler, SpaceReservations};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
+use crate::pace::DiskVerdict;
 use crate::types::config::Config;
 use crate::types::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
 use crate::types::layout::ResyncLimit;
@@ -49,6 +50,8 @@ pub(super) struct Shared {
     pub(super) queries: Queries,
     pub(super) diverged_saves: DivergedSaves,
     pub(super) space: DiskSpace,
+    /// The verdict on the journal's pace, as of the last tick.
+    pub(super) disk: DiskVerdict,
     /// The outputs for the next poll, other than those of the journal.
     pub(super) outputs: Vec<NodeOutput>,
 
@@ -99,6 +102,7 @@ impl Shared {
             queries: Queries::new(),
             diverged_saves: DivergedSaves::new(),
             space: DiskSpace::default(),
+            disk: DiskVerdict::default(),
             outputs: Vec::new(),
             touched: ReadyQueue::default(),
             timers: Timers::default(),

@@ -264,8 +264,13 @@ impl OpenView {
         if mutants::active(Mutant::CommitAlone) {
             limit = ours;
         }
+        let commits = cx.durable.log.committed().index < limit;
         while cx.durable.log.committed().index < limit {
             self.apply(cx, limit);
+        }
+        // An entry of an earlier view proves less, since its writer has not been answered.
+        if commits && cx.durable.log.committed().view == self.id {
+            self.others.iter().for_each(|it| cx.shared.connections.note_commit(Peer::Node(*it)));
         }
 
         if let Some(durable) = newly_durable {

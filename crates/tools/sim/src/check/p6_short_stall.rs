@@ -65,8 +65,10 @@ pub(crate) fn at_end(evidence: &Evidence) -> Verdict {
 
 fn meets(evidence: &Evidence, group: GroupId, demand: &Demand) -> Verdict {
     match demand {
-        Demand::Serves { during, stall } => {
-            let answers = answers(evidence, group).filter(|(it, ..)| during.contains(&it.issued));
+        Demand::Serves { during, stall } | Demand::SiteServes { during, stall, .. } => {
+            let is_exempt = |it: &Request| matches!(demand, Demand::SiteServes { site, .. } if *site != it.site());
+            let answers = answers(evidence, group)
+                .filter(|(it, ..)| during.contains(&it.issued) && !is_exempt(it));
             for (request, waited, succeeded) in answers {
                 let issued = request.issued;
                 require!(
@@ -87,6 +89,23 @@ fn meets(evidence: &Evidence, group: GroupId, demand: &Demand) -> Verdict {
             let is_served = answers
                 .any(|(it, waited, succeeded)| it.is_write() && succeeded && waited < ms(2000));
             require!(is_served, "P6 neither site served", "during {during:.3?}");
+        }
+        Demand::ChangesAtMost(most, during) => {
+            let reigns = &evidence.membership(group).reigns;
+            let changes = reigns.iter().filter(|reign| during.contains(&reign.since)).count();
+            require!(
+                changes <= *most,
+                "P6 too many changes of members",
+                "{changes} in {during:.3?}"
+            );
+        }
+        Demand::Absent(node, at) => {
+            let config = evidence.membership(group).since(*at).next();
+            require!(
+                config.is_some_and(|config| !config.has(*node)),
+                "P6 a copy that cannot work is still a member",
+                "{node:?} at {at:.3?}: {config:?}"
+            );
         }
         Demand::AllMembers(at) => {
             let config = evidence.membership(group).since(*at).next();

@@ -13,7 +13,7 @@ use crate::evidence::Evidence;
 use crate::script::{Action, Disk, Outage};
 use crate::topology::Topology;
 use crate::trace::trace;
-use crate::world::{Death, Input, Obstacle, Route, World};
+use crate::world::{Death, DiskHealth, Input, Obstacle, Route, World};
 
 impl Nemesis {
     pub(super) fn act(&mut self, world: &mut World, evidence: &mut Evidence, action: Action) {
@@ -70,7 +70,8 @@ impl Nemesis {
                 let before_poll = world.rng.chance(0.5);
                 world.pause(peer, before_poll);
             }
-            _ => network::obstruct(world, &routes_cut_by(world.topology, outage), Obstacle::Cut),
+            Outage::BadDisk(peer, health) => world.set_disk_health(peer, health),
+            _ => network::obstruct(world, &routes_cut_by(world.topology, outage), obstacle(outage)),
         }
     }
 
@@ -81,7 +82,8 @@ impl Nemesis {
             Outage::Stopped(peer, _) => self.agenda.add(world.now, Step::Start(peer)),
             Outage::Departed(node) => self.agenda.add(world.now, Step::Start(Peer::Node(node))),
             Outage::Paused(peer) => world.resume(peer),
-            _ => network::clear(world, &routes_cut_by(world.topology, outage), Obstacle::Cut),
+            Outage::BadDisk(peer, _) => world.set_disk_health(peer, DiskHealth::Good),
+            _ => network::clear(world, &routes_cut_by(world.topology, outage), obstacle(outage)),
         }
     }
 
@@ -95,16 +97,27 @@ impl Nemesis {
     }
 }
 
+fn obstacle(outage: Outage) -> Obstacle {
+    match outage {
+        Outage::BadLink(obstacle) | Outage::BadPath(.., obstacle) => obstacle,
+        _ => Obstacle::Cut,
+    }
+}
+
 fn routes_cut_by(topology: Topology, outage: Outage) -> Vec<Route> {
     network::both_ways(match outage {
         Outage::Isolated(from) => {
             topology.peers().filter(|to| *to != from).map(|to| Route { from, to }).collect()
         }
-        Outage::PairCut(from, to) => vec![Route { from, to }],
+        Outage::PairCut(from, to) | Outage::BadPath(from, to, _) => vec![Route { from, to }],
         Outage::OneWayCut(from, to) => return vec![Route { from, to }],
-        Outage::LinkCut => network::between(topology, Some(Site::A), Some(Site::B)),
+        Outage::LinkCut | Outage::BadLink(_) => {
+            network::between(topology, Some(Site::A), Some(Site::B))
+        }
         Outage::WitnessCut(site) => network::between(topology, Some(site), None),
-        Outage::Stopped(..) | Outage::Departed(_) | Outage::Paused(_) => Vec::new(),
+        Outage::Stopped(..) | Outage::Departed(_) | Outage::Paused(_) | Outage::BadDisk(..) => {
+            Vec::new()
+        }
     })
 }
 

@@ -6,6 +6,7 @@
 
 pub(crate) mod availability;
 pub(crate) mod safety;
+pub(crate) mod slowness;
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use crate::agenda::{Time, ms};
 use crate::rng::Rng;
 use crate::scenario::{Scenario, Weather, draw_layout};
 use crate::topology::{Topology, site_of};
-use crate::world::Death;
+use crate::world::{Death, DiskHealth, Obstacle};
 
 const WITNESS: Peer = Peer::Witness(WitnessId(0));
 
@@ -76,6 +77,11 @@ pub(crate) enum Outage {
     LinkCut,
     /// The site does not reach the witness.
     WitnessCut(Site),
+    /// The link has this obstacle, both ways.
+    BadLink(Obstacle),
+    /// So has the path between two processes.
+    BadPath(Peer, Peer, Obstacle),
+    BadDisk(Peer, DiskHealth),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +99,12 @@ pub(crate) enum Demand {
     Serves { during: Range<Time>, stall: Duration },
     /// Every copy is a member at this time.
     AllMembers(Time),
+    /// Every request that this site's gateway takes in this time succeeds within `stall`.
+    SiteServes { site: Site, during: Range<Time>, stall: Duration },
+    /// The members change no more often than this in this time.
+    ChangesAtMost(usize, Range<Time>),
+    /// The node is no member at this time.
+    Absent(NodeId, Time),
 }
 
 /// Writes a script from start to end.

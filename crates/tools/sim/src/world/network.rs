@@ -36,6 +36,11 @@ impl Route {
 pub(crate) enum Obstacle {
     Cut,
     StuckDataLane,
+    /// A message with over a kilobyte of data never arrives, and nor does anything behind it on its
+    /// lane, as when a path drops full-sized packets.
+    DropsLarge,
+    /// The data lane carries this many bytes a second.
+    Trickle(u64),
     /// Each message takes up to this much longer.
     Lag(Duration),
 }
@@ -68,6 +73,8 @@ struct Pipe {
     packets: VecDeque<Packet>,
     /// Whether an arrival is on the agenda.
     moving: bool,
+    /// When a trickle will have carried all that has been sent.
+    busy_until: Time,
 }
 
 struct Packet {
@@ -100,16 +107,38 @@ impl Path {
         self.obstacles.iter().any(|obstacle| match obstacle {
             Obstacle::Cut => true,
             Obstacle::StuckDataLane => lane == Lane::Data,
-            Obstacle::Lag(_) => false,
+            Obstacle::DropsLarge => {
+                let first = self.lanes[lane as usize].packets.front();
+                first.is_some_and(|packet| payload(packet.message.as_ref()) > 1024)
+            }
+            Obstacle::Lag(_) | Obstacle::Trickle(_) => false,
         })
+    }
+
+    fn blocks_handshakes(&self) -> bool {
+        self.obstacles.iter().any(|it| matches!(it, Obstacle::Cut | Obstacle::StuckDataLane))
+    }
+
+    fn trickle(&self) -> Option<u64> {
+        let rate =
+            |it: &Obstacle| if let Obstacle::Trickle(rate) = it { Some(*rate) } else { None };
+        self.obstacles.iter().filter_map(rate).min()
     }
 
     fn lag(&self) -> Option<Duration> {
         let lag = |obstacle: &Obstacle| match obstacle {
             Obstacle::Lag(lag) => Some(*lag),
-            Obstacle::Cut | Obstacle::StuckDataLane => None,
+            _ => None,
         };
         self.obstacles.iter().filter_map(lag).max()
+    }
+}
+
+fn payload(message: Option<&Message>) -> u64 {
+    match message {
+        Some(Message::Group(_, message)) => message.payload(),
+        Some(Message::Padding(padding)) => padding.len() as u64,
+        _ => 0,
     }
 }
 
@@ -235,7 +264,7 @@ impl World {
         let ways = [route, route.back()];
         let open = |way: &Route| {
             let path = &self.network.paths[self.network.index(*way)];
-            self.is_awake(way.from) && !path.blocks(Lane::Data)
+            self.is_awake(way.from) && !path.blocks_handshakes()
         };
         if !ways.iter().all(open) {
             let pause = self.rng.within(ms(50)..=ms(200));
@@ -247,7 +276,11 @@ impl World {
         for way in ways {
             let path = self.network.path(way);
             (path.connection, path.disturbed) = (connection, self.now);
-            path.lanes.iter_mut().for_each(|pipe| pipe.packets.clear());
+            for pipe in &mut path.lanes {
+                pipe.packets.clear();
+                // The new connection does not wait for what the old one had yet to trickle.
+                pipe.moving &= std::mem::take(&mut pipe.busy_until) <= self.now;
+            }
         }
         for way in ways {
             self.deliver(way.from, Event::Connected(way.to));
@@ -257,7 +290,14 @@ impl World {
     fn transmit(&mut self, route: Route, lane: Lane, connection: u64, message: Option<Message>) {
         let carry = |message| self.network.wire.carry(self.now, route, message);
         let (message, sent) = message.map(carry).unzip();
-        let due = sent.unwrap_or(self.now) + self.latency(route);
+        let mut sent = sent.unwrap_or(self.now);
+        let path = self.network.path(route);
+        if let Some(rate) = path.trickle().filter(|_| lane == Lane::Data) {
+            let busy_until = &mut path.lanes[lane as usize].busy_until;
+            sent = sent.max(*busy_until) + us((64 + payload(message.as_ref())) * 1_000_000 / rate);
+            *busy_until = sent;
+        }
+        let due = sent + self.latency(route);
         let pipe = &mut self.network.path(route).lanes[lane as usize];
         pipe.packets.push_back(Packet { sent: self.now, due, connection, message });
         if !std::mem::replace(&mut pipe.moving, true) {
@@ -282,6 +322,8 @@ impl World {
         let pipe = &mut path.lanes[lane as usize];
         let ready = !blocked && pipe.packets.front().is_some_and(|packet| packet.due <= self.now);
         let packet = if ready { pipe.packets.pop_front() } else { None };
+        let blocked = path.blocks(lane);
+        let pipe = &mut path.lanes[lane as usize];
         let next = pipe.packets.front().filter(|_| !blocked);
         pipe.moving = next.is_some();
         if let Some(next) = next {

@@ -69,6 +69,7 @@ impl Fixture {
                 resyncs: Vec::new(),
                 verify: None,
                 scrub: None,
+                slowness: None,
                 unvouched: false,
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,

@@ -1,0 +1,133 @@
+//! The [`Pace`] of a node's journal.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{Pace, time_for};
+use crate::types::ids::Lsn;
+use crate::types::time::{DISK_TIMEOUT, Instant};
+
+/// How long a sync may take, apart from the time for its bytes. It is the latency at which the
+/// windows of writes begin to shrink.
+const SYNC_MAX: Duration = Duration::from_millis(150);
+
+/// The least that a journal must write beyond that, in bytes a second.
+const RATE_MIN: u64 = 16 << 20;
+
+/// The deficit at which a disk has failed. It is reached just after a disk that hangs is noticed.
+const DEFICIT_MAX: Duration = DISK_TIMEOUT;
+
+/// A disk counts as slow while its deficit is above this, and for [`SLOW_FOR`] afterwards.
+const SLOW_DEFICIT: Duration = Duration::from_millis(300);
+const SLOW_FOR: Duration = Duration::from_secs(5);
+
+/// The most ticks for which records are told apart. Later ones are added to the last.
+const UNSYNCED_MAX: usize = 256;
+
+/// What the pace of a disk means for the copies on it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct DiskVerdict {
+    /// Whether the disk has lately been slower than it may be, even if not for long.
+    pub(crate) is_slow: bool,
+    pub(crate) has_failed: bool,
+    pub(crate) holds_out: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct DiskPace {
+    pace: Pace,
+    /// The last record that something waits for, and the last that is durable.
+    awaited: Lsn,
+    synced: Lsn,
+    /// The bytes of data in the records since the last tick.
+    new_bytes: u64,
+    /// The same for earlier ticks, each with its last record, until that is durable.
+    unsynced: VecDeque<(Lsn, u64)>,
+    /// How long the present sync has taken so far.
+    spent: Duration,
+    slow_until: Instant,
+}
+
+impl DiskPace {
+    pub(crate) fn verdict(&self, now: Instant) -> DiskVerdict {
+        let (has_failed, holds_out) = (self.pace.failed, self.pace.holds_out(now));
+        DiskVerdict { is_slow: has_failed || now < self.slow_until, has_failed, holds_out }
+    }
+
+    /// Whether to write a record just to time its sync. Only syncs can show that a disk that has
+    /// failed is quick again.
+    pub(crate) fn wants_probe(&self) -> bool {
+        self.pace.failed && self.awaited <= self.synced
+    }
+
+    /// Notes a record that is not lazy.
+    pub(crate) fn note_record(&mut self, lsn: Lsn, bytes: u64) {
+        self.awaited = lsn;
+        self.new_bytes += bytes;
+    }
+
+    pub(crate) fn note_synced(&mut self, now: Instant, lsn: Lsn) {
+        self.synced = lsn;
+        let done = std::iter::from_fn(|| self.unsynced.pop_front_if(|(last, _)| *last <= lsn));
+        let earned = time_for(done.map(|(_, bytes)| bytes).sum(), RATE_MIN);
+        let unused = SYNC_MAX.saturating_sub(std::mem::take(&mut self.spent));
+        self.pace.account(now, Duration::ZERO, earned + unused, DEFICIT_MAX);
+    }
+
+    /// Accounts for the `span` since the last tick.
+    pub(crate) fn tick(&mut self, now: Instant, span: Duration) {
+        let bytes = std::mem::take(&mut self.new_bytes);
+        if self.awaited <= self.synced {
+            if !self.pace.failed {
+                self.pace.rest(now, span);
+            }
+            return;
+        }
+        let is_full = self.unsynced.len() >= UNSYNCED_MAX;
+        match self.unsynced.back_mut().filter(|_| is_full) {
+            Some(last) => *last = (self.awaited, last.1 + bytes),
+            None => self.unsynced.push_back((self.awaited, bytes)),
+        }
+        self.spent += span;
+        let overdue = self.spent.saturating_sub(SYNC_MAX).min(span);
+        self.pace.account(now, overdue, Duration::ZERO, DEFICIT_MAX);
+        if self.pace.deficit > SLOW_DEFICIT {
+            self.slow_until = now + SLOW_FOR;
+        }
+    }
+
+    /// Forgets the deficit of a disk that has hung or is full. Its node has withdrawn, and returns
+    /// as soon as the disk works.
+    pub(crate) fn excuse(&mut self) {
+        if !self.pace.failed {
+            self.pace.deficit = Duration::ZERO;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::time::TICK;
+
+    /// When a disk fails whose every sync takes `ticks` and writes `bytes`, if within a minute.
+    fn failure_at(ticks: u32, bytes: u64) -> Option<Duration> {
+        let mut disk = DiskPace::default();
+        (0..2400).find_map(|tick| {
+            let now = Instant(0) + TICK * tick;
+            if tick % ticks == 0 {
+                disk.note_synced(now, disk.awaited);
+                disk.note_record(Lsn(u64::from(tick) + 1), bytes);
+            }
+            disk.tick(now, TICK);
+            disk.verdict(now).has_failed.then_some(TICK * tick)
+        })
+    }
+
+    #[test]
+    fn long_syncs_count_only_if_they_write_little() {
+        assert!(failure_at(12, 4096).is_some_and(|at| at < Duration::from_millis(8500)));
+        assert_eq!(failure_at(12, 4 << 20), None);
+        assert_eq!(failure_at(6, 0), None);
+    }
+}

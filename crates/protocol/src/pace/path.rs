@@ -1,0 +1,158 @@
+//! The [`Pace`] of the path from one peer, over all the connections that it has had.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{Pace, time_for};
+use crate::types::ids::Incarnation;
+use crate::types::time::Instant;
+
+/// A message is overdue this long after a heartbeat has told of it. Both take the same path, so this
+/// is time in a queue, whatever the distance. Windows shrink to keep their queues not much longer.
+const OVERDUE: Duration = Duration::from_millis(100);
+
+/// The least that a path must carry while messages are overdue, in bytes a second.
+const RATE_MIN: u64 = 256 << 10;
+
+/// The deficit at which a path has failed. One stall that is too short to close a connection
+/// does not reach it.
+const DEFICIT_MAX: Duration = Duration::from_millis(3500);
+
+/// A connection proves itself by lasting this long, if no log entry commits over it sooner.
+const PROOF: Duration = Duration::from_secs(3);
+
+/// The most heartbeats that are remembered. Few arrive before the first is overdue.
+const ANNOUNCED_MAX: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct PathPace {
+    pace: Pace,
+    /// The run of the node at the other end. Other peers do not tell theirs.
+    incarnation: Option<Incarnation>,
+    /// When the last connection closed.
+    closed: Option<Instant>,
+    /// The deficit that has been added since then.
+    charged: Duration,
+    /// Whether a log entry has committed over the present connection.
+    has_committed: bool,
+    /// How many messages the peer had sent on it, by each recent heartbeat, and when that arrived.
+    announced: VecDeque<(u64, Instant)>,
+    /// How many of them should have arrived by now.
+    due: u64,
+    /// The bytes that have arrived since the last tick.
+    bytes: u64,
+}
+
+impl PathPace {
+    pub(crate) fn has_failed(&self) -> bool {
+        self.pace.failed
+    }
+
+    pub(crate) fn joins_nodes(&self) -> bool {
+        self.incarnation.is_some()
+    }
+
+    pub(crate) fn holds_out(&self, now: Instant) -> bool {
+        self.pace.holds_out(now)
+    }
+
+    pub(crate) fn note_announced(&mut self, now: Instant, sent: u64) {
+        let last = self.announced.back().map_or(self.due, |(last, _)| *last);
+        if sent > last && self.announced.len() < ANNOUNCED_MAX {
+            self.announced.push_back((sent, now));
+        }
+    }
+
+    pub(crate) fn note_arrival(&mut self, bytes: u64) {
+        self.bytes += bytes;
+    }
+
+    pub(crate) fn note_commit(&mut self) {
+        self.has_committed = true;
+    }
+
+    /// Connections that ended with a node's earlier runs say nothing about the path.
+    pub(crate) fn note_incarnation(&mut self, incarnation: Incarnation) {
+        if self.incarnation.replace(incarnation).is_some_and(|last| last != incarnation) {
+            (self.pace, self.closed) = (Pace::default(), None);
+        }
+    }
+
+    /// A connection between nodes that ends before it has proved itself has wasted all the time
+    /// since the last one ended, however promptly it carried its first messages. It does not
+    /// `count` if it was never up, or if this process has withdrawn.
+    pub(crate) fn note_close(&mut self, now: Instant, counts: bool) {
+        if counts && self.joins_nodes() {
+            if let Some(closed) = self.closed.filter(|_| !self.is_proven(now)) {
+                let wasted = now.since(closed).saturating_sub(self.charged);
+                self.pace.account(now, wasted, Duration::ZERO, DEFICIT_MAX);
+            }
+            (self.closed, self.charged) = (Some(now), Duration::ZERO);
+        }
+        (self.has_committed, self.due, self.bytes) = (false, 0, 0);
+        self.announced.clear();
+    }
+
+    /// Accounts for the `span` since the last tick. `received` counts the messages of the present
+    /// connection, if there is one.
+    pub(crate) fn tick(&mut self, now: Instant, span: Duration, received: Option<u64>) {
+        while let Some((sent, _)) = self.announced.pop_front_if(|(_, at)| now.since(*at) > OVERDUE)
+        {
+            self.due = sent;
+        }
+        let earned = time_for(std::mem::take(&mut self.bytes), RATE_MIN);
+        if received.is_some_and(|received| received < self.due) {
+            self.charged += span;
+            self.pace.account(now, span, earned, DEFICIT_MAX);
+        } else if self.is_proven(now) {
+            self.pace.account(now, Duration::ZERO, earned, DEFICIT_MAX);
+            self.pace.rest(now, span);
+        }
+    }
+
+    fn is_proven(&self, now: Instant) -> bool {
+        self.has_committed || self.closed.is_none_or(|closed| now.since(closed) >= PROOF)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::time::TICK;
+
+    /// When a path fails that carries `rate` bytes a second from an endless queue, if within a minute.
+    fn failure_at(rate: u64) -> Option<Duration> {
+        let mut path = PathPace::default();
+        path.note_announced(Instant(0), u64::MAX);
+        (1..2400).map(|ticks| TICK * ticks).find(|elapsed| {
+            path.note_arrival(rate / 40);
+            path.tick(Instant(0) + *elapsed, TICK, Some(0));
+            path.has_failed()
+        })
+    }
+
+    #[test]
+    fn only_the_rate_decides_however_long_the_queue_is() {
+        assert!(failure_at(0).is_some_and(|at| at < Duration::from_millis(4100)));
+        assert!(failure_at(125_000).is_some_and(|at| at < Duration::from_secs(7)));
+        assert_eq!(failure_at(2 * RATE_MIN), None);
+    }
+
+    /// Whether ten connections of a second each make the path fail.
+    fn fails_in_churn(each_connection: impl Fn(&mut PathPace, u32)) -> bool {
+        let mut path = PathPace::default();
+        (0..10).any(|second| {
+            path.note_incarnation(path.incarnation.unwrap_or(Incarnation(0)));
+            each_connection(&mut path, second);
+            path.note_close(Instant(u64::from(second) * 1_000_000), true);
+            path.has_failed()
+        })
+    }
+
+    #[test]
+    fn short_connections_count_only_if_nothing_commits_and_the_peer_has_not_restarted() {
+        assert!(fails_in_churn(|_, _| {}));
+        assert!(!fails_in_churn(|path, _| path.note_commit()));
+        assert!(!fails_in_churn(|path, second| path.note_incarnation(Incarnation(second))));
+    }
+}

@@ -1,0 +1,18 @@
+# H4: One slow disk failed most requests, beside healthy copies
+
+**How it showed.** With syncs of 0.3 s at one node of four, 53,000 of 60,000 requests failed, for as long as it lasted. With 20 ms for each call, a journal waited for its checkpoint,
+and no write succeeded for 26 s. The node stayed a member both times.
+
+**Cause.** A disk counted as failed only if a single call took 4 s.
+
+**Fix.** The journal has a deficit, by the same rule as a path ([H1](H1-link-passes-only-heartbeats.md)). It is measured in the state machine, from the records that go out to the syncs that come back,
+so it includes any wait for a checkpoint. A node whose disk has failed asks to be removed, as a full one does, but only from shards in which the other members, or those of the other
+site, have had quick disks for 5 s. Its peers suspect it, so the witness does not wait for its answer. It times test syncs until the deficit is gone, and is not admitted before.
+Resync goes on meanwhile, but no host waits for it.
+
+**Test.** `one_disk_is_slow` and `all_disks_are_slow` in the simulator's family `slowness`. The first fails with the planted bug `IgnoreDeficit`, and the second demands that nobody is removed.
+
+**Cost.** A copy's status for its peers and for the manager has one more field. With one copy a site, a slow disk now puts its groups on one site, where before they stayed mirrored and failed their hosts.
+The site leaves as it does at a cut, so `--resume manual` holds its hosts afterwards.
+
+**What remains.** A disk whose syncs take less than 0.15 s stays in, and one just above that takes long to be removed: 16 s at 0.2 s. A disk that is slow only to read is not judged, unless that holds up its journal.
