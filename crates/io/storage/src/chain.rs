@@ -11,6 +11,7 @@ use twinsite_protocol::types::extent::BLOCK;
 
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, write_in_steps};
+use crate::recovery::OpenError;
 use crate::store::Snapshot;
 
 /// A chain may grow by half of its initial length plus this many bytes.
@@ -25,6 +26,12 @@ pub(crate) struct Chain {
     sum: u64,
     /// The length in bytes at which the next save starts a new chain.
     limit: u64,
+}
+
+/// Why a copy of a chain cannot be used.
+enum Flaw {
+    Corrupt,
+    Unreadable,
 }
 
 impl Chain {
@@ -46,26 +53,35 @@ impl Chain {
         Ok(Chain { limit: chain.len + chain.len / 2 + SLACK, ..chain })
     }
 
-    /// Returns the chain's encoded steps, or `None` if both copies are damaged. If one is damaged,
-    /// the next save starts a new chain.
-    pub(crate) fn load(&mut self, disk: &mut impl Disk) -> Result<Option<Vec<u8>>, DiskError> {
+    /// Returns the chain's encoded steps. If one copy is bad, the next save starts a new chain.
+    pub(crate) fn load(&mut self, disk: &mut impl Disk) -> Result<Vec<u8>, OpenError> {
+        use OpenError::{CorruptCheckpoints, UnreadableCheckpoint};
         let [first, second] = files(self.slot);
         // Only one copy is in memory at a time.
-        let second_is_good = self.read(disk, second)?.is_some();
-        match self.read(disk, first)? {
-            None if second_is_good => self.read(disk, second),
-            steps => Ok(steps),
+        let second_verdict = self.read(disk, second)?.map(drop);
+        match (self.read(disk, first)?, second_verdict) {
+            (Ok(steps), _) => Ok(steps),
+            (Err(_), Ok(())) => self.read(disk, second)?.map_err(|_| UnreadableCheckpoint),
+            (Err(Flaw::Corrupt), Err(Flaw::Corrupt)) => Err(CorruptCheckpoints),
+            (Err(_), Err(_)) => Err(UnreadableCheckpoint),
         }
     }
 
-    fn read(&mut self, disk: &mut impl Disk, file: FileId) -> Result<Option<Vec<u8>>, DiskError> {
+    fn read(
+        &mut self,
+        disk: &mut impl Disk,
+        file: FileId,
+    ) -> Result<Result<Vec<u8>, Flaw>, DiskError> {
         let len = self.len.min(disk.size(file)?.unwrap_or(0));
-        let steps = read_in_steps(disk, file, len)?;
-        let good = steps.len() as u64 == self.len && checksum::extended(0, &steps) == self.sum;
-        if !good {
-            self.limit = 0;
-        }
-        Ok(good.then_some(steps))
+        let flaw = match read_in_steps(disk, file, len)? {
+            Some(steps) if len == self.len && checksum::extended(0, &steps) == self.sum => {
+                return Ok(Ok(steps));
+            }
+            Some(_) => Flaw::Corrupt,
+            None => Flaw::Unreadable,
+        };
+        self.limit = 0;
+        Ok(Err(flaw))
     }
 
     pub(crate) fn remove_all_but(

@@ -107,7 +107,11 @@ impl Saved {
     /// Whether the folder holds a checkpoint that `node` wrote in this format.
     pub(crate) fn exists_for(disk: &mut impl Disk, node: NodeId) -> Result<bool, DiskError> {
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
-        Ok(copies.iter().filter_map(|copy| Saved::decode(copy)).any(|it| it.point.node == node))
+        Ok(copies
+            .iter()
+            .flatten()
+            .filter_map(|copy| Saved::decode(copy))
+            .any(|it| it.point.node == node))
     }
 
     /// Loads the best copy, with its map.
@@ -118,7 +122,7 @@ impl Saved {
     ) -> Result<Saved, OpenError> {
         let mut saved = Saved::choose(disk, superblock, node)?;
         if let Some(chain) = &mut saved.chain {
-            let steps = chain.load(disk)?.ok_or(OpenError::CorruptCheckpoints)?;
+            let steps = chain.load(disk)?;
             let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_valid);
             saved.snapshot = whole.ok_or(OpenError::NoCheckpoint)?;
         }
@@ -133,13 +137,23 @@ impl Saved {
     /// holds that node's placements.
     ///
     /// The other copy is overwritten even if it looks bad. It may have been unreadable only
-    /// temporarily, and must not reappear after its blocks have been reused.
+    /// temporarily, and must not reappear after its blocks have been reused. For the same reason,
+    /// an unreadable copy is given up only for one that the superblock names or precedes.
     fn choose(
         disk: &mut impl Disk,
         superblock: &Superblock,
         node: NodeId,
     ) -> Result<Saved, OpenError> {
+        let is_current =
+            |point: &ReplayPoint| superblock.names(point) || superblock.precedes(point);
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
+        if copies.contains(&None) {
+            let mut others = copies.iter().flatten().filter_map(|copy| Saved::decode(copy));
+            if !others.any(|it| it.point.node == node && is_current(&it.point)) {
+                return Err(OpenError::UnreadableCheckpoint);
+            }
+        }
+        let copies = copies.map(Option::unwrap_or_default);
         if copies.iter().all(|copy| intact(copy).is_none()) {
             return Err(OpenError::CorruptCheckpoints);
         }
@@ -149,9 +163,7 @@ impl Saved {
         let mut decoded = decoded.peekable();
         decoded.peek().ok_or(OpenError::NoCheckpoint)?;
         let mut own = decoded.filter(|(_, it)| it.point.node == node);
-        let rank = |point: &ReplayPoint| {
-            (superblock.names(point) || superblock.precedes(point), point.sequence)
-        };
+        let rank = |point: &ReplayPoint| (is_current(point), point.sequence);
         let best = match mutants::active(Mutant::TrustFirstCheckpoint) {
             true => own.next(),
             false => own.max_by_key(|(_, it)| rank(&it.point)),
@@ -182,8 +194,8 @@ fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), Disk
     disk.sync_folder()
 }
 
-/// A copy that is missing or unreadable comes back empty.
-fn read_copy(disk: &mut impl Disk, copy: u8) -> Result<Vec<u8>, DiskError> {
+/// A copy that is missing comes back empty, and one that is unreadable as `None`.
+fn read_copy(disk: &mut impl Disk, copy: u8) -> Result<Option<Vec<u8>>, DiskError> {
     let file = FileId::Checkpoint(copy);
     let len = disk.size(file)?.unwrap_or(0);
     read_in_steps(disk, file, len)

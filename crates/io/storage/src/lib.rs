@@ -29,7 +29,9 @@ mod recovery;
 mod store;
 
 pub use checkpoint::Checkpoint;
-pub use disk::{Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, SimDisk};
+pub use disk::{
+    Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, ReadFault, SimDisk,
+};
 pub use engine::{Engine, EngineOptions};
 pub use folder::{ClaimError, Folder};
 pub use geometry::{Geometry, Shape};

@@ -8,7 +8,7 @@ use std::fmt;
 
 use twinsite_protocol::types::ids::{GatewayId, NodeId, WitnessId};
 
-use crate::disk::{Disk, DiskError, FileId};
+use crate::disk::{Disk, DiskError, FileId, Patience, salvage};
 use crate::recovery::OpenError;
 
 /// Raised with every release that changes what a folder holds.
@@ -69,7 +69,10 @@ pub(crate) fn restore(disk: &mut impl Disk, owner: Owner) -> Result<(), DiskErro
 fn read(disk: &mut impl Disk) -> Result<Option<Vec<u8>>, DiskError> {
     let Some(len) = disk.size(FileId::Marker)? else { return Ok(None) };
     let mut found = vec![0; len.min(LEN_MAX) as usize];
-    disk.read_at(FileId::Marker, 0, &mut found)?;
+    if !salvage(disk, FileId::Marker, 0, &mut found, LEN_MAX as usize, Patience::Normal)?.is_empty()
+    {
+        return Err(DiskError::Unreadable(FileId::Marker));
+    }
     Ok(Some(found))
 }
 

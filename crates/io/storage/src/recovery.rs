@@ -76,6 +76,10 @@ pub enum OpenError {
     WrongOwner { found: String, expected: Owner },
     #[error("both copies of its checkpoint fail their checksums or belong to another node")]
     CorruptCheckpoints,
+    #[error(
+        "its checkpoint cannot be read, and nothing has been changed; if the disk cannot be mended, empty the folder"
+    )]
+    UnreadableCheckpoint,
     #[error("its checkpoint passes its checksum but makes no sense")]
     NoCheckpoint,
     #[error("record {} is intact, but this version cannot decode it: {reason}", lsn.0)]

@@ -51,6 +51,8 @@ fn every_promise_holds() {
         "disk Stalled",
         "fault BadFile",
         "fault BadRedundantFile",
+        "disk ReadFailed",
+        "disk ReadFailedInRecovery",
         "file RolledBack",
         "file Lost",
         "file Truncated",

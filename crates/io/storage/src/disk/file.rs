@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
@@ -153,6 +154,10 @@ impl ReadDisk for FileDisk {
         let advise = |file: &File| Ok(rustix::fs::fadvise(file, offset, len, Advice::WillNeed)?);
         self.if_present(id, Access::Other, advise).ok();
     }
+
+    fn pause(&mut self, length: Duration) {
+        std::thread::sleep(length);
+    }
 }
 
 impl Disk for FileDisk {
@@ -270,6 +275,9 @@ impl ReadDisk for Cached<'_> {
             }),
         }
     }
+
+    /// A read that fails here is never retried here.
+    fn pause(&mut self, _: Duration) {}
 }
 
 fn read_until_end(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

@@ -2,14 +2,17 @@
 
 mod file;
 mod health;
+mod retry;
 mod sim;
 
 use std::fmt;
+use std::time::Duration;
 
 pub(crate) use file::DIRECT_ALIGN;
 pub use file::FileDisk;
 pub(crate) use health::Health;
-pub use sim::{FileFault, SimDisk};
+pub(crate) use retry::{Patience, salvage};
+pub use sim::{FileFault, ReadFault, SimDisk};
 
 /// Read access to a folder's files. A range that was never written reads as zeros, even beyond the
 /// end of a file or in a missing file.
@@ -18,6 +21,9 @@ pub trait ReadDisk {
 
     /// A hint that the block at `offset` will soon be read.
     fn prefetch(&mut self, _file: FileId, _offset: u64) {}
+
+    /// Lets time pass before a read that has failed is tried again.
+    fn pause(&mut self, length: Duration);
 }
 
 /// Read and write access to a folder's files.
@@ -129,38 +135,12 @@ pub enum DiskError {
     /// The failed call may be retried, with the same arguments and no other call in between.
     #[error("the disk is full")]
     Full,
-    /// The medium has lost part of the range. The core handles this error itself.
+    /// Part of the range could not be read, which may not last. The core handles this error itself.
     #[error("part of {0} is unreadable")]
     Unreadable(FileId),
     /// A fatal error. The disk must not be used again until recovery has run.
     #[error("cannot {action} {name}: {reason}")]
     Failed { action: &'static str, name: String, reason: std::io::Error },
-}
-
-/// Fills `buffer`. If part of the range is unreadable, it reads `unit` bytes at a time, zeros each
-/// unreadable unit and passes that unit's index to `on_loss`.
-pub(crate) fn salvage(
-    disk: &mut impl ReadDisk,
-    file: FileId,
-    offset: u64,
-    buffer: &mut [u8],
-    unit: usize,
-    mut on_loss: impl FnMut(usize),
-) -> Result<(), DiskError> {
-    match disk.read_at(file, offset, buffer) {
-        Err(DiskError::Unreadable(_)) => {}
-        other => return other,
-    }
-    for (index, part) in buffer.chunks_mut(unit).enumerate() {
-        match disk.read_at(file, offset + (index * unit) as u64, part) {
-            Err(DiskError::Unreadable(_)) => {
-                part.fill(0);
-                on_loss(index);
-            }
-            other => other?,
-        }
-    }
-    Ok(())
 }
 
 /// The most bytes written between two syncs, so that a large map does not monopolize the disk.
@@ -180,18 +160,17 @@ pub(crate) fn write_in_steps(
     Ok(())
 }
 
-/// The first `len` bytes of a file, or an empty vector if any of them is unreadable.
+/// The first `len` bytes of a file, or `None` if any of them is unreadable.
 pub(crate) fn read_in_steps(
     disk: &mut impl ReadDisk,
     file: FileId,
     len: u64,
-) -> Result<Vec<u8>, DiskError> {
+) -> Result<Option<Vec<u8>>, DiskError> {
     let mut bytes = vec![0; len as usize];
     for (part, offset) in bytes.chunks_mut(STEP).zip((0..).step_by(STEP)) {
-        match disk.read_at(file, offset, part) {
-            Err(DiskError::Unreadable(_)) => return Ok(Vec::new()),
-            other => other?,
+        if !salvage(disk, file, offset, part, STEP, Patience::Normal)?.is_empty() {
+            return Ok(None);
         }
     }
-    Ok(bytes)
+    Ok(Some(bytes))
 }

@@ -126,7 +126,7 @@ impl Engine {
             match op {
                 StoreOp::Change(change) => store.apply(change),
                 StoreOp::Query(id, query, asker) => {
-                    self.readers.answer(id, store.read(query), asker)
+                    self.readers.answer(id, store.read(query).asked_by(asker), asker)
                 }
                 StoreOp::Checkpoint { lsn, state } => {
                     self.journal.send(JournalJob::BeginCheckpoint(lsn)).ok();

@@ -54,6 +54,10 @@ impl ReadDisk for PacedWriter<'_> {
     fn prefetch(&mut self, file: FileId, offset: u64) {
         self.disk.prefetch(file, offset);
     }
+
+    fn pause(&mut self, length: Duration) {
+        self.disk.pause(length);
+    }
 }
 
 impl Disk for PacedWriter<'_> {

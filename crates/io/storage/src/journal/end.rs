@@ -10,7 +10,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::Lsn;
 
 use super::format::Incarnation;
-use crate::disk::{Disk, DiskError, FileId, salvage};
+use crate::disk::{Disk, DiskError, FileId, Patience, salvage};
 
 const LEN: usize = 16;
 
@@ -42,7 +42,7 @@ pub(super) fn read(
     incarnation: &Incarnation,
 ) -> Result<Option<Lsn>, DiskError> {
     let mut words = [[0; 8]; 2];
-    salvage(disk, FileId::JournalEnd, 0, words.as_flattened_mut(), LEN, |_| ())?;
+    salvage(disk, FileId::JournalEnd, 0, words.as_flattened_mut(), LEN, Patience::Normal)?;
     let last = Lsn(u64::from_le_bytes(words[0]));
     Ok((encode(incarnation, last) == words).then_some(last))
 }

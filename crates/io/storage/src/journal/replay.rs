@@ -12,7 +12,7 @@ use twinsite_protocol::types::ids::Lsn;
 use super::end;
 use super::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, ReplayPoint};
 use super::superblock::{SUPERBLOCK_LEN, Superblock};
-use crate::disk::{Disk, DiskError, FileId, salvage};
+use crate::disk::{Disk, DiskError, FileId, Patience, salvage};
 use crate::recovery::OpenError;
 
 /// The bytes read at a time when searching for headers.
@@ -139,7 +139,8 @@ impl Replay {
         let unit = self.incarnation.geometry.journal_align as usize;
         let from = self.cursor.advanced(place, had as u64);
         for (file, offset, part) in self.incarnation.locate(place, from, rest.len()) {
-            salvage(disk, file, offset, &mut rest[part], unit, |_| self.unreadable = true)?;
+            let lost = salvage(disk, file, offset, &mut rest[part], unit, Patience::Long)?;
+            self.unreadable |= !lost.is_empty();
         }
         Ok(())
     }
@@ -155,7 +156,7 @@ impl Replay {
         let mut buffer = Vec::new();
         for offset in (start..end).step_by(SCAN_STEP as usize) {
             buffer.resize(((end - offset).min(SCAN_STEP) as usize).next_multiple_of(unit), 0);
-            salvage(disk, file, offset, &mut buffer, unit, |_| ())?;
+            salvage(disk, file, offset, &mut buffer, unit, Patience::Normal)?;
             let mut headers =
                 buffer.chunks(unit).filter_map(|at| Header::decode(at, &self.incarnation));
             if headers.any(|header| header.cursor > self.cursor) {

@@ -9,7 +9,7 @@
 
 use super::format::{Cursor, Incarnation, ReplayPoint};
 use crate::checksum;
-use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId, salvage};
+use crate::disk::{DIRECT_ALIGN, Disk, DiskError, FileId, Patience, salvage};
 
 const SLOT_LEN: usize = DIRECT_ALIGN;
 pub(super) const SUPERBLOCK_LEN: u64 = 3 * SLOT_LEN as u64;
@@ -38,7 +38,7 @@ pub(crate) struct Superblock([Option<SlotValue>; 3]);
 impl Superblock {
     pub(crate) fn read(disk: &mut impl Disk) -> Result<Superblock, DiskError> {
         let mut bytes = vec![0; SUPERBLOCK_LEN as usize];
-        salvage(disk, FileId::Ring, 0, &mut bytes, SLOT_LEN, |_| ())?;
+        salvage(disk, FileId::Ring, 0, &mut bytes, SLOT_LEN, Patience::Normal)?;
         let slots = [Slot::Begun, Slot::Completed, Slot::Spilled];
         Ok(Superblock(slots.map(|slot| slot.decode(&bytes[slot.offset()..]))))
     }

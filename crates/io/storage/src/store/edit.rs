@@ -16,7 +16,7 @@ use super::patches::Patches;
 use super::snapshot::{Layers, Snapshot};
 use super::stacks::LayerId;
 use crate::checksum;
-use crate::disk::{Disk, DiskError};
+use crate::disk::{Disk, DiskError, Patience};
 use crate::geometry::Shape;
 
 /// A new snapshot whose blocks are durable, with the layers that it folded away and the segments
@@ -97,7 +97,8 @@ impl<D: Disk> CheckpointContext<'_, D> {
     ) -> Result<u64, DiskError> {
         let top = stack[stack.len() - 1];
         let Some(patches) = frozen.generation.get(&top) else { return Ok(0) };
-        let mut lookup = Lookup::new(stack, &[&frozen.generation], &frozen.snapshot);
+        let mut lookup =
+            Lookup::new(stack, &[&frozen.generation], &frozen.snapshot, Patience::Normal);
         let edits = self.write_blocks(patches, &mut lookup)?;
         layer_mut(layers, top).edit(self, &edits, Cause::Rewritten)?;
         Ok(edits.entries.len() as u64)
@@ -192,7 +193,9 @@ impl<D: Disk> CheckpointContext<'_, D> {
         for leaf in self.to_free.split_off(kept) {
             self.index.free(leaf.page, Cause::Dropped);
             // If the page is corrupt, its data blocks are unknown, and their space is leaked.
-            for entry in leaf.read(self.disk, &self.index.heap)?.unwrap_or_default() {
+            for entry in
+                leaf.read(self.disk, &self.index.heap, Patience::Normal)?.unwrap_or_default()
+            {
                 self.data.free(entry.address, Cause::Dropped);
             }
         }

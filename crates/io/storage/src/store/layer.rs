@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::edit::CheckpointContext;
 use super::heap::{Address, Cause, READS_AT_ONCE};
 use super::leaf::{Entry, Leaf};
-use crate::disk::{Disk, DiskError};
+use crate::disk::{Disk, DiskError, Patience};
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
 
@@ -141,7 +141,7 @@ impl Layer {
         cause: Cause,
     ) -> Result<Vec<Entry>, DiskError> {
         context.index.free(leaf.page, cause);
-        Ok(leaf.read(context.disk, &context.index.heap)?.unwrap_or_else(|| {
+        Ok(leaf.read(context.disk, &context.index.heap, Patience::Normal)?.unwrap_or_else(|| {
             self.zeros.remove(leaf.blocks());
             self.lost.insert(leaf.blocks());
             Vec::new()

@@ -11,7 +11,7 @@ use twinsite_protocol::types::extent::BLOCK;
 
 use super::heap::{Address, BlockWriter, Heap};
 use crate::checksum;
-use crate::disk::{Disk, DiskError, ReadDisk};
+use crate::disk::{Disk, DiskError, Patience, ReadDisk, salvage};
 
 pub(super) type Block = [u8; BLOCK as usize];
 
@@ -84,12 +84,12 @@ impl Leaf {
         &self,
         disk: &mut impl ReadDisk,
         index: &Heap,
+        patience: Patience,
     ) -> Result<Option<Vec<Entry>>, DiskError> {
         let (file, offset) = index.locate(self.page);
         let mut page: Block = [0; _];
-        match disk.read_at(file, offset, &mut page) {
-            Err(DiskError::Unreadable(_)) => return Ok(None),
-            other => other?,
+        if !salvage(disk, file, offset, &mut page, BLOCK as usize, patience)?.is_empty() {
+            return Ok(None);
         }
         let encoded = page.as_chunks::<ENTRY_LEN>().0.iter().take(self.entries.into());
         let entries: Vec<Entry> = encoded.map(|bytes| Entry::decode(bytes, self.first)).collect();

@@ -12,13 +12,14 @@ use super::patches::Patches;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
 use crate::checksum;
-use crate::disk::{DiskError, ReadDisk, salvage};
+use crate::disk::{DiskError, Patience, ReadDisk, salvage};
 
 /// A reader of one volume, which caches the last index page of each layer.
 pub(super) struct Lookup<'a> {
     /// The places to search, with the topmost and newest first.
     sources: Vec<LayerSource<'a>>,
     snapshot: &'a Snapshot,
+    patience: Patience,
 }
 
 /// The part of one layer that is in a generation or in the snapshot.
@@ -57,6 +58,7 @@ impl<'a> Lookup<'a> {
         stack: &[LayerId],
         generations: &[&'a Generation],
         snapshot: &'a Snapshot,
+        patience: Patience,
     ) -> Lookup<'a> {
         let mut sources = Vec::new();
         for id in stack.iter().rev() {
@@ -66,7 +68,7 @@ impl<'a> Lookup<'a> {
                 snapshot.layers.get(id).map(|layer| LayerSource::Saved { layer, open: None }),
             );
         }
-        Lookup { sources, snapshot }
+        Lookup { sources, snapshot, patience }
     }
 
     /// Finds the span at the start of `bytes`. It reads index pages, but no data.
@@ -76,7 +78,7 @@ impl<'a> Lookup<'a> {
         mut bytes: Range<u64>,
     ) -> Result<Span, DiskError> {
         for source in &mut self.sources {
-            if let Some(found) = source.probe(disk, self.snapshot, &mut bytes)? {
+            if let Some(found) = source.probe(disk, self.snapshot, self.patience, &mut bytes)? {
                 return Ok(Span { bytes, found });
             }
         }
@@ -181,7 +183,9 @@ impl<'a> Lookup<'a> {
     ) -> Result<Bytes, DiskError> {
         let (file, position) = self.snapshot.data.locate(entries[0].address);
         let mut data = vec![0; entries.len() * BLOCK as usize];
-        salvage(disk, file, position, &mut data, BLOCK as usize, |at| entries[at].lost = u8::MAX)?;
+        for at in salvage(disk, file, position, &mut data, BLOCK as usize, self.patience)? {
+            entries[at].lost = u8::MAX;
+        }
         for (entry, bytes) in entries.iter_mut().zip(data.as_chunks().0) {
             if checksum::of_block(bytes) != entry.sum {
                 entry.lost = u8::MAX;
@@ -198,6 +202,7 @@ impl LayerSource<'_> {
         &mut self,
         disk: &mut impl ReadDisk,
         snapshot: &Snapshot,
+        patience: Patience,
         bytes: &mut Range<u64>,
     ) -> Result<Option<Found>, DiskError> {
         let (layer, open) = match self {
@@ -214,7 +219,7 @@ impl LayerSource<'_> {
         let Some(leaf) = leaf.filter(|leaf| reaches(Some(leaf.blocks()), bytes)) else {
             return Ok(None);
         };
-        let Some(entries) = OpenLeaf::entries(open, disk, snapshot, leaf)? else {
+        let Some(entries) = OpenLeaf::entries(open, disk, snapshot, patience, leaf)? else {
             return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
         };
         let from = entries.partition_point(|entry| entry.block < bytes.start / BLOCK);
@@ -233,11 +238,15 @@ impl OpenLeaf {
         open: &'a mut Option<OpenLeaf>,
         disk: &mut impl ReadDisk,
         snapshot: &Snapshot,
+        patience: Patience,
         leaf: &Leaf,
     ) -> Result<Option<&'a [Entry]>, DiskError> {
         let page = match open.take().filter(|open| open.blocks == leaf.blocks()) {
             Some(page) => page,
-            None => OpenLeaf { blocks: leaf.blocks(), entries: leaf.read(disk, &snapshot.index)? },
+            None => OpenLeaf {
+                blocks: leaf.blocks(),
+                entries: leaf.read(disk, &snapshot.index, patience)?,
+            },
         };
         Ok(open.insert(page).entries.as_deref())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use twinsite_protocol::types::extent::{
     BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX,
 };
-use twinsite_protocol::types::store::{Answer, Digests, Fingerprint, Query};
+use twinsite_protocol::types::store::{Answer, Asker, Digests, Fingerprint, Query};
 use twinsite_protocol::wire::message::PART_MAX;
 
 use super::lookup::Lookup;
@@ -13,7 +13,7 @@ use super::patches::Patches;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
 use super::{Generation, Store};
-use crate::disk::{DiskError, ReadDisk};
+use crate::disk::{DiskError, Patience, ReadDisk};
 
 /// The most spans that one `Query::Map` examines.
 const MAP_STEPS_MAX: usize = 4096;
@@ -32,6 +32,7 @@ pub struct PendingRead {
     active: Generation,
     frozen: Option<Arc<Generation>>,
     snapshot: Arc<Snapshot>,
+    patience: Patience,
 }
 
 enum QueryKind {
@@ -56,7 +57,13 @@ impl PendingRead {
         let gathered = stack.iter().filter_map(|id| store.active.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
         let (frozen, snapshot) = (store.frozen.clone(), store.snapshot.clone());
-        PendingRead { kind, extents, stack, active, frozen, snapshot }
+        PendingRead { kind, extents, stack, active, frozen, snapshot, patience: Patience::Normal }
+    }
+
+    /// Says whom the answer is for. A host's read gives up sooner on a block that cannot be read.
+    pub fn asked_by(self, asker: Asker) -> PendingRead {
+        let patience = if asker == Asker::Host { Patience::Brief } else { Patience::Normal };
+        PendingRead { patience, ..self }
     }
 
     /// The total length of the query's extents, in bytes.
@@ -67,7 +74,7 @@ impl PendingRead {
     pub fn answer(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
-        let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot);
+        let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot, self.patience);
         match self.kind {
             QueryKind::Read { budget } => {
                 read(disk, lookup, &self.extents, budget).map(Answer::Read)

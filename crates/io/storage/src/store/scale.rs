@@ -116,7 +116,7 @@ fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
     assert!(peak <= 200 * gigabytes / 1000 + 56);
 
     let began = Instant::now();
-    let steps = chain.load(disk).unwrap().unwrap();
+    let steps = chain.load(disk).unwrap();
     let loaded = snapshot.without_map().with_map(&steps).unwrap();
     println!("the chain is loaded in {:.2?}", began.elapsed());
     assert!(encoded(&loaded) == encoded(&snapshot));

@@ -7,5 +7,6 @@ mod folder;
 mod forgery;
 mod journal;
 mod model;
+mod read_faults;
 mod rig;
 mod store;

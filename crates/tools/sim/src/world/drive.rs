@@ -1,5 +1,7 @@
 //! A node's disk, with the real journal, store and recovery on it.
 
+use std::time::Duration;
+
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::types::extent::{Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
@@ -7,7 +9,8 @@ use twinsite_protocol::types::log::Index;
 use twinsite_protocol::types::store::{Change, ImageId, StoreOp};
 use twinsite_protocol::types::time::{DISK_TIMEOUT, Instant};
 use twinsite_storage::{
-    DiskError, FileFault, FileId, FileKind, Geometry, OpenError, Recovered, SimDisk, recover,
+    DiskError, FileFault, FileId, FileKind, Geometry, OpenError, ReadFault, Recovered, SimDisk,
+    recover,
 };
 
 use super::engine::{Engine, WORKERS, Worker};
@@ -27,6 +30,8 @@ pub(super) struct Drive {
     geometry: Geometry,
     /// The next sync fails if it comes before this.
     sync_fails_until: Time,
+    /// Whether reads often fail in passing. That excuses no loss, and no error to a host.
+    has_flaky_reads: bool,
     engine: Option<Engine>,
     watch: JournalWatch,
     /// Strikes a redundant file at the next start, unless another fault has struck the disk by then.
@@ -54,6 +59,7 @@ impl Drive {
             disk: SimDisk::new(),
             geometry,
             sync_fails_until: Time::ZERO,
+            has_flaky_reads: rng.chance(0.2),
             engine: None,
             watch: JournalWatch::new(Lsn(0), Time::ZERO),
             damage_at_start: None,
@@ -79,8 +85,14 @@ impl World {
             drop(recover(&mut drive.disk, drive.geometry, id, rng.seed()));
             crash(&mut drive.disk, rng.one_of(&[Death::Kill, Death::PowerLoss]), rng);
         }
+        if rng.chance(0.2) {
+            drive.disk.fail_reads_after(rng.within(0..=30), draw_read_fault(rng));
+        }
         let Recovered { durable_state, last, damaged, journal, store } =
             recover_or_format(&mut drive.disk, drive.geometry, id, rng.seed());
+        if drive.disk.end_read_fault() {
+            self.coverage.count(Mark::new("disk", "ReadFailedInRecovery"));
+        }
         let damaged = damaged || first_verdict == Some((last, true));
         let mut before = std::mem::replace(&mut drive.watch, JournalWatch::new(last, self.now));
         // A node that starts empty hides nothing.
@@ -146,7 +158,13 @@ impl World {
             drive.disk.fail_next_sync();
         }
         let was_checkpointing = engine.is_checkpointing();
+        if drive.has_flaky_reads && !matches!(worker, Worker::Journal) && self.rng.chance(0.3) {
+            drive.disk.fail_reads_after(self.rng.within(0..=3), draw_read_fault(&mut self.rng));
+        }
         let result = engine.step(worker, &mut drive.disk, &mut self.rng);
+        if drive.disk.end_read_fault() {
+            self.coverage.count(Mark::new("disk", "ReadFailed"));
+        }
         if was_checkpointing && !engine.is_checkpointing() {
             drive.watch.on_checkpoint_finished();
         }
@@ -315,7 +333,16 @@ impl World {
     }
 }
 
-/// As a real node does, it starts with an empty disk if it has no usable checkpoint.
+/// A fault that passes before even a host's read gives up.
+fn draw_read_fault(rng: &mut Rng) -> ReadFault {
+    match rng.chance(0.7) {
+        true => ReadFault::Sector { times: rng.within(1..=5) },
+        false => ReadFault::Outage(Duration::from_millis(rng.within(1..=3000))),
+    }
+}
+
+/// As a real node does, it starts with an empty disk if it has no usable checkpoint. If that is
+/// because of bad sectors, the operator empties the folder.
 pub(super) fn recover_or_format(
     disk: &mut SimDisk,
     geometry: Geometry,
@@ -323,7 +350,7 @@ pub(super) fn recover_or_format(
     seed: u64,
 ) -> Recovered {
     let recovered = match recover(disk, geometry, node, seed) {
-        Err(OpenError::CorruptCheckpoints) => {
+        Err(OpenError::CorruptCheckpoints | OpenError::UnreadableCheckpoint) => {
             *disk = SimDisk::new();
             recover(disk, geometry, node, seed)
         }

@@ -97,7 +97,7 @@ impl Engine {
         match op {
             StoreOp::Change(change) => self.store.apply(change),
             StoreOp::Query(id, query, asker) => {
-                self.readings.push_back((id, self.store.read(query), asker));
+                self.readings.push_back((id, self.store.read(query).asked_by(asker), asker));
             }
             StoreOp::Checkpoint { lsn, state } => {
                 let begun =

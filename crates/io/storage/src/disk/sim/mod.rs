@@ -15,6 +15,8 @@
 //!   Linux. A second sync would succeed, and so must never be tried.
 //! - **Full disk.** A write fails, doing nothing, if it needs a page that the file does not have.
 //! - **Rot.** A bit flips, or a sector becomes unreadable until it is next written.
+//! - **Passing read error.** One sector fails a few reads, or every read fails for a while, and
+//!   nothing is damaged. These are the [`ReadFault`]s.
 //! - **Old disk.** A clone is a snapshot, and shares its pages.
 //! - **One file rolled back, lost or truncated**, while the rest of the folder is current. The old
 //!   version may be from any earlier moment, even from before the folder was restored or formatted.
@@ -29,9 +31,10 @@
 //!
 //! | The fault strikes | Outcome |
 //! |---|---|
+//! | A read, in passing | Nothing is lost. The read is retried, and if the whole disk goes on failing, the node stops. |
 //! | One copy of the checkpoint or of the map | Nothing is lost, and recovery rewrites the copy. |
 //! | The marker | If it is lost or truncated, recovery rewrites it. If it is garbled, the node does not start. |
-//! | Both copies of the checkpoint | Recovery reports damage, or the node starts with an empty disk. |
+//! | Both copies of the checkpoint | Recovery reports damage, or the node starts with an empty disk. If a copy is unreadable, the node does not start. |
 //! | A data or index file | The blocks concerned read as lost, and never as other data. Recovery reports damage if the file is missing or too short. |
 //! | The journal or its spill file | Recovery finds every record, or a prefix and reports damage. |
 //! | The file that says where the journal ends | Nothing is lost, and recovery rewrites it. |
@@ -44,12 +47,16 @@
 //! write that lands in another file.
 
 mod file_fault;
+mod read_fault;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use self::file_fault::FileFault;
+use self::read_fault::PendingReadFault;
+pub use self::read_fault::ReadFault;
 use super::{Disk, DiskError, FileId, FileKind, ReadDisk};
 
 const PAGE: usize = 4096;
@@ -73,6 +80,7 @@ pub struct SimDisk {
     dead_from: Option<u64>,
     full: bool,
     sync_fails: bool,
+    read_fault: Option<PendingReadFault>,
 }
 
 #[derive(Clone, Copy)]
@@ -216,9 +224,12 @@ impl SimDisk {
 impl ReadDisk for SimDisk {
     fn read_at(&mut self, name: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         self.begin("read")?;
-        let file = self.file(name);
         let sectors =
             offset / SECTOR as u64..(offset + buffer.len() as u64).div_ceil(SECTOR as u64);
+        if self.read_fault.as_mut().is_some_and(|fault| fault.strikes(name, &sectors)) {
+            return Err(DiskError::Unreadable(name));
+        }
+        let file = self.file(name);
         if file.is_some_and(|file| file.unreadable_sectors.range(sectors).next().is_some()) {
             return Err(DiskError::Unreadable(name));
         }
@@ -227,6 +238,12 @@ impl ReadDisk for SimDisk {
             None => buffer.fill(0),
         }
         Ok(())
+    }
+
+    fn pause(&mut self, length: Duration) {
+        if let Some(fault) = &mut self.read_fault {
+            fault.pause(length);
+        }
     }
 }
 

@@ -1,0 +1,141 @@
+//! Reads that fail although nothing on the disk is damaged.
+
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use twinsite_storage::{DiskError, FileId, Geometry, OpenError, ReadFault, SimDisk};
+
+use crate::model::{Model, Op, SECTORS, Sector, any_op};
+use crate::rig::Rig;
+
+const GEOMETRY: Geometry = Geometry { journal_bytes: 1 << 20, ..Geometry::TINY };
+
+/// Faults that the retries outlast.
+const SHORT: [ReadFault; 4] = [
+    ReadFault::Sector { times: 1 },
+    ReadFault::Sector { times: 2 },
+    ReadFault::Sector { times: 9 },
+    ReadFault::Outage(Duration::from_secs(3)),
+];
+const LONG_OUTAGE: ReadFault = ReadFault::Outage(Duration::MAX);
+
+fn write(sectors: std::ops::Range<u64>, byte: u8) -> Op {
+    Op::Write { volume: 0, sectors, value: Sector::Data(byte) }
+}
+
+/// Its map is in a chain, and its next checkpoint reads index pages and data blocks.
+fn with_unsaved_writes() -> Rig {
+    let mut rig = Rig::new(GEOMETRY);
+    rig.run([0, 1].map(|volume| Op::Write { volume, sectors: 0..SECTORS, value: Sector::Data(1) }));
+    rig.checkpoint();
+    rig.run([write(8..16, 2)]);
+    rig.run([write(41..42, 3)]);
+    rig
+}
+
+fn assert_recovers_all(disk: &mut SimDisk, ops: &[Op]) {
+    let mut rig = Rig::recover(disk, GEOMETRY).unwrap();
+    assert_eq!(rig.ops, ops);
+    assert_eq!(rig.image(), Model::of(ops).image);
+}
+
+/// Runs `trial` with each number of reads before the fault, until it says that the fault never came.
+fn at_every_read(mut trial: impl FnMut(u64) -> bool) {
+    assert!((0..).take_while(|reads| trial(*reads)).count() > 1);
+}
+
+#[test]
+fn a_checkpoint_loses_nothing_to_a_read_that_fails_in_passing() {
+    for fault in SHORT {
+        at_every_read(|reads| {
+            let mut rig = with_unsaved_writes();
+            rig.disk.fail_reads_after(reads, fault);
+            rig.checkpoint();
+            let struck = rig.disk.end_read_fault();
+            assert_eq!(rig.image(), Model::of(&rig.ops).image, "{fault:?} after {reads} reads");
+            struck
+        });
+    }
+}
+
+#[test]
+fn a_query_is_answered_despite_a_read_that_fails_in_passing() {
+    let mut rig = with_unsaved_writes();
+    for fault in SHORT {
+        at_every_read(|reads| {
+            rig.disk.fail_reads_after(reads, fault);
+            assert_eq!(rig.image(), Model::of(&rig.ops).image, "{fault:?} after {reads} reads");
+            rig.disk.end_read_fault()
+        });
+    }
+}
+
+#[test]
+fn a_checkpoint_fails_and_gives_nothing_up_if_every_read_goes_on_failing() {
+    at_every_read(|reads| {
+        let mut rig = with_unsaved_writes();
+        rig.disk.fail_reads_after(reads, LONG_OUTAGE);
+        rig.journal.want_checkpoint();
+        let failed = matches!(rig.settle(), Err(DiskError::Failed { .. }));
+        assert_eq!(failed, rig.disk.end_read_fault());
+        assert_recovers_all(&mut rig.disk, &rig.ops);
+        failed
+    });
+}
+
+#[test]
+fn recovery_loses_nothing_to_failed_reads() {
+    let rig = with_unsaved_writes();
+    for fault in SHORT.into_iter().chain([LONG_OUTAGE]) {
+        at_every_read(|reads| {
+            let mut disk = rig.disk.clone();
+            disk.fail_reads_after(reads, fault);
+            let outcome = Rig::recover(&mut disk, GEOMETRY).map(drop);
+            let struck = disk.end_read_fault();
+            match struck && fault == LONG_OUTAGE {
+                true => assert!(matches!(outcome, Err(OpenError::Disk(_))), "{outcome:?}"),
+                false => outcome.unwrap(),
+            }
+            assert_recovers_all(&mut disk, &rig.ops);
+            struck
+        });
+    }
+}
+
+/// The engine would move the files of a corrupt one aside, and start empty.
+#[test]
+fn an_unreadable_checkpoint_or_map_is_not_called_corrupt_and_is_left_as_it_is() {
+    let rig = with_unsaved_writes();
+    let checkpoints = [0, 1].map(FileId::Checkpoint);
+    for files in [checkpoints, [0, 1].map(|copy| FileId::Map { slot: false, copy })] {
+        let mut disk = rig.disk.clone();
+        files.iter().for_each(|file| disk.set_unreadable(*file, 0, true));
+        let outcome = Rig::recover(&mut disk, GEOMETRY).map(drop);
+        assert!(matches!(outcome, Err(OpenError::UnreadableCheckpoint)), "{outcome:?}");
+        disk.set_unreadable(files[1], 0, false);
+        assert_recovers_all(&mut disk, &rig.ops);
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_passing_read_error_loses_a_block(
+        rounds in vec((vec(any_op(), 0..8), 0..12u64, prop::sample::select(&SHORT[..]), any::<bool>()), 1..8),
+    ) {
+        let mut rig = Rig::new(GEOMETRY);
+        let mut all = Vec::new();
+        for (ops, reads, fault, restarts) in rounds {
+            all.extend(ops.clone());
+            rig.disk.fail_reads_after(reads, fault);
+            rig.run(ops);
+            match restarts {
+                true => rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap(),
+                false => rig.checkpoint(),
+            }
+            rig.disk.end_read_fault();
+        }
+        prop_assert_eq!(&rig.ops, &all);
+        prop_assert_eq!(rig.image(), Model::of(&all).image);
+    }
+}
