@@ -8,10 +8,12 @@
 //! A faulty disk may roll either copy back, so recovery takes the one that the journal's
 //! [superblock](Superblock) names.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::mutants::{self, Mutant};
-use twinsite_protocol::types::ids::{Lsn, NodeId};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 
 use crate::chain::Chain;
 use crate::checksum;
@@ -27,6 +29,7 @@ pub struct Checkpoint {
     point: ReplayPoint,
     frozen: FrozenStore,
     state: Bytes,
+    pub(crate) losses: BTreeSet<GroupId>,
     /// The results of the parts of `save` that have succeeded, which a retry does not repeat.
     new_snapshot: Option<NewSnapshot>,
     chain: Option<Chain>,
@@ -40,6 +43,9 @@ pub(crate) struct Saved<S = Snapshot> {
     pub(crate) state: Bytes,
     /// Where the snapshot's map is, if the snapshot has been saved without it.
     pub(crate) chain: Option<Chain>,
+    /// The groups with lost blocks that `state` does not know of. The node is told before the next
+    /// checkpoint is due, so that one's state does know.
+    pub(crate) losses: BTreeSet<GroupId>,
 }
 
 impl Checkpoint {
@@ -50,7 +56,14 @@ impl Checkpoint {
     }
 
     pub(crate) fn new(point: ReplayPoint, frozen: FrozenStore, state: Bytes) -> Checkpoint {
-        Checkpoint { point, frozen, state, new_snapshot: None, chain: None }
+        Checkpoint {
+            point,
+            frozen,
+            state,
+            losses: BTreeSet::new(),
+            new_snapshot: None,
+            chain: None,
+        }
     }
 
     /// Writes the checkpoint to disk. It must not be called while the store [has stale
@@ -60,6 +73,7 @@ impl Checkpoint {
             Some(written) => written,
             None => self.frozen.save(disk)?,
         };
+        self.losses.extend(&new_snapshot.losses);
         let snapshot = &*self.new_snapshot.insert(new_snapshot).snapshot;
         if self.chain.is_none() && !snapshot.is_small() {
             let FrozenStore { chain: last, snapshot: old, .. } = &self.frozen;
@@ -68,13 +82,19 @@ impl Checkpoint {
         disk.sync_folder()?;
         let (point, state, chain) = (self.point, self.state.clone(), self.chain);
         let bare = chain.map(|_| snapshot.without_map());
-        let encoded =
-            Saved { point, snapshot: bare.as_ref().unwrap_or(snapshot), state, chain }.encode();
+        let (snapshot, losses) = (bare.as_ref().unwrap_or(snapshot), self.losses.clone());
+        let encoded = Saved { point, snapshot, state, chain, losses }.encode();
         Superblock::record_begun(disk, &point)?;
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
         Superblock::record_completed(disk, &point)?;
         Chain::remove_all_but(disk, chain)
+    }
+
+    /// After a successful [`save`](Checkpoint::save), the groups in which it has recorded blocks as
+    /// lost. The node must be told `BlocksLost` before it is next told `CheckpointDue`.
+    pub fn losses(&self) -> Vec<GroupId> {
+        self.losses.iter().copied().collect()
     }
 
     /// After a successful [`save`](Checkpoint::save), frees what only the previous checkpoint

@@ -14,12 +14,14 @@
 //! is idle. The folder is then exactly as it was at an earlier moment, so only the witness or
 //! another replica can detect the loss.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::node::{DurableState, Record};
 use twinsite_protocol::types::extent::BLOCK;
-use twinsite_protocol::types::ids::{Lsn, NodeId};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::Change;
 
 use crate::checkpoint::{Checkpoint, Saved};
@@ -37,6 +39,8 @@ pub struct Recovered<L = DurableState> {
     /// Whether durable records or a store file may have been lost. If so, the last record is
     /// [`Fold::damaged`].
     pub damaged: bool,
+    /// The [losses](Checkpoint::losses) of which the node may not have been told, and must be.
+    pub losses: Vec<GroupId>,
     pub journal: Journal,
     pub store: Store,
 }
@@ -116,7 +120,8 @@ pub fn recover_as<L: Fold>(
     marker::check_or_format(disk, Owner::Node(node), |disk| {
         Journal::reserve(disk, geometry)?;
         let mut store = Store::restore(Snapshot::empty(geometry.store), None);
-        open_incarnation(disk, ReplayPoint::first(geometry, node, seed), &mut store, &L::default())
+        let point = ReplayPoint::first(geometry, node, seed);
+        open_incarnation(disk, point, &mut store, &L::default(), BTreeSet::new()).map(drop)
     })?;
     // A process that was killed may have left writes that are readable but not yet durable.
     disk.sync_folder()?;
@@ -124,7 +129,7 @@ pub fn recover_as<L: Fold>(
     disk.sync(FileId::Spill)?;
 
     let superblock = Superblock::read(disk)?;
-    let Saved { point, snapshot, state, chain } = Saved::load(disk, &superblock, node)?;
+    let Saved { point, snapshot, state, chain, losses } = Saved::load(disk, &superblock, node)?;
     let mut durable_state: L = postcard::from_bytes(&state)
         .map_err(|reason| OpenError::Undecodable { lsn: point.lsn, reason })?;
     let short_files = snapshot.short_files(disk)?;
@@ -156,8 +161,9 @@ pub fn recover_as<L: Fold>(
         disk.sync(file)?;
     }
     let point = point.next_incarnation(geometry, last, seed);
-    open_incarnation(disk, point, &mut store, &durable_state)?;
-    Ok(Recovered { durable_state, last, damaged, journal: Journal::start(disk, point)?, store })
+    let losses = open_incarnation(disk, point, &mut store, &durable_state, losses)?;
+    let journal = Journal::start(disk, point)?;
+    Ok(Recovered { durable_state, last, damaged, losses, journal, store })
 }
 
 fn apply<L: Fold>(record: &L::Record, durable_state: &mut L, store: &mut Store) {
@@ -166,15 +172,18 @@ fn apply<L: Fold>(record: &L::Record, durable_state: &mut L, store: &mut Store) 
     changes.into_iter().for_each(|change| store.apply(change));
 }
 
+/// Saves an incarnation's first checkpoint, and returns its losses together with the earlier ones.
 fn open_incarnation(
     disk: &mut impl Disk,
     point: ReplayPoint,
     store: &mut Store,
     durable_state: &impl Fold,
-) -> Result<(), DiskError> {
+    earlier_losses: BTreeSet<GroupId>,
+) -> Result<Vec<GroupId>, DiskError> {
     let state = postcard::to_stdvec(durable_state).expect("a durable state can be encoded").into();
     let mut checkpoint = Checkpoint::new(point, store.begin_checkpoint(), state);
+    checkpoint.losses = earlier_losses;
     checkpoint.save(disk)?;
     checkpoint.finish_store(store);
-    Ok(())
+    Ok(checkpoint.losses())
 }

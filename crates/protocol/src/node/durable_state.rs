@@ -67,6 +67,8 @@ pub enum Step {
     Staging(StagingStep),
     /// The log has turned out to be short of the witness's watermark, so it has lost entries.
     FellShort,
+    /// The store has lost blocks of this copy, so the copy is owed a pass of the scrub.
+    BlocksLost,
 }
 
 impl Record {
@@ -230,6 +232,9 @@ pub(super) struct DurableReplica {
     pub(super) timeline: Timeline,
     pub(super) damage: LogDamage,
     pub(super) rescrub: Rescrub,
+    /// Whether more blocks have been lost since the running pass began, so that another must
+    /// follow. If each loss restarted the pass, a disk with much damage would never finish one.
+    rescrub_again: bool,
     pub(super) lacking: Lacking,
     pub(super) at_risk: AtRisk,
     /// Whether this copy was a member until a promotion left it out.
@@ -294,6 +299,7 @@ impl DurableReplica {
             timeline: Timeline::default(),
             damage: LogDamage::None,
             rescrub: Rescrub::NotNeeded,
+            rescrub_again: false,
             lacking: Lacking::default(),
             at_risk: AtRisk::default(),
             deposed: false,
@@ -368,6 +374,8 @@ impl DurableReplica {
                     self.ask_again();
                 }
             }
+            Step::BlocksLost if self.rescrub == Rescrub::Running => self.rescrub_again = true,
+            Step::BlocksLost => self.rescrub = Rescrub::Wanted,
             Step::Staging(step) => self.stage(step, changes),
         }
     }
@@ -422,7 +430,8 @@ impl DurableReplica {
             }
         }
         if self.rescrub == Rescrub::Running && !self.log.scrub().after_damage {
-            self.rescrub = Rescrub::NotNeeded;
+            let again = std::mem::take(&mut self.rescrub_again);
+            self.rescrub = if again { Rescrub::Wanted } else { Rescrub::NotNeeded };
         }
     }
 
@@ -504,6 +513,23 @@ mod tests {
 
     fn acceptor_record(step: AcceptorStep) -> Record {
         Record::Step(GROUP, Step::Acceptor(Box::new(step)))
+    }
+
+    #[test]
+    fn blocks_that_are_lost_during_a_pass_are_owed_another_once_it_has_ended() {
+        let mut durable = DurableReplica::new(ME, &layout()).unwrap();
+        let mut take = |entry: Option<Entry>| {
+            durable.apply(&entry.map_or(Step::BlocksLost, Step::Append), &mut Vec::new());
+            durable.commit(durable.log.end().index, &mut Vec::new());
+            durable.rescrub
+        };
+        let (begin, end) = (Some(Entry::Rescrub(ME)), Some(Entry::Scrubbed(Box::default())));
+        assert_eq!(take(None), Rescrub::Wanted);
+        assert_eq!(take(begin.clone()), Rescrub::Running);
+        assert_eq!(take(None), Rescrub::Running);
+        assert_eq!(take(end.clone()), Rescrub::Wanted);
+        assert_eq!(take(begin), Rescrub::Running);
+        assert_eq!(take(end), Rescrub::NotNeeded);
     }
 
     /// A copy that has resigned takes `steps`, and then `proposal` becomes active.

@@ -33,6 +33,9 @@ pub enum NodeInput {
     Answer(QueryId, Answer),
     /// The journal is filling up. The node replies with one [`StoreOp::Checkpoint`].
     CheckpointDue,
+    /// A checkpoint has found damage, and has recorded blocks of these groups as lost, in their
+    /// images or in what is staged for them. Repeats are harmless.
+    BlocksLost(Vec<GroupId>),
     /// Whether the disk is full or has been stuck for [`crate::types::time::DISK_TIMEOUT`].
     DiskStalled(bool),
     /// The process is about to stop. The other copies take over without waiting out any lease:

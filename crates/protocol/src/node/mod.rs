@@ -276,6 +276,9 @@ impl Node {
             NodeInput::CheckpointDue => {
                 self.shared.journal.checkpoint(self.durable_state.snapshot())
             }
+            NodeInput::BlocksLost(groups) => {
+                groups.into_iter().for_each(|group| self.handle_lost_blocks(now, group));
+            }
             // A node with a stalled disk goes silent, since its peers already handle that failure.
             NodeInput::DiskStalled(stalled) => self.shared.connections.withdraw(now, stalled),
             NodeInput::ResyncLimit(limit) => self.limit_resync(limit),
@@ -298,6 +301,14 @@ impl Node {
                     self.touch(now, group, |replica, _| replica.handle_diverged_saved(attempt));
                 }
             }
+        }
+    }
+
+    fn handle_lost_blocks(&mut self, now: Instant, group: GroupId) {
+        if self.durable_state.replica(group).is_some() {
+            self.record(Record::Step(group, Step::BlocksLost));
+            self.wake(now, group);
+            self.with(now, group, |replica, _| replica.handle_lost_blocks());
         }
     }
 

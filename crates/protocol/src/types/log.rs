@@ -70,7 +70,7 @@ pub enum Entry {
         policy: Box<FencePolicy>,
     },
     Session(Box<SessionUpdate>),
-    /// Restarts the scrub at full speed, because this member's recovery reported damage.
+    /// Restarts the scrub at full speed, because this member has found damage.
     Rescrub(NodeId),
     /// Changes how many members a view needs.
     Quorum(Quorum),

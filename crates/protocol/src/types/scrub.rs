@@ -2,7 +2,7 @@
 //!
 //! A **pass** compares the members' copies of every volume in the shard. A background pass is spread
 //! over the group's scrub period, and one that `group verify` requests runs at full speed. So does
-//! one that a member asks for because its recovery reported damage. The state
+//! one that a member asks for because its recovery or a checkpoint found damage. The state
 //! is replicated in the shard's log, so it outlives restarts, resyncs and changes of sequencer. The
 //! steps themselves are taken in `node/view/verify.rs`.
 
@@ -107,10 +107,12 @@ impl ScrubState {
         self.is_requested() || self.after_damage
     }
 
-    /// Takes the current pass back to its start, for a damaged member.
+    /// Takes the current pass back to its start, for a damaged member. The blocks that it has
+    /// repaired still count, since it will not find them again.
     pub(crate) fn restart_after_damage(&mut self) {
         self.cursor = Default::default();
-        self.findings = VerifyStatus { request: self.findings.request, ..VerifyStatus::default() };
+        let VerifyStatus { request, blocks_repaired, .. } = self.findings;
+        self.findings = VerifyStatus { request, blocks_repaired, ..VerifyStatus::default() };
         self.after_damage = true;
     }
 

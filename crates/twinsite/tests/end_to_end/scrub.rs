@@ -18,6 +18,14 @@ fn harm_site_b(lab: &Lab, harm: impl FnOnce(&Path)) {
     lab.wait_in_sync();
 }
 
+/// Ruins b-node-0's index, in such a way that its recovery has no reason to read it.
+fn ruin_the_index_at_site_b(lab: &Lab) {
+    // The commit of the last write is recorded lazily. If a kill lost that record, the next recovery
+    // but one would apply the write, find the rot and have it repaired. A pass writes the record.
+    lab.admin("group verify g").succeeds();
+    harm_site_b(lab, |folder| overwrite(&folder.join("index.0")));
+}
+
 fn overwrite(path: &Path) {
     let file = fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(&vec![1; file.metadata().unwrap().len() as usize], 0).unwrap();
@@ -30,7 +38,7 @@ fn verify_repairs_all_that_a_rotten_index_has_lost() {
     let offsets = || (0..250).map(|block| block * 1021 * 4096);
     let mut host = lab.connect("a", "v");
     offsets().for_each(|offset| host.write(offset, &noise(offset, 4096)).unwrap());
-    harm_site_b(&lab, |folder| overwrite(&folder.join("index.0")));
+    ruin_the_index_at_site_b(&lab);
 
     let found = lab.report("group verify g");
     assert!(found["blocks_repaired"].as_u64().unwrap() > 1 << 17, "{found}");
@@ -84,6 +92,22 @@ fn a_node_that_has_lost_its_data_file_is_repaired_without_being_asked() {
     let passes = || lab.group("g")["scrub"]["passes"].as_u64().unwrap();
     let before = passes();
     harm_site_b(&lab, |folder| fs::remove_file(folder.join("data.0")).unwrap());
+    eventually("a pass has ended", || passes() > before);
+    lab.control("kill a-node-0").succeeds();
+    lab.wait_alone_at("g", "b");
+    lab.expect_contents("b", "v", &data);
+}
+
+/// Recovery does not notice this rot. A checkpoint does, when it rewrites the page for a write.
+#[test]
+fn blocks_that_a_checkpoint_finds_lost_are_repaired_without_being_asked() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, 4 * MIB);
+    ruin_the_index_at_site_b(&lab);
+    let passes = || lab.group("g")["scrub"]["passes"].as_u64().unwrap();
+    let before = passes();
+    let mut host = lab.connect("a", "v");
+    eventually("site a serves", || host.write(0, &data[..4096]).is_ok());
     eventually("a pass has ended", || passes() > before);
     lab.control("kill a-node-0").succeeds();
     lab.wait_alone_at("g", "b");

@@ -75,6 +75,8 @@ pub enum FileId {
     Data(u32),
     /// One of the files of index pages, which hold the blocks' addresses and checksums.
     Index(u32),
+    /// A sparse file with a second copy of some pages of that index file, at the same offsets.
+    IndexCopy(u32),
     /// Copy 0 or copy 1.
     Checkpoint(u8),
     CheckpointDraft,
@@ -97,13 +99,21 @@ pub enum FileKind {
 }
 
 impl FileId {
+    /// The file that holds second copies of this one's pages, if there may be one.
+    pub(crate) fn copy(self) -> Option<FileId> {
+        match self {
+            FileId::Index(number) => Some(FileId::IndexCopy(number)),
+            _ => None,
+        }
+    }
+
     pub fn kind(self) -> FileKind {
         match self {
             FileId::Marker | FileId::MarkerDraft => FileKind::Marker,
             FileId::Ring | FileId::Spill => FileKind::Journal,
             FileId::JournalEnd => FileKind::JournalEnd,
             FileId::Data(_) => FileKind::Data,
-            FileId::Index(_) => FileKind::Index,
+            FileId::Index(_) | FileId::IndexCopy(_) => FileKind::Index,
             FileId::Checkpoint(_) | FileId::CheckpointDraft | FileId::Map { .. } => {
                 FileKind::Checkpoint
             }
@@ -122,6 +132,7 @@ impl fmt::Display for FileId {
             FileId::JournalEnd => f.write_str("last-durable"),
             FileId::Data(number) => write!(f, "data.{number}"),
             FileId::Index(number) => write!(f, "index.{number}"),
+            FileId::IndexCopy(number) => write!(f, "index-copy.{number}"),
             FileId::Checkpoint(copy) => write!(f, "checkpoint.{copy}"),
             FileId::CheckpointDraft => f.write_str("checkpoint.draft"),
             FileId::Map { slot, copy } => write!(f, "map-{}.{copy}", u8::from(*slot)),

@@ -99,6 +99,7 @@ impl Checkpointer {
         let mut checkpoint = Checkpoint::new(point, frozen, state.encode());
         checkpoint.save(&mut PacedWriter::new(&mut context.disk, &context.backpressure))?;
         context.backpressure.finish();
+        context.report_losses(checkpoint.losses());
         // Update the store first, because the journal may request the next checkpoint at once.
         checkpoint.finish_store(&mut lock(&self.store));
         self.journal.send(JournalJob::FinishCheckpoint).ok();

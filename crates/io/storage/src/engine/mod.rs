@@ -150,9 +150,10 @@ impl Engine {
             .spawn("watchdog", move |context| watchdog::run(&context, &to_release, faults_file))?;
 
         let seed = RandomState::new().hash_one(options.node);
-        let Recovered { durable_state, last, damaged, journal, store } =
+        let Recovered { durable_state, last, damaged, losses, journal, store } =
             recover(&mut threads.context().disk, geometry, options.node, seed)?;
         ballast.restore();
+        threads.context().report_losses(losses);
         if damaged {
             tracing::error!(
                 kept = last.0 - 1,

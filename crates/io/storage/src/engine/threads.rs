@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::JoinHandle;
 
 use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::ids::GroupId;
 
 use super::backpressure::CheckpointBackpressure;
 use crate::disk::{DiskError, FileDisk, Health};
@@ -81,6 +82,16 @@ impl Context {
     pub(super) fn deliver(&self, input: NodeInput) {
         if !self.is_stopped() {
             (self.deliver)(Ok(input));
+        }
+    }
+
+    pub(super) fn report_losses(&self, groups: Vec<GroupId>) {
+        if !groups.is_empty() {
+            tracing::error!(
+                ?groups,
+                "a checkpoint found damaged blocks; their copies will be scrubbed at full speed"
+            );
+            self.deliver(NodeInput::BlocksLost(groups));
         }
     }
 

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use twinsite_protocol::types::extent::{BLOCK, Content};
+use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::ImageId;
 
 use super::FrozenStore;
 use super::heap::{BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
-use super::layer::{Edits, Layer};
+use super::layer::{Edits, Layer, Level};
 use super::leaf::{Block, Entry, Leaf};
 use super::lookup::Lookup;
 use super::patches::Patches;
@@ -25,6 +26,8 @@ pub(crate) struct NewSnapshot {
     pub(crate) snapshot: Arc<Snapshot>,
     pub(super) folded_away: Vec<(ImageId, LayerId)>,
     pub(super) to_punch: SegmentsToPunch,
+    /// The groups in which it has recorded blocks as lost, because it found them damaged.
+    pub(crate) losses: BTreeSet<GroupId>,
 }
 
 /// The disk and the block allocators of the checkpoint that is being written.
@@ -33,6 +36,8 @@ pub(super) struct CheckpointContext<'a, D> {
     pub(super) data: BlockWriter,
     pub(super) index: BlockWriter,
     pub(super) to_free: Vec<Leaf>,
+    /// Whether the volume that is being written has lost blocks to damage that was found just now.
+    pub(super) found_loss: bool,
 }
 
 impl NewSnapshot {
@@ -43,8 +48,14 @@ impl NewSnapshot {
         let FrozenStore { stacks, snapshot: old, .. } = frozen;
         let (data, index) =
             (BlockWriter::new(old.data.clone()), BlockWriter::new(old.index.clone()));
-        let mut context = CheckpointContext { disk, data, index, to_free: old.to_free.clone() };
-        let mut layers = old.layers.clone();
+        let mut context = CheckpointContext {
+            disk,
+            data,
+            index,
+            to_free: old.to_free.clone(),
+            found_loss: false,
+        };
+        let (mut layers, mut losses) = (old.layers.clone(), BTreeSet::new());
 
         let named: BTreeSet<LayerId> = stacks.layers().collect();
         for (_, dropped) in layers.extract_if(.., |id, _| !named.contains(id)) {
@@ -52,19 +63,23 @@ impl NewSnapshot {
         }
         // The budget grows with the writes to upper layers, so that folding always outpaces them.
         let mut fold_budget = context.shape().fold_entries;
-        for (_, stack) in stacks.images() {
+        for (volume, stack) in stacks.images() {
             for depth in 1..=stack.len() {
-                let written = context.flush(frozen, &stack[..depth], &mut layers)?;
+                let level = if depth > 1 { Level::Upper } else { Level::Bottom };
+                let written = context.flush(frozen, &stack[..depth], level, &mut layers)?;
                 fold_budget += if depth > 1 { written } else { 0 };
             }
+            losses.extend(context.take_loss(volume));
         }
-        for staged in stacks.all_staged() {
-            context.flush(frozen, &[*staged], &mut layers)?;
+        for (volume, staged) in stacks.all_staged() {
+            context.flush(frozen, &[staged], Level::Upper, &mut layers)?;
+            losses.extend(context.take_loss(volume));
         }
 
         let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
         for (volume, stack) in frozen.stacks.images() {
             let folded = context.fold(stack, &mut layers, &mut fold_budget)?;
+            losses.extend(context.take_loss(volume));
             for layer in &stack[..folded] {
                 Arc::make_mut(&mut stacks).remove(volume, *layer);
                 folded_away.push((volume, *layer));
@@ -73,13 +88,13 @@ impl NewSnapshot {
         layers.retain(|_, layer| !layer.is_empty());
         context.free_dropped_leaves()?;
 
-        let CheckpointContext { disk, data, index, to_free } = context;
+        let CheckpointContext { disk, data, index, to_free, .. } = context;
         let mut to_punch = SegmentsToPunch::new();
         let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
         let snapshot = Snapshot { stacks, layers, to_free, data, index };
         // The last checkpoint and the journal are still whole if the process ends here.
         assert!(snapshot.is_valid(), "recovery would refuse this checkpoint");
-        Ok(NewSnapshot { snapshot: Arc::new(snapshot), folded_away, to_punch })
+        Ok(NewSnapshot { snapshot: Arc::new(snapshot), folded_away, to_punch, losses })
     }
 }
 
@@ -88,11 +103,16 @@ impl<D: Disk> CheckpointContext<'_, D> {
         self.index.heap.shape
     }
 
+    fn take_loss(&mut self, volume: ImageId) -> Option<GroupId> {
+        std::mem::take(&mut self.found_loss).then_some(volume.group)
+    }
+
     /// Writes the patches of the top layer of `stack`. Returns the number of blocks written.
     fn flush(
         &mut self,
         frozen: &FrozenStore,
         stack: &[LayerId],
+        level: Level,
         layers: &mut Layers,
     ) -> Result<u64, DiskError> {
         let top = stack[stack.len() - 1];
@@ -100,7 +120,8 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let mut lookup =
             Lookup::new(stack, &[&frozen.generation], &frozen.snapshot, Patience::Normal);
         let edits = self.write_blocks(patches, &mut lookup)?;
-        layer_mut(layers, top).edit(self, &edits, Cause::Rewritten)?;
+        self.found_loss |= lookup.has_met_damage();
+        layer_mut(layers, top).edit(self, &edits, Cause::Rewritten, level)?;
         Ok(edits.entries.len() as u64)
     }
 
@@ -171,7 +192,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
             if layers.get(&lower).is_some_and(|it| !it.leaves.is_empty() || !it.lost.is_empty()) {
                 self.index.drain(self.disk)?;
                 let edits = layer_mut(layers, upper).take_front(self, budget)?;
-                layer_mut(layers, lower).edit(self, &edits, Cause::Dropped)?;
+                layer_mut(layers, lower).edit(self, &edits, Cause::Dropped, Level::Bottom)?;
                 if !layers[&upper].is_empty() {
                     break;
                 }

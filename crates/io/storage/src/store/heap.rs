@@ -57,9 +57,12 @@ pub struct Hole {
 
 impl Hole {
     pub fn punch(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        self.blocks.runs().try_for_each(|run| {
-            disk.punch(self.file, self.offset + run.start * BLOCK, (run.end - run.start) * BLOCK)
-        })
+        for file in [self.file].into_iter().chain(self.file.copy()) {
+            for run in self.blocks.runs() {
+                disk.punch(file, self.offset + run.start * BLOCK, (run.end - run.start) * BLOCK)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -193,6 +196,19 @@ impl BlockWriter {
         self.ends = Some((self.ends.map_or(address, |(first, _)| first), address));
         self.run.extend_from_slice(block);
         Ok(address)
+    }
+
+    /// Writes a second copy of the index page that was just put at `address`.
+    pub(super) fn put_copy(
+        &mut self,
+        disk: &mut impl Disk,
+        address: Address,
+        page: &[u8],
+    ) -> Result<(), DiskError> {
+        let (file, offset) = self.heap.locate(address);
+        let file = file.copy().expect("only index pages are copied");
+        self.unsynced.insert(file);
+        disk.write_at(file, offset, page)
     }
 
     pub(super) fn free(&mut self, address: Address, cause: Cause) {

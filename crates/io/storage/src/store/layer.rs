@@ -37,6 +37,13 @@ pub(super) struct Edits {
     pub(super) lost: Ranges,
 }
 
+/// Whether a layer has, or will have, another beneath it. A staged layer is an upper one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Level {
+    Bottom,
+    Upper,
+}
+
 impl Layer {
     pub(super) fn is_empty(&self) -> bool {
         self.leaves.is_empty() && self.zeros.is_empty() && self.lost.is_empty()
@@ -53,7 +60,9 @@ impl Layer {
         context: &mut CheckpointContext<D>,
         edits: &Edits,
         cause: Cause,
+        level: Level,
     ) -> Result<(), DiskError> {
+        let mut damaged = Vec::new();
         let mut cleared = edits.zeros.clone();
         edits.lost.iter().for_each(|blocks| cleared.insert(blocks));
         let mut ahead = self.pages_touched(edits, &cleared).into_iter();
@@ -66,7 +75,7 @@ impl Layer {
         prefetch(context, READS_AT_ONCE);
         let (old, mut new) = (std::mem::take(&mut self.leaves), &edits.entries[..]);
         let mut builder =
-            LeafBuilder { leaves: Vec::with_capacity(old.len()), pending: Vec::new() };
+            LeafBuilder { leaves: Vec::with_capacity(old.len()), pending: Vec::new(), level };
         let shape = context.shape();
         for (leaf, next) in old.iter().zip(old.iter().skip(1).map(Some).chain([None])) {
             let zone = shape.zone_of(leaf.blocks().start);
@@ -81,7 +90,8 @@ impl Layer {
             } else {
                 prefetch(context, 1);
                 let held = self.unpack_and_free(context, leaf, Cause::Rewritten)?;
-                let merged = merge(held, added, &cleared, |gone, replaced| {
+                damaged.extend(held.is_none().then(|| leaf.blocks()));
+                let merged = merge(held.unwrap_or_default(), added, &cleared, |gone, replaced| {
                     context.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
                 });
                 builder.add(context, &merged)?;
@@ -97,6 +107,7 @@ impl Layer {
         }
         edits.zeros.iter().for_each(|blocks| self.zeros.insert(blocks));
         edits.lost.iter().for_each(|blocks| self.lost.insert(blocks));
+        context.found_loss |= damaged.into_iter().any(|blocks| self.lost.overlaps(blocks));
         Ok(())
     }
 
@@ -124,7 +135,9 @@ impl Layer {
         let count = affordable.count();
         let mut edits = Edits::default();
         for leaf in self.leaves.drain(..count).collect::<Vec<_>>() {
-            edits.entries.extend(self.unpack_and_free(context, &leaf, Cause::Dropped)?);
+            let entries = self.unpack_and_free(context, &leaf, Cause::Dropped)?;
+            context.found_loss |= entries.is_none();
+            edits.entries.extend(entries.unwrap_or_default());
         }
         let end = self.leaves.first().map_or(u64::MAX, |leaf| leaf.blocks().start);
         self.zeros.remove(0..end).into_iter().for_each(|blocks| edits.zeros.insert(blocks));
@@ -139,13 +152,14 @@ impl Layer {
         context: &mut CheckpointContext<D>,
         leaf: &Leaf,
         cause: Cause,
-    ) -> Result<Vec<Entry>, DiskError> {
+    ) -> Result<Option<Vec<Entry>>, DiskError> {
         context.index.free(leaf.page, cause);
-        Ok(leaf.read(context.disk, &context.index.heap, Patience::Normal)?.unwrap_or_else(|| {
+        let entries = leaf.read(context.disk, &context.index.heap, Patience::Normal)?;
+        if entries.is_none() {
             self.zeros.remove(leaf.blocks());
             self.lost.insert(leaf.blocks());
-            Vec::new()
-        }))
+        }
+        Ok(entries)
     }
 
     pub(super) fn is_valid(&self, shape: Shape) -> bool {
@@ -196,6 +210,7 @@ fn merge(
 struct LeafBuilder {
     leaves: Vec<Leaf>,
     pending: Vec<Entry>,
+    level: Level,
 }
 
 impl LeafBuilder {
@@ -231,7 +246,8 @@ impl LeafBuilder {
             let end = (first.block + 1).next_multiple_of(zone_blocks);
             let zone = take_below(&mut rest, end);
             for entries in zone.chunks(zone.len().div_ceil(zone.len().div_ceil(leaf_entries))) {
-                self.leaves.push(Leaf::write(context.disk, &mut context.index, entries)?);
+                let has_copy = self.level == Level::Upper;
+                self.leaves.push(Leaf::write(context.disk, &mut context.index, entries, has_copy)?);
             }
         }
         self.pending.clear();

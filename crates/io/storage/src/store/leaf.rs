@@ -3,6 +3,10 @@
 //! Memory holds only a [`Leaf`] for each page, which includes the page's checksum. Every checksum
 //! is thus stored in the parent of what it covers, as in ZFS, so a write that the disk dropped or
 //! misplaced is detected like any other corruption.
+//!
+//! A page is the only record of which blocks in its range the layer has. In the bottom layer the
+//! others are holes. In a staged or upper layer they are older data, which could no longer be told
+//! from the blocks that the page replaced. Such a page is therefore stored twice.
 
 use std::ops::Range;
 
@@ -11,7 +15,7 @@ use twinsite_protocol::types::extent::BLOCK;
 
 use super::heap::{Address, BlockWriter, Heap};
 use crate::checksum;
-use crate::disk::{Disk, DiskError, Patience, ReadDisk, salvage};
+use crate::disk::{Disk, DiskError, FileId, Patience, ReadDisk, salvage};
 
 pub(super) type Block = [u8; BLOCK as usize];
 
@@ -38,6 +42,7 @@ pub(super) struct Leaf {
     /// The distance in blocks from the first entry to the last.
     reach: u32,
     pub(super) entries: u16,
+    has_copy: bool,
     pub(super) page: Address,
     #[serde(with = "postcard::fixint::le")]
     sum: u64,
@@ -48,17 +53,23 @@ impl Leaf {
         disk: &mut impl Disk,
         index: &mut BlockWriter,
         entries: &[Entry],
+        has_copy: bool,
     ) -> Result<Leaf, DiskError> {
         let (first, last) = (entries[0].block, entries[entries.len() - 1].block);
         let mut page: Block = [0; _];
         for (entry, bytes) in entries.iter().zip(page.as_chunks_mut::<ENTRY_LEN>().0) {
             *bytes = entry.encode(first);
         }
+        let address = index.put(disk, &page)?;
+        if has_copy {
+            index.put_copy(disk, address, &page)?;
+        }
         Ok(Leaf {
             first,
             reach: (last - first) as u32,
             entries: entries.len() as u16,
-            page: index.put(disk, &page)?,
+            has_copy,
+            page: address,
             sum: checksum::of_block(&page),
         })
     }
@@ -70,7 +81,7 @@ impl Leaf {
     /// A leaf with the same first block and no entries, which marks this leaf as removed in a
     /// chain.
     pub(super) fn emptied(&self) -> Leaf {
-        Leaf { first: self.first, reach: 0, entries: 0, page: Address(0), sum: 0 }
+        Leaf { first: self.first, reach: 0, entries: 0, has_copy: false, page: Address(0), sum: 0 }
     }
 
     /// The range of blocks from the first entry to the last.
@@ -78,7 +89,7 @@ impl Leaf {
         self.first..self.first.saturating_add(u64::from(self.reach) + 1)
     }
 
-    /// Reads the page's entries. Returns `None` if it is damaged, in which case all its
+    /// Reads the page's entries. Returns `None` if every copy is damaged, in which case all its
     /// [`blocks`](Leaf::blocks) are lost.
     pub(super) fn read(
         &self,
@@ -87,6 +98,19 @@ impl Leaf {
         patience: Patience,
     ) -> Result<Option<Vec<Entry>>, DiskError> {
         let (file, offset) = index.locate(self.page);
+        match (self.read_from(disk, file, offset, patience)?, file.copy()) {
+            (None, Some(copy)) if self.has_copy => self.read_from(disk, copy, offset, patience),
+            (entries, _) => Ok(entries),
+        }
+    }
+
+    fn read_from(
+        &self,
+        disk: &mut impl ReadDisk,
+        file: FileId,
+        offset: u64,
+        patience: Patience,
+    ) -> Result<Option<Vec<Entry>>, DiskError> {
         let mut page: Block = [0; _];
         if !salvage(disk, file, offset, &mut page, BLOCK as usize, patience)?.is_empty() {
             return Ok(None);

@@ -20,6 +20,9 @@ pub(super) struct Lookup<'a> {
     sources: Vec<LayerSource<'a>>,
     snapshot: &'a Snapshot,
     patience: Patience,
+    /// Whether a block or an index page has turned out to be damaged. Sectors that were already
+    /// recorded as lost do not count.
+    met_damage: bool,
 }
 
 /// The part of one layer that is in a generation or in the snapshot.
@@ -42,6 +45,7 @@ pub(super) struct Span {
 
 enum Found {
     Content(Content),
+    DamagedPage,
     /// Blocks that are adjacent both in the volume and on disk.
     Blocks(Vec<Entry>),
 }
@@ -68,7 +72,11 @@ impl<'a> Lookup<'a> {
                 snapshot.layers.get(id).map(|layer| LayerSource::Saved { layer, open: None }),
             );
         }
-        Lookup { sources, snapshot, patience }
+        Lookup { sources, snapshot, patience, met_damage: false }
+    }
+
+    pub(super) fn has_met_damage(&self) -> bool {
+        self.met_damage
     }
 
     /// Finds the span at the start of `bytes`. It reads index pages, but no data.
@@ -79,6 +87,7 @@ impl<'a> Lookup<'a> {
     ) -> Result<Span, DiskError> {
         for source in &mut self.sources {
             if let Some(found) = source.probe(disk, self.snapshot, self.patience, &mut bytes)? {
+                self.met_damage |= matches!(found, Found::DamagedPage);
                 return Ok(Span { bytes, found });
             }
         }
@@ -87,7 +96,7 @@ impl<'a> Lookup<'a> {
 
     /// Reads a span up to the byte offset `end`, and appends the result to `pieces`.
     pub(super) fn fetch(
-        &self,
+        &mut self,
         disk: &mut impl ReadDisk,
         span: Span,
         end: u64,
@@ -98,6 +107,10 @@ impl<'a> Lookup<'a> {
             Found::Blocks(entries) => entries,
             Found::Content(content) => {
                 pieces.push(Piece { offset: start, content: content.slice(0..end - start) });
+                return Ok(());
+            }
+            Found::DamagedPage => {
+                pieces.push(Piece { offset: start, content: Content::Lost(end - start) });
                 return Ok(());
             }
         };
@@ -177,18 +190,18 @@ impl<'a> Lookup<'a> {
 
     /// Reads adjacent blocks, and marks those that are unreadable or fail their checksum as lost.
     fn read_blocks(
-        &self,
+        &mut self,
         disk: &mut impl ReadDisk,
         entries: &mut [Entry],
     ) -> Result<Bytes, DiskError> {
         let (file, position) = self.snapshot.data.locate(entries[0].address);
         let mut data = vec![0; entries.len() * BLOCK as usize];
         for at in salvage(disk, file, position, &mut data, BLOCK as usize, self.patience)? {
-            entries[at].lost = u8::MAX;
+            (entries[at].lost, self.met_damage) = (u8::MAX, true);
         }
         for (entry, bytes) in entries.iter_mut().zip(data.as_chunks().0) {
             if checksum::of_block(bytes) != entry.sum {
-                entry.lost = u8::MAX;
+                (entry.lost, self.met_damage) = (u8::MAX, true);
             }
         }
         Ok(data.into())
@@ -220,7 +233,7 @@ impl LayerSource<'_> {
             return Ok(None);
         };
         let Some(entries) = OpenLeaf::entries(open, disk, snapshot, patience, leaf)? else {
-            return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
+            return Ok(Some(Found::DamagedPage));
         };
         let from = entries.partition_point(|entry| entry.block < bytes.start / BLOCK);
         let to = entries.partition_point(|entry| entry.block * BLOCK < bytes.end);

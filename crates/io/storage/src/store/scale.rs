@@ -34,8 +34,14 @@ fn mix(seed: u64) -> u64 {
 
 fn leaf(number: u64, salt: u64) -> Leaf {
     let noise = mix(number ^ salt << 32);
-    let fields =
-        (number % VOLUME_LEAVES * 256, 255u32, ENTRIES as u16, noise >> 40, noise.to_le_bytes());
+    let fields = (
+        number % VOLUME_LEAVES * 256,
+        255u32,
+        ENTRIES as u16,
+        false,
+        noise >> 40,
+        noise.to_le_bytes(),
+    );
     postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
 }
 

@@ -32,12 +32,14 @@ impl Stacks {
         self.staged.get(&group)?.get(&volume).copied()
     }
 
-    pub(super) fn all_staged(&self) -> impl Iterator<Item = &LayerId> {
-        self.staged.values().flat_map(BTreeMap::values)
+    pub(super) fn all_staged(&self) -> impl Iterator<Item = (ImageId, LayerId)> {
+        self.staged.iter().flat_map(|(&group, volumes)| {
+            volumes.iter().map(move |(&volume, layer)| (ImageId { group, volume }, *layer))
+        })
     }
 
     pub(super) fn layers(&self) -> impl Iterator<Item = LayerId> {
-        self.images.values().flatten().chain(self.all_staged()).copied()
+        self.images.values().flatten().copied().chain(self.all_staged().map(|(_, layer)| layer))
     }
 
     pub(super) fn begin_image(&mut self, volume: ImageId) -> LayerId {

@@ -1,7 +1,7 @@
 //! A stand-in for the node, which drives the core one step at a time.
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::ids::{Lsn, NodeId};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::Change;
 use twinsite_storage::{
     Checkpoint, DiskError, Fold, Geometry, Journal, OpenError, Recovered, SimDisk, Store,
@@ -39,6 +39,8 @@ pub(crate) struct Rig {
     pub(crate) ops: Vec<Op>,
     pub(crate) durable: usize,
     pub(crate) applied: usize,
+    /// The losses that recovery and the checkpoints since have reported.
+    pub(crate) losses: Vec<GroupId>,
     /// Like the node, it checkpoints only once all that it had appended when asked is durable.
     checkpoint_at: Option<usize>,
     checkpoint: Option<(Checkpoint, bool)>,
@@ -52,7 +54,7 @@ impl Rig {
     pub(crate) fn recover(disk: &mut SimDisk, geometry: Geometry) -> Result<Rig, OpenError> {
         // Like a real node, it has a different seed at each start.
         let seed = disk.operations();
-        let Recovered { durable_state: History(ops), last, journal, store, .. } =
+        let Recovered { durable_state: History(ops), last, losses, journal, store, .. } =
             recover_as(disk, geometry, NodeId(1), seed)?;
         assert_eq!(last.0, ops.len() as u64);
         let (disk, durable, applied) = (disk.clone(), ops.len(), ops.len());
@@ -63,6 +65,7 @@ impl Rig {
             ops,
             durable,
             applied,
+            losses,
             checkpoint_at: None,
             checkpoint: None,
         })
@@ -119,6 +122,7 @@ impl Rig {
                 self.checkpoint = Some((checkpoint, true));
             }
             Some((checkpoint, true)) => {
+                self.losses.extend(checkpoint.losses());
                 checkpoint.finish(&mut self.journal, &mut self.store, &mut self.disk)?;
             }
             None if self.checkpoint_at == Some(self.applied) && self.durable >= self.applied => {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use twinsite_protocol::types::extent::{BLOCK, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX};
+use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::{Answer, Digests, Fingerprint, Query};
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, ReadDisk, Shape};
 
@@ -125,6 +126,68 @@ fn a_page_in_the_wrong_place_is_lost_even_with_its_blocks() {
     let (image, expected) = (rig.image(), Model::of(&rig.ops).image);
     let wrong = image.iter().filter(|(key, value)| expected[key] != **value);
     assert!(wrong.map(|(_, value)| *value).eq([Sector::Lost; 24]));
+}
+
+/// The image has one zone of data, and a page that is staged spans it with two entries.
+fn with_a_staged_page() -> Rig {
+    let mut rig = Rig::new(Geometry::TINY.with_journal_bytes(1 << 20));
+    rig.run([write(0..64, Sector::Data(1))]);
+    rig.checkpoint();
+    rig.run([stage(0..8, Sector::Data(2)), stage(56..64, Sector::Data(2))]);
+    rig.checkpoint();
+    rig
+}
+
+/// The staged page is the last in the index.
+fn ruin_the_staged_page(rig: &mut Rig, file: FileId) {
+    let mut page = [0; BLOCK as usize];
+    let offset = rig.disk.size(FileId::Index(0)).unwrap().unwrap() - BLOCK;
+    rig.disk.read_at(file, offset, &mut page).unwrap();
+    page[5] ^= 1;
+    rig.disk.write_at(file, offset, &page).unwrap();
+}
+
+#[test]
+fn rot_in_one_copy_of_a_staged_page_loses_nothing() {
+    for file in [FileId::Index(0), FileId::IndexCopy(0)] {
+        let mut rig = with_a_staged_page();
+        ruin_the_staged_page(&mut rig, file);
+        rig.run([Op::Admit { group: 0 }]);
+        assert_eq!(rig.image(), Model::of(&rig.ops).image);
+        rig.tidy_up();
+        assert_eq!(rig.image(), Model::of(&rig.ops).image);
+        assert_eq!(rig.losses, []);
+    }
+}
+
+#[test]
+fn the_loss_of_both_copies_of_a_staged_page_is_reported_when_it_is_folded() {
+    let mut rig = with_a_staged_page();
+    ruin_the_staged_page(&mut rig, FileId::Index(0));
+    ruin_the_staged_page(&mut rig, FileId::IndexCopy(0));
+    rig.run([Op::Admit { group: 0 }]);
+    rig.tidy_up();
+    assert_eq!(rig.losses, [GroupId(0)]);
+}
+
+#[test]
+fn a_loss_is_reported_at_each_start_until_a_running_node_has_saved_another_checkpoint() {
+    for file in [FileId::Index(0), FileId::Data(0)] {
+        let (_, mut rig) = after(vec![write(0..24, Sector::Data(1))]);
+        rig.checkpoint();
+        let len = rig.disk.size(file).unwrap().unwrap();
+        rig.disk.write_at(file, 0, &vec![9; len as usize]).unwrap();
+        rig.run([write(1..2, Sector::Data(2))]);
+        rig.checkpoint();
+        for _ in 0..3 {
+            assert_eq!(rig.losses, [GroupId(0)], "{file}");
+            rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
+        }
+        // The sectors that this finds lost are known to be.
+        rig.run([write(2..3, Sector::Data(2))]);
+        rig.checkpoint();
+        assert_eq!(Rig::recover(&mut rig.disk, GEOMETRY).unwrap().losses, [], "{file}");
+    }
 }
 
 /// A quarter of every segment stays, so none is ever empty enough to be used by choice.
@@ -277,8 +340,6 @@ proptest! {
     ) {
         let (_, mut rig) = after(ops);
         rig.checkpoint();
-        // In a layer that is yet to be folded, those holes hide data.
-        let is_layered = rig.store.has_cleanup_work() || later.iter().any(|op| matches!(op, Op::Admit { .. }));
         match unreadable {
             true => rig.disk.ruin(kind, rng(seed)),
             false => rig.disk.rot(kind, rng(seed)),
@@ -292,7 +353,7 @@ proptest! {
         // A page takes only its own blocks with it. Holes between them may be lost, but hold no data.
         let held = wrong.iter().filter(|(key, _)| expected.contains_key(key));
         let blocks: BTreeSet<_> = held.map(|((_, sector), _)| sector / BLOCK_SECTORS).collect();
-        prop_assert!(is_layered || blocks.len() <= GEOMETRY.store.leaf_entries);
+        prop_assert!(blocks.len() <= GEOMETRY.store.leaf_entries);
         let unit = if kind == FileKind::Index { GEOMETRY.store.zone_blocks } else { 1 };
         let places = wrong.iter().map(|((volume, sector), _)| (*volume, sector / BLOCK_SECTORS / unit));
         prop_assert!(places.collect::<BTreeSet<_>>().len() <= 1);

@@ -275,6 +275,13 @@ impl Replica {
         }
     }
 
+    /// The view asks for a scrub when it follows the layout.
+    pub(super) fn handle_lost_blocks(&mut self) {
+        if let Some(view) = &mut self.view {
+            view.layout_changed();
+        }
+    }
+
     pub(super) fn meet_peers(&mut self, cx: &mut Cx) {
         for newcomer in self.peers.refresh(cx) {
             self.repeat_peer_status(cx, newcomer);

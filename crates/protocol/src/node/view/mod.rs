@@ -293,7 +293,9 @@ impl OpenView {
                 break;
             }
         }
+        let was_rescrubbing = cx.durable.rescrub == Rescrub::Running;
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
+        self.follows_layout &= !(was_rescrubbing && cx.durable.rescrub == Rescrub::Wanted);
         self.service.note_refusals(&cx.durable.refused);
         if let Some((index, volume, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume));
@@ -316,7 +318,7 @@ impl OpenView {
     ///
     /// The sequencer logs the volume changes that the manager wants. Any member also asks it to log
     /// the volumes that the member deleted while absent, the fences that the log lacks, and a new
-    /// scrub pass if its recovery found damage.
+    /// scrub pass if its recovery or a checkpoint found damage.
     pub(super) fn follow_layout(&mut self, cx: &mut Cx) {
         if std::mem::replace(&mut self.follows_layout, true) {
             return;

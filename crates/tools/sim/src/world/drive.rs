@@ -88,7 +88,7 @@ impl World {
         if rng.chance(0.2) {
             drive.disk.fail_reads_after(rng.within(0..=30), draw_read_fault(rng));
         }
-        let Recovered { durable_state, last, damaged, journal, store } =
+        let Recovered { durable_state, last, damaged, losses, journal, store } =
             recover_or_format(&mut drive.disk, drive.geometry, id, rng.seed());
         if drive.disk.end_read_fault() {
             self.coverage.count(Mark::new("disk", "ReadFailedInRecovery"));
@@ -100,7 +100,7 @@ impl World {
             before.on_swap();
         }
         self.notices.push_back(Notice::Recovered { node: id, before, last, damaged });
-        drive.engine = Some(Engine::new(journal, store));
+        drive.engine = Some(Engine::new(journal, store, losses));
         trace!(self, "disk", "{} recovers to {last:?}, damaged: {damaged}", Name::from(id));
         if damaged {
             self.coverage.count(Mark::new("disk", "JournalDamaged"));
@@ -223,6 +223,9 @@ impl World {
         }
         for input in std::mem::take(&mut engine.replies) {
             trace!(self, "disk", "{} {input:?}", Name::from(node));
+            if matches!(input, NodeInput::BlocksLost(_)) {
+                self.coverage.count(Mark::new("disk", "BlocksLost"));
+            }
             if let NodeInput::Synced(lsn) = input {
                 self.drives[node.0 as usize].watch.durable = lsn;
             }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::{Asker, QueryId, StoreOp};
 use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, PendingRead, SimDisk, Store};
 
@@ -35,7 +36,7 @@ pub(super) struct Engine {
 }
 
 impl Engine {
-    pub(super) fn new(journal: Journal, store: Store) -> Engine {
+    pub(super) fn new(journal: Journal, store: Store, losses: Vec<GroupId>) -> Engine {
         Engine {
             journal,
             store,
@@ -46,7 +47,7 @@ impl Engine {
             out_of_space: [false; 3],
             stalled: false,
             last_record: Time::ZERO,
-            replies: Vec::new(),
+            replies: Vec::from_iter(report_of(losses)),
         }
     }
 
@@ -120,6 +121,7 @@ impl Engine {
 
     fn save_checkpoint(&mut self, disk: &mut SimDisk) -> Result<(), DiskError> {
         if let Some((checkpoint, _)) = self.checkpoint.take_if(|(_, saved)| *saved) {
+            self.replies.extend(report_of(checkpoint.losses()));
             return checkpoint.finish(&mut self.journal, &mut self.store, disk);
         }
         match &mut self.checkpoint {
@@ -128,4 +130,8 @@ impl Engine {
             None => self.store.take_hole().map_or(Ok(()), |hole| hole.punch(disk)),
         }
     }
+}
+
+fn report_of(losses: Vec<GroupId>) -> Option<NodeInput> {
+    (!losses.is_empty()).then_some(NodeInput::BlocksLost(losses))
 }

@@ -42,12 +42,12 @@ fn an_invalid_checkpoint_is_refused() {
         ("a layer is used twice", &[35, 1, 1, 2]),
         ("the next layer exists already", &[36, 1, 1, 2]),
         ("a leaf reaches beyond its zone", &[41, 1, 1, 8]),
-        ("a page is used twice", &[43, 1, 1, 2]),
-        ("a page is free", &[43, 1, 1, 100]),
-        ("segments have no blocks", &[74, 1, 1, 0]),
-        ("blocks lie beyond their segment", &[74, 1, 1, 1]),
-        ("files have no segments", &[75, 1, 1, 0]),
-        ("folding would never end", &[91, 1, 1, 0]),
+        ("a page is used twice", &[44, 1, 1, 2]),
+        ("a page is free", &[44, 1, 1, 100]),
+        ("segments have no blocks", &[76, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[76, 1, 1, 1]),
+        ("files have no segments", &[77, 1, 1, 0]),
+        ("folding would never end", &[93, 1, 1, 0]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");
