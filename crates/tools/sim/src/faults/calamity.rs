@@ -94,9 +94,10 @@ impl Nemesis {
         // A promotion that was proposed before the last harm may rest on disks that are gone.
         let promoted = |group| {
             let membership = evidence.membership(group);
-            let proposed =
-                evidence.timelines_proposed.get(&(group, membership.newest().id.timeline));
-            proposed.copied().unwrap_or(membership.timeline_began()) > last_harm
+            let timeline = membership.newest().id.timeline;
+            let proposed = evidence.timelines_proposed.get(&(group, timeline));
+            timeline.promotions > 0
+                && proposed.copied().unwrap_or(membership.timeline_began()) > last_harm
         };
         let ruined =
             evidence.groups().filter(|it| !promoted(*it) && is_ruined(world, evidence, *it));
