@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::ErrorKind;
 use std::marker::PhantomData;
 use std::path::Path;
 
@@ -26,12 +27,12 @@ pub(super) struct GroupRecords<D> {
 }
 
 impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
-    /// Opens the database and returns its records. A damaged record is skipped and an unreadable
-    /// file is moved aside. That is safe because a witness treats what its disk says only as a
-    /// lower bound.
+    /// Opens the database and returns its records. A damaged record is skipped and a damaged file
+    /// is moved aside. That is safe because a witness treats what its disk says only as a lower
+    /// bound. Any other error says nothing about the records, so they are left for the next start.
     pub(super) fn open(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
         Self::load(dir).or_else(|error| {
-            if std::fs::rename(dir.join(FILE), dir.join(SET_ASIDE)).is_err() {
+            if !is_damage(&error) || std::fs::rename(dir.join(FILE), dir.join(SET_ASIDE)).is_err() {
                 return Err(error);
             }
             tracing::error!(%error, "cannot read {FILE}: kept it as {SET_ASIDE}, and starting empty");
@@ -71,6 +72,16 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
         }
         drop(table);
         Ok(transaction.commit()?)
+    }
+}
+
+/// Whether the file was read, and what it holds is wrong.
+fn is_damage(error: &redb::Error) -> bool {
+    use redb::Error::{Corrupted, Io, TableIsMultimap, TableTypeMismatch, UpgradeRequired};
+    match error {
+        Corrupted(_) | UpgradeRequired(_) | TableIsMultimap(_) | TableTypeMismatch { .. } => true,
+        Io(error) => matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof),
+        _ => false,
     }
 }
 
@@ -124,6 +135,20 @@ mod tests {
             drop(group_records);
             assert_eq!(open(dir.path()).1, [(GroupId(1), "new".to_owned())]);
         }
+    }
+
+    #[test]
+    fn an_error_that_does_not_show_damage_leaves_the_records_in_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, elsewhere) = (dir.path().join(FILE), dir.path().join("elsewhere"));
+        open(dir.path()).0.save(batch(&[(1, Some("kept"))])).unwrap();
+        // The system refuses to open a link to a folder for writing.
+        std::fs::rename(&file, &elsewhere).unwrap();
+        std::os::unix::fs::symlink(dir.path(), &file).unwrap();
+        assert!(matches!(GroupRecords::<String>::open(dir.path()), Err(redb::Error::Io(_))));
+        assert!(file.is_symlink() && !dir.path().join(SET_ASIDE).exists());
+        std::fs::rename(&elsewhere, &file).unwrap();
+        assert_eq!(open(dir.path()).1, [(GroupId(1), "kept".to_owned())]);
     }
 
     #[test]
