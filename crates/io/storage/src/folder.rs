@@ -29,7 +29,15 @@ impl Folder {
     pub fn claim(path: &Path, owner: Owner) -> Result<Folder, ClaimError> {
         let claim = || {
             let folder = Folder::lock(path)?;
-            marker::check_or_format(&mut FileDisk::new(path), owner, |_| Ok(()))?;
+            let disk = &mut FileDisk::new(path);
+            let has_copy = marker::has_copy(disk, owner)?;
+            if has_copy && marker::is_lost(disk, owner)? {
+                marker::restore(disk, owner)?;
+            }
+            marker::check_or_format(disk, owner, |_| Ok(()))?;
+            if !has_copy {
+                marker::write_copy(disk, owner)?;
+            }
             Ok(folder)
         };
         claim().map_err(|reason| ClaimError { path: path.into(), reason })

@@ -96,9 +96,7 @@ impl FileDisk {
                 buffer[len.unwrap_or(0)..].fill(0);
                 Ok(())
             }
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
-                Err(DiskError::Unreadable(id))
-            }
+            Err(error) if is_of_the_medium(&error) => Err(DiskError::Unreadable(id)),
             Err(error) => Err(failed("read", &self.path(id), error)),
         }
     }
@@ -280,6 +278,14 @@ impl ReadDisk for Cached<'_> {
     fn pause(&mut self, _: Duration) {}
 }
 
+/// Whether a read's error may mean a bad sector. With direct I/O, Linux reports a medium error as
+/// `ENODATA` and a failed integrity check as `EILSEQ`. Some file systems report a failed checksum
+/// as `EBADMSG`.
+fn is_of_the_medium(error: &io::Error) -> bool {
+    let errors = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG];
+    Errno::from_io_error(error).is_some_and(|errno| errors.contains(&errno))
+}
+
 fn read_until_end(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
     let mut done = 0;
     while done < buffer.len() {
@@ -308,4 +314,17 @@ fn write_behind(file: &File) -> io::Result<()> {
 
 fn failed(action: &'static str, path: &Path, reason: io::Error) -> DiskError {
     DiskError::Failed { action, name: path.display().to_string(), reason }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_error_by_which_linux_reports_a_bad_sector_counts_as_one() {
+        for errno in [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG] {
+            assert!(is_of_the_medium(&errno.into()), "{errno}");
+        }
+        assert!(!is_of_the_medium(&Errno::NOMEM.into()));
+    }
 }

@@ -65,6 +65,8 @@ pub enum FileId {
     Marker,
     /// The marker while the folder is being formatted.
     MarkerDraft,
+    /// A second copy of the marker, in the folder of a role that has no checkpoint.
+    MarkerCopy,
     /// The journal's superblock and ring.
     Ring,
     /// Holds the journal's batches that do not fit in the ring.
@@ -109,7 +111,7 @@ impl FileId {
 
     pub fn kind(self) -> FileKind {
         match self {
-            FileId::Marker | FileId::MarkerDraft => FileKind::Marker,
+            FileId::Marker | FileId::MarkerDraft | FileId::MarkerCopy => FileKind::Marker,
             FileId::Ring | FileId::Spill => FileKind::Journal,
             FileId::JournalEnd => FileKind::JournalEnd,
             FileId::Data(_) => FileKind::Data,
@@ -127,6 +129,7 @@ impl fmt::Display for FileId {
         match self {
             FileId::Marker => f.write_str("FORMAT"),
             FileId::MarkerDraft => f.write_str("FORMAT.draft"),
+            FileId::MarkerCopy => f.write_str("marker.copy"),
             FileId::Ring => f.write_str("journal"),
             FileId::Spill => f.write_str("journal.spill"),
             FileId::JournalEnd => f.write_str("last-durable"),

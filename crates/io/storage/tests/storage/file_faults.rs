@@ -7,7 +7,7 @@ use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::store::Change;
 use twinsite_storage::{
-    Disk, FileFault, FileId, FileKind, Geometry, OpenError, SimDisk, recover_as,
+    Disk, FileFault, FileId, FileKind, Geometry, OpenError, ReadDisk, SimDisk, recover_as,
 };
 
 use crate::model::{Model, Op, Sector, any_op, image_id, read};
@@ -177,6 +177,21 @@ fn a_lost_marker_is_restored_only_by_the_node_that_wrote_the_checkpoint() {
     rig.disk.remove(FileId::Marker).unwrap();
     let other = recover_as::<History>(&mut rig.disk, Geometry::TINY, NodeId(2), 0);
     assert!(matches!(other, Err(OpenError::Foreign { .. })));
+    assert_eq!(restart(rig).ops, [filler(1)]);
+}
+
+#[test]
+fn a_marker_with_any_one_flipped_bit_or_a_bad_sector_is_restored() {
+    let mut rig = Rig::new(Geometry::TINY);
+    rig.run([filler(1)]);
+    let mut marker = vec![0; rig.disk.size(FileId::Marker).unwrap().unwrap() as usize];
+    rig.disk.read_at(FileId::Marker, 0, &mut marker).unwrap();
+    for (at, bit) in (0..marker.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let mut disk = rig.disk.clone();
+        disk.write_at(FileId::Marker, at as u64, &[marker[at] ^ 1 << bit]).unwrap();
+        assert_eq!(Rig::recover(&mut disk, Geometry::TINY).unwrap().ops, [filler(1)]);
+    }
+    rig.disk.set_unreadable(FileId::Marker, 0, true);
     assert_eq!(restart(rig).ops, [filler(1)]);
 }
 

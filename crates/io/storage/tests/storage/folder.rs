@@ -34,3 +34,20 @@ fn a_later_format_is_refused() {
     let error = Folder::claim(dir.path(), WITNESS).unwrap_err();
     assert!(matches!(error.reason, OpenError::UnknownFormat { .. }));
 }
+
+#[test]
+fn a_marker_that_is_lost_or_garbled_is_restored_for_its_owner_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let marker = dir.path().join("FORMAT");
+    drop(Folder::claim(dir.path(), WITNESS).unwrap());
+    let good = std::fs::read(&marker).unwrap();
+    for harmed in [None, Some(&good[..20]), Some(&[0; 128][..])] {
+        match harmed {
+            Some(bytes) => std::fs::write(&marker, bytes).unwrap(),
+            None => std::fs::remove_file(&marker).unwrap(),
+        }
+        assert!(Folder::claim(dir.path(), Owner::Manager).is_err());
+        drop(Folder::claim(dir.path(), WITNESS).unwrap());
+        assert_eq!(std::fs::read(&marker).unwrap(), good);
+    }
+}

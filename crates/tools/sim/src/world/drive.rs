@@ -298,8 +298,7 @@ impl World {
     }
 
     fn damage_redundant_file(&mut self, node: NodeId, damage: &FileDamage) {
-        // A marker that is garbled, rather than lost, stops the node until an operator has looked.
-        let marker = !damage.fault.is_in_one_write() && self.rng.chance(0.2);
+        let marker = self.rng.chance(0.2);
         let other = if self.rng.chance(0.1) { FileKind::JournalEnd } else { FileKind::Checkpoint };
         let kind = if marker { FileKind::Marker } else { other };
         if let Some(file) = self.pick_file(node, kind) {

@@ -33,7 +33,7 @@
 //! |---|---|
 //! | A read, in passing | Nothing is lost. The read is retried, and if the whole disk goes on failing, the node stops. |
 //! | One copy of the checkpoint or of the map | Nothing is lost, and recovery rewrites the copy. |
-//! | The marker | If it is lost or truncated, recovery rewrites it. If it is garbled, the node does not start. |
+//! | The marker | Nothing is lost, and recovery rewrites it. |
 //! | Both copies of the checkpoint | Recovery reports damage, or the node starts with an empty disk. If a copy is unreadable, the node does not start. |
 //! | A data or index file | The blocks concerned read as lost, and never as other data. Recovery reports damage if the file is missing or too short. |
 //! | The journal or its spill file | Recovery finds every record, or a prefix and reports damage. |
