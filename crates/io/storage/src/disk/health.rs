@@ -88,6 +88,8 @@ impl Health {
         result
     }
 
+    /// An operation that cannot open its file has not begun, so even a sync waits for a descriptor.
+    /// It stays outstanding meanwhile, and so counts as hung if that takes long.
     fn attempt<T>(
         &self,
         access: Access,
@@ -97,7 +99,15 @@ impl Health {
             state.outstanding.push(state.ticks);
             state.ticks
         });
-        let result = self.inject(access).and_then(|()| operation());
+        let mut run = || self.inject(access).and_then(|()| operation());
+        let mut result = run();
+        if lacks_descriptor(&result) {
+            tracing::warn!("no file can be opened, so the disk waits for a free descriptor");
+        }
+        while lacks_descriptor(&result) {
+            std::thread::sleep(Health::TICK);
+            result = run();
+        }
         self.update(|state| {
             let index = state.outstanding.iter().position(|tick| *tick == began);
             state.outstanding.swap_remove(index.expect("the operation was outstanding"));
@@ -138,5 +148,21 @@ impl Health {
             (self.report)(state.stalled);
         }
         result
+    }
+}
+
+fn lacks_descriptor<T>(result: &io::Result<T>) -> bool {
+    matches!(result.as_ref().map_err(Errno::from_io_error), Err(Some(Errno::MFILE | Errno::NFILE)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_operation_waits_for_a_free_descriptor() {
+        let mut results = [Err(Errno::MFILE), Err(Errno::NFILE), Ok(7)].into_iter();
+        let result = Health::new(drop).watch(Access::Sync, || Ok(results.next().unwrap()?));
+        assert_eq!(result.unwrap(), 7);
     }
 }
