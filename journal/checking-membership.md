@@ -85,7 +85,7 @@ a node's old disk with a lagging watermark and with an exact one, a node's empty
 Seeds 3 to 22 of each were run once, kept 2.3 million states, and found nothing.
 That is evidence and not proof. The walks find `KeepOmitted`, `LoneSurvivorOfFour` and `TrustOmitted`. They did not lead us to `PollAcrossRestart`, which was found by reading.
 
-**With a standby and a node's old disk together, the walks find [a fork that is only partly fixed](two-faults.md#what-is-still-wrong)** within a few seeds. That walk is marked as ignored.
+**With a standby and a node's old disk together, the walks found [several forks, which are now fixed](two-faults.md#a-standby-witness-and-one-old-disk)**. That walk now runs with the others.
 
 Our first walks found none of the deep bugs in millions of steps. Two changes made them useful. A node keeps its past disks, so that a walk need not guess when to make a backup. And one move lets just
 those nodes that lack the newest configuration try to go on.

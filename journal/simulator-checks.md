@@ -148,7 +148,7 @@ Seeds 8206013530 and 8206006582 showed that a copy kept an old mark of damage wh
 - **8205036495.** A site left the group without being held for `group resume`, and the checker found no clean stop or full disk to excuse that. We have not found whether the system or the checker is wrong.
 
 These seeds of `2757b8d` are not fixed either, nor are 8305014470 and 8321020784 of `db2c2bb`, which did not converge and were not traced.
-- **8411036389.** Two witnesses each have a proposal that only one restarted member denies, so each waits for the other to void its own. The [rule for a standby](two-faults.md#what-is-still-wrong) causes this.
+- **8411036389.** Two witnesses each have a proposal that only one restarted member denies, so each waits for the other to void its own. The [rule for a standby](two-faults.md#a-standby-witness-and-one-old-disk) causes this.
   The likely cure is to take a proposal for void once a later term has made another.
 - **8416001526, with `--scenario bad-files`.** A copy was admitted with a sector marked as lost that another member could read.
 - **8412014795.** After rot and lost writes to files, a read failed as lost once the faults had ended.

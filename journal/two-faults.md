@@ -80,14 +80,71 @@ So we asked what design could not fork, and the answer was one in which the memb
 - While three may commit, a site that has only one running member cannot go on alone. That takes the witness, a site and a node.
 - Each group logs one entry when the witness goes and one when it returns.
 
-## What is still wrong
-**Two witnesses that take a group from each other twice, and one old disk, can fork it.** The simple form is cured. In it, W puts a grant to a0 and a1 in force, and a0 is rolled back to before it adopted that.
-The standby saw just what it would see if a0 had never adopted, took the grant for void and went on with site b, while W went on with a1. Version 0.2 has the same rule. A witness now waits if another witness's
-grant is denied only by one copy that is not trusted. The witness that made the grant can still void it, so its return, or a replacement with its id, ends the wait.
+## A standby witness and one old disk
+A standby makes two proposers that may both be running, each with its own memory, over acceptors of which one may forget. The model found three ways in which that forked a group.
 
-That exception is what remains. The standby may have inherited W's grant and put it in force, with no member yet told. If a0 is then rolled back and W takes the group again, W voids its own grant, and both witnesses
-have a configuration in force. The model's walk `a_node_has_an_old_disk_and_there_is_a_standby` finds this, and is marked as ignored. It needs a listed standby, and cannot happen without one.
-Dropping the exception would leave groups with no old disk waiting for a promotion. The likely cure is the one that Paxos has: a witness that inherits a grant proposes it again in its own term before it uses it.
+1. **A member forgets a proposal that is active.** W makes a proposal to a0 and a1 active, and a0 is rolled back to before it accepted. The standby saw just what it would see if a0 had never accepted,
+   took the proposal for void and went on with site b, while W went on with a1. Version 0.2 has this defect.
+2. **A member's denial is older than the proposal.** a0 promises the standby, is rolled back, and then accepts W's proposal. The standby still holds the earlier report, which denies it.
+3. **The author voids what the other witness has inherited.** The standby makes W's proposal active and tells no member yet. a0 is rolled back, and W takes the group again and voids its own proposal.
+
+Our first rule believed a denial if the member was trusted. That cured only the first case: the report in the second is trusted too. Two rules now replace it.
+
+- **A proposal names the incarnation of each member, and no other incarnation may accept it.** A denial from that incarnation is final, whatever happens to the disk later, and no other denial
+  is believed of another witness's proposal. This cures the first two cases. It also lets a standby believe a joiner, which is never trusted.
+- **A witness that inherits another's proposal has its members accept it again first,** as in Paxos. The author then finds that record, and inherits the proposal too. This cures the third.
+
+A proposal is also void once a later term has made another. Without that, two witnesses could each wait for the other to void its own (seed 8411036389).
+
+| Rules | Random walks of the model, 200,000 steps each |
+|---|---|
+| A trusted member's denial is believed | A fork within the first 3 seeds |
+| That, and accepting again | Passed those 3 seeds, and forked in each of six batches of 40 |
+| Incarnations, and accepting again | No fork in 360 seeds |
+
+We considered three other designs. A standby that takes over only when no proposal is pending would stop a group whose witness dies during an admission. Polling every member a second time
+needs one more round at both witnesses. Removing standbys would be simplest, but operators would then have to replace a dead witness before the next fault.
+
+**A fourth fork turned up later,** when the walk was allowed more rollbacks (seed 39). In a configuration of three, b0 promises the standby and is rolled back. b1 vouches for it, and W leaves the group
+to b0 alone. Only then do a1 and b1 promise the standby, which still holds b0's report and leaves the group to a1. The rule that a removed member must have promised in the incarnation that the winners
+last met did not help, because a1 had never met the new one. Asking b1 too would not do, since a member can vouch without hearing an answer.
+
+A rolled-back member adopts the promise of the peer that vouches for it, so its promise is final once all its peers have made theirs. **A term that may replace another witness's now begins with a health check,
+and relies only on the promises of members that have answered.** That is the second round which we had hoped to avoid. It costs one round trip and one sync, and nothing where only one witness is listed.
+If a site is lost within that round, the standby waits for it, as it would if the site had been lost just before.
+
+**A fifth fork** came from the walk with one copy a site (seeds 5015 and 5077). The health check came after a proposal was inherited, so it did not guard that step. W proposes a0 alone, gives that up,
+and starts a new term, which b0 promises. The standby takes over and goes on. a0 then returns on a disk that holds the abandoned proposal and promises W, which inherits it on b0's early promise.
+We first thought of ignoring a proposal when a later one of the same term is reported, but only a0 need ever have accepted the later one. Running the health check before the inheritance cured that, and the same walk then found two more.
+
+- **Seed 5089.** b0 promises the standby, is rolled back, and gets the group from W. a0's promise completes the standby's quorum, and b0's second promise, which shows W's proposal, is no longer examined.
+  **A term that may have a rival now stays in `Preparing` until every member has answered its health check,** and starts the check again if the proposal to inherit changes. That also covers the fourth and fifth forks,
+  so the record of who had answered is gone. A member that dies within that round now holds up the term, as one that died just before it always did.
+- **Seed 5014.** One term proposes b0 alone, then a0 alone, then both. A witness inherits the first. a0 is rolled back to the second, which the next witness prefers as the later one. **A proposal that has been accepted
+  again now outranks the others of its term,** and a witness has its own proposals accepted again too, which a history written by hand showed to be needed.
+
+**Two more forks were found by trying to write down why the rules are safe.** No walk had reached either. Both came from recording a reacceptance as a flag, outside the order of terms.
+
+- **A reacceptance was asked for too early.** W abandons a proposal of a0 alone. b0 promises the standby, is rolled back, and gets the group from W. On b0's early promise, the standby has a0 accept the abandoned
+  proposal again, which then outranks the active one. The cure for seed 5014 had caused this. **A term now asks for reacceptances only once its promises are final.**
+- **A void proposal hid an inherited one.** W abandons a proposal of a0 and a1, and in its next term makes one that only b0 accepts. a0 is rolled back to the first, and W restarts and inherits it without hearing b0.
+  The standby saw b0's proposal as the later one, found it void, and went on from the old configuration. **A member now records the term of its reacceptance, and a proposal belongs to that term,** as in Paxos.
+  That replaces the special rank of seed 5014.
+
+**The argument** is now that of Paxos, with two additions for the old disk. Suppose that term t has made P active, so that every member of P accepted it in t. A later term hears at least one of those members.
+
+1. If no disk is old, that member reports P with a term of at least t. By induction, any other proposal on the same base has an earlier term, or an earlier epoch of t, so P is picked.
+2. The member may have forgotten P. A witness that hears only some members is the one that decided last, and its own disk is then sound and has P. Any other hears every member, so a second member of P reports it,
+   and one denial from a new incarnation does not void it. A configuration of one member has no second, which is the history below.
+3. The member may have promised the later term, forgotten that, and then accepted P. It was trusted again before the last of its peers promised, so its answer to the health check, which follows all the promises, shows P.
+
+This is an argument and not a proof. Its weakest steps are that `has_sole_witness` identifies the witness that decided last, and that a trusted member has adopted a peer's promise. The model has one shard and no promotions.
+
+Every inheritance costs one round trip and one sync, even with one witness. It needs only the proposal's members, whose promises it needed anyway, but one that dies within that round now holds up the term until it returns.
+
+**One history remains that nothing can detect.** W leaves a group to a0 alone, a0 is rolled back to before that, and a standby that was never told of it takes over. The members that were
+removed know nothing, so this looks like a group in which nothing happened. Members tell every witness of each new configuration, so the standby must also have been out of touch, which makes its disk a second
+old one. The model's walk with a standby leaves this history out (`forgets_lone_membership`), but only while neither the removed members nor that witness know of the configuration.
 
 ## Wrong guesses
 - **We thought that one of two winners is always there to stop the other three.** It is, unless it is rolled back. a0 and a1 win, a0 forgets that, and a0, b0 and b1 omit a1. A witness that had been

@@ -87,6 +87,17 @@ pub enum Mutant {
     StandbySkipsMember,
     /// A standby takes the other witness's proposal for void on the word of one node that has restarted.
     StandbyVoidsOnOneWord,
+    /// A witness makes another's proposal active, and leaves no record of that at its members.
+    InheritUnrecorded,
+    /// A standby relies on a promise that was made before the other members made theirs.
+    RelyOnEarlyPromise,
+    /// Both `StandbyVoidsOnOneWord` and `RelyOnEarlyPromise`, so that a witness voids a proposal on a
+    /// denial that is older than the proposal.
+    VoidOnEarlyDenial,
+    /// A witness inherits a proposal although a rival may have taken over since it got its promises.
+    InheritOnEarlyPromise,
+    /// A witness prefers a later proposal to an earlier one that has been inherited since.
+    PreferLaterEpoch,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
     /// Three members go on without the fourth, although its log does not say that they may.

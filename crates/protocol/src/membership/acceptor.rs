@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Announcement;
 use crate::types::config::{Config, Seal, Term};
-use crate::types::ids::NodeId;
+use crate::types::ids::{Incarnation, NodeId};
 
 /// The durable membership state of one copy: what it has promised, accepted and learnt.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,6 +15,9 @@ pub struct Acceptor {
     pub active_config: Option<Config>,
     /// A newer configuration that this copy has accepted, which may or may not have become active.
     pub accepted: Option<Config>,
+    /// The latest term in which this copy has accepted `accepted` again. That term knew that every
+    /// member had accepted it, and may have made it active.
+    pub reaccepted: Option<Term>,
     pub image: Image,
     /// Set while the staged layer is complete and the copy waits to hear whether it was admitted.
     pub seal: Option<Seal>,
@@ -34,6 +37,8 @@ pub enum Image {
 pub enum AcceptorStep {
     Promise(Term),
     Accept(Config),
+    /// Accepts the same proposal again, for a witness that inherits it.
+    Reaccept,
     Active(Config),
     /// The log has turned out to be too old for a new view to bring it up to date.
     Resign,
@@ -48,7 +53,15 @@ impl Acceptor {
 
     pub fn blank(node: NodeId) -> Acceptor {
         let image = Image::Blank;
-        Acceptor { node, promised: None, active_config: None, accepted: None, image, seal: None }
+        Acceptor {
+            node,
+            promised: None,
+            active_config: None,
+            accepted: None,
+            reaccepted: None,
+            image,
+            seal: None,
+        }
     }
 
     /// The active configuration, if this copy is a member of it.
@@ -56,11 +69,22 @@ impl Acceptor {
         self.active_config.as_ref().filter(|_| self.image == Image::Current)
     }
 
+    /// The step that this copy should take at once in answer to `announcement`, if any.
+    pub fn answer(&self, announcement: &Announcement) -> Option<AcceptorStep> {
+        self.promise(announcement).or_else(|| self.reaccept(announcement))
+    }
+
+    fn reaccept(&self, announcement: &Announcement) -> Option<AcceptorStep> {
+        let is_asked = self.promised == Some(announcement.term)
+            && self.accepted.as_ref().is_some_and(|it| Some(it.id) == announcement.inherits);
+        (is_asked && self.reaccepted != self.promised).then_some(AcceptorStep::Reaccept)
+    }
+
     /// The promise that this copy should make in answer to `announcement`, if any. It changes to
     /// another witness only if that one hears every member or proposes a promotion. Otherwise the
     /// promise would stop the present witness from deciding, and the new one could not decide
     /// either.
-    pub fn promise(&self, announcement: &Announcement) -> Option<AcceptorStep> {
+    fn promise(&self, announcement: &Announcement) -> Option<AcceptorStep> {
         let worthwhile = announcement.hears_all
             || self.promised.is_none_or(|promised| promised.witness == announcement.term.witness)
             || announcement.proposal.as_ref().is_some_and(|proposal| self.is_promotion(proposal));
@@ -75,8 +99,14 @@ impl Acceptor {
 
     /// The proposal that this copy should accept. The caller first waits out the leases that the
     /// copy gave and, if it is a joiner's source, checks that the log has not grown since the seal.
-    pub fn proposal_to_accept<'a>(&self, announcement: &'a Announcement) -> Option<&'a Config> {
-        let proposal = announcement.proposal.as_ref().filter(|proposal| proposal.has(self.node))?;
+    pub fn proposal_to_accept<'a>(
+        &self,
+        announcement: &'a Announcement,
+        incarnation: Incarnation,
+    ) -> Option<&'a Config> {
+        let proposal = announcement.proposal.as_ref().filter(|proposal| {
+            proposal.has(self.node) && proposal.is_proposed_to(self.node, incarnation)
+        })?;
         let same_base = self.active_config.as_ref().map(|config| config.id)
             == announcement.active_config.as_ref().map(|config| config.id);
         let qualified = match self.image {
@@ -113,7 +143,10 @@ impl Acceptor {
     pub fn apply(&mut self, step: &AcceptorStep) {
         match step {
             AcceptorStep::Promise(term) => self.promised = Some(*term),
-            AcceptorStep::Accept(config) => self.accepted = Some(config.clone()),
+            AcceptorStep::Accept(config) => {
+                (self.accepted, self.reaccepted) = (Some(config.clone()), None);
+            }
+            AcceptorStep::Reaccept => self.reaccepted = self.promised,
             AcceptorStep::Active(config) => self.come_under(config),
             AcceptorStep::Resign => self.image = Image::Stale,
             AcceptorStep::Readmit => (self.image, self.seal) = (Image::Current, None),
@@ -144,6 +177,7 @@ impl Acceptor {
             self.seal = None;
         }
         self.accepted.take_if(|accepted| accepted.id <= config.id);
+        self.reaccepted.take_if(|_| self.accepted.is_none());
         self.active_config = Some(config.clone());
     }
 }

@@ -54,6 +54,8 @@ pub struct Report {
     pub has_sole_witness: bool,
     pub active_config: Option<Config>,
     pub accepted: Option<Config>,
+    /// The latest term in which the copy has accepted `accepted` again.
+    pub reaccepted: Option<Term>,
     pub fitness: Fitness,
     pub omissions: Omissions,
     /// Whether the copy is known to have lost journal records that had been durable.
@@ -110,6 +112,9 @@ pub struct Announcement {
     pub hears_all: bool,
     pub active_config: Option<Config>,
     pub proposal: Option<Config>,
+    /// An older term's proposal, which this term will make active once all its members have
+    /// accepted it again.
+    pub inherits: Option<ConfigId>,
     /// Whether the term has all the promises that it needs, this copy's included.
     pub decides: bool,
     pub health_check: HealthCheck,

@@ -162,8 +162,8 @@ impl ProposerClient {
             config.share_with(cx.durable.acceptor.accepted.as_ref());
         }
         self.highest_term = self.highest_term.max(Some(announcement.term));
-        if let Some(promise) = cx.durable.acceptor.promise(&announcement) {
-            self.persist(cx, promise);
+        if let Some(step) = cx.durable.acceptor.answer(&announcement) {
+            self.persist(cx, step);
         }
         let promised = cx.durable.acceptor.promised.filter(|promised| promised.witness == from)?;
         self.announcement = Some(announcement).filter(|announcement| announcement.term == promised);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::ids::{NodeId, ShardIndex, Site, WitnessId, newtype};
+use crate::types::ids::{Incarnation, NodeId, ShardIndex, Site, WitnessId, newtype};
 use crate::types::layout::{Layout, Placement, Resume};
 use crate::types::log::Index;
 use crate::types::time::WallTime;
@@ -101,6 +101,9 @@ pub struct ConfigInner {
     /// The in-sync copies, sorted. A site normally has members for every shard or for none. It has
     /// some only where that gives up no ordered image of the group: see `journal/crossed-shards.md`.
     pub members: SmallVec<Placement, 4>,
+    /// The incarnation of each member that this was proposed to. No other may accept it, so that
+    /// incarnation's word that it has not is final, whatever becomes of its disk.
+    pub proposed_to: SmallVec<(NodeId, Incarnation), 4>,
     /// Copies that have been members, sorted.
     pub absent: SmallVec<Placement, 4>,
     /// What each absent copy had when it left.
@@ -163,6 +166,7 @@ impl Config {
             exposed: SmallVec::new(),
             started_empty: SmallVec::new(),
             restarts: SmallVec::new(),
+            proposed_to: SmallVec::new(),
         })
     }
 
@@ -175,6 +179,10 @@ impl Config {
 
     pub fn has(&self, node: NodeId) -> bool {
         self.members.iter().any(|placement| placement.node == node)
+    }
+
+    pub(crate) fn is_proposed_to(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.proposed_to.contains(&(node, incarnation))
     }
 
     pub fn has_site(&self, site: Site) -> bool {
@@ -379,6 +387,7 @@ mod tests {
                 exposed: SmallVec::new(),
                 started_empty: SmallVec::new(),
                 restarts: SmallVec::new(),
+                proposed_to: SmallVec::new(),
             })
         };
         let led = (0..1000)

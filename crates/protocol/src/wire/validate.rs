@@ -323,6 +323,7 @@ impl Validate for Report {
             has_sole_witness: _,
             active_config,
             accepted,
+            reaccepted: _,
             fitness: _,
             omissions: Omissions { may_be_omitted: _, omitted, reconnected },
             damaged: _,
@@ -355,6 +356,7 @@ impl Validate for Announcement {
             hears_all: _,
             active_config,
             proposal,
+            inherits: _,
             decides: _,
             health_check: _,
             sealing,
@@ -373,6 +375,7 @@ impl Validate for Config {
             prefer: _,
             leader_seed: _,
             members,
+            proposed_to,
             absent,
             removed_replicas,
             fallback,
@@ -383,6 +386,7 @@ impl Validate for Config {
             started_empty,
             restarts,
         } = &**self;
+        per_copy(proposed_to)?;
         per_copy(members).and(per_copy(absent)).and(per_copy(removed_replicas))?;
         per_copy(fallback).and(per_copy(admissions)).and(per_copy(started_empty))?;
         per_copy(exposed).and(per_copy(restarts))?;

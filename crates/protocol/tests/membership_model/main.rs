@@ -106,7 +106,7 @@ fn a_standby_takes_over() {
 #[test]
 fn a_standby_takes_over_an_admission() {
     is_safe(
-        Scenario::new(PAIR, 2, Without(1), "terms=2 health_checks=1 proposals=2 seals=1"),
+        Scenario::new(PAIR, 2, Without(1), "terms=2 health_checks=2 proposals=2 seals=1"),
         &[StandbyRules, Enacted(Inherited), ThawedTooSoon, JoinerServes],
     );
 }
@@ -200,6 +200,16 @@ fn a_standby_takes_over_two_of_three_nodes() {
         Scenario::new(TWO_IN_A, 2, Without(1), "terms=2 health_checks=1 proposals=1"),
         &[StandbyRules, Enacted(LocalCut)],
     );
+}
+
+/// There are too many states to visit them all, so this takes random walks.
+#[test]
+fn one_of_a_pair_returns_with_an_old_disk_and_there_is_a_standby() {
+    let bounds = "terms=99 health_checks=99 proposals=99 seals=99 delays=99 cuts=99 reboots=50 \
+        restarts=99 rollbacks=1";
+    let scenario = Scenario::new(PAIR, 2, Serving, bounds);
+    let scenario = Scenario { watermark_lags: true, spares_lone_member: true, ..scenario };
+    found_nothing(walk::explore(scenario.overridden(), 0..3), &[StandbyRules, RollbackFound]);
 }
 
 /// Nobody within reach knows of the newest configuration, so an older one carries on.

@@ -248,7 +248,8 @@ impl Node {
     }
 
     fn testify(&self, suspects: u8) -> Report {
-        let Acceptor { promised, active_config, accepted, image, .. } = self.acceptor().clone();
+        let Acceptor { promised, active_config, accepted, reaccepted, image, .. } =
+            self.acceptor().clone();
         let members = self.acceptor().membership().into_iter().flat_map(|it| &it.members);
         let peers = members.map(|placement| placement.node).filter(|node| *node != self.id());
         Report {
@@ -257,6 +258,7 @@ impl Node {
             promised,
             active_config,
             accepted,
+            reaccepted,
             fitness: match image {
                 Image::Blank => Fitness::Blank,
                 Image::Stale => Fitness::Stale,
@@ -353,17 +355,14 @@ impl Node {
     /// As `ProposerClient::hear`.
     fn hear_announcement(&mut self, announcement: &Announcement) {
         let lapse = self.has(Flaw::FollowOlderTerm) && !self.heeds(announcement);
-        if let Some(promise) = self.acceptor().promise(announcement) {
-            self.persist(promise);
+        if let Some(step) = self.acceptor().answer(announcement) {
+            self.persist(step);
         } else if lapse {
             self.persist(AcceptorStep::Promise(announcement.term));
         }
         if self.heeds(announcement) {
             self.run.confirmed |= announcement.decides;
-            // Only a term that may miss a member asks about this.
-            let has_four =
-                announcement.active_config.as_ref().is_some_and(|it| it.placements().count() == 4);
-            self.run.witness_has_decided |= announcement.decides && has_four;
+            self.run.witness_has_decided |= announcement.decides && self.has_standby;
             if announcement.health_check > self.run.answered {
                 self.run.answered = announcement.health_check;
                 self.run.reconnected.clear();
@@ -390,7 +389,7 @@ impl Node {
 
     /// As `Replica::follow_proposal`.
     fn follow_proposal(&mut self, announcement: &Announcement) {
-        let proposal = self.acceptor().proposal_to_accept(announcement);
+        let proposal = self.acceptor().proposal_to_accept(announcement, self.run.incarnation);
         let Some((proposal, base)) = proposal.zip(self.acceptor().active_config.as_ref()) else {
             return;
         };

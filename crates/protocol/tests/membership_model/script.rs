@@ -68,12 +68,24 @@ impl Script {
         self.each(nodes, |to| Action::Rule { from, to, then })
     }
 
-    /// The nodes promise the witness if they can, and hear what it has in force.
+    /// The nodes promise the witness if they can, and hear its active configuration.
     pub(crate) fn talk(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
         for _ in 0..3 {
             self.report(witness, nodes, 0).rule(witness, nodes, Sequel::Nothing);
         }
         self.report(witness, nodes, 0)
+    }
+
+    /// The witness talks to the nodes until it has made a proposal active, and tells none of them so.
+    pub(crate) fn inherit(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+        let before = self.world.history.chain.len();
+        for _ in 0..5 {
+            if self.report(witness, nodes, 0).world.history.chain.len() > before {
+                return self;
+            }
+            self.rule(witness, nodes, Sequel::Nothing);
+        }
+        panic!("the witness has inherited nothing")
     }
 
     /// Each of the nodes hears where the others stand, and comes to be trusted if it can.
@@ -89,7 +101,7 @@ impl Script {
     /// The nodes complain of all the others and answer a health check, so that the witness may make a proposal.
     pub(crate) fn complain(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
         let others = !nodes.iter().map(|node| 1 << node).sum::<u8>();
-        let is_granted = |script: &Script| {
+        let is_proposed = |script: &Script| {
             let announcement =
                 script.world.witnesses[usize::from(witness.0)].announcement(NodeId(0));
             let proposal = announcement.and_then(|announcement| announcement.proposal.clone());
@@ -99,10 +111,10 @@ impl Script {
         // The first round may only end an earlier health check or proposal.
         for _ in 0..2 {
             self.report(witness, nodes, others).rule(witness, nodes, Sequel::Nothing);
-            if !is_granted(self.report(witness, nodes, others)) {
+            if !is_proposed(self.report(witness, nodes, others)) {
                 self.stop_waiting(witness);
             }
-            if is_granted(self) {
+            if is_proposed(self) {
                 break;
             }
         }

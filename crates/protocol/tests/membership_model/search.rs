@@ -2,6 +2,7 @@
 
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::status::Rule;
 
@@ -66,7 +67,11 @@ pub(crate) fn step(
             scenario.restriction.is_some_and(|it| it.omittable != node)
         }
         Action::SetQuorum { .. } => scenario.restriction.is_some(),
-        _ => scenario.spares_lone_member && robs_lone_member(world, action),
+        _ => {
+            scenario.spares_lone_member
+                && (robs_lone_member(world, action)
+                    || scenario.witnesses > 1 && forgets_lone_membership(world, action))
+        }
     };
     let mut after = (!is_ruled_out).then(|| world.clone())?;
     let mut enacted = after.apply(action)?;
@@ -103,6 +108,24 @@ fn robs_lone_member(world: &World, action: Action) -> bool {
         restored.filter(|config| world.history.chain.iter().any(|it| it.id == config.id));
     let mut configs = accepted.chain([world.history.newest()]).chain(restored);
     configs.any(|config| config.members.iter().all(|placement| placement.node == node))
+}
+
+/// Whether `action` rolls a node back to before a configuration of which it was the only member,
+/// while that is known neither to the members that it removed nor to one of the witnesses. That
+/// witness is then a second old disk, and nothing can detect the two together.
+fn forgets_lone_membership(world: &World, action: Action) -> bool {
+    let Action::RestartNode(node, NodeDisk::Old) = action else { return false };
+    let Some(backup) = world.node(node).backup() else { return false };
+    let newest_known = backup.active_config.iter().chain(&backup.accepted).map(|it| it.id).max();
+    world.history.chain.windows(2).any(|pair| {
+        let (base, lone) = (&pair[0], &pair[1]);
+        let is_older = |known: Option<&Config>| known.is_none_or(|known| known.id < lone.id);
+        let mut removed = base.members.iter().filter(|placement| placement.node != node);
+        Some(lone.id) > newest_known
+            && lone.members.iter().all(|placement| placement.node == node)
+            && removed.all(|it| is_older(world.node(it.node).acceptor().active_config.as_ref()))
+            && world.witnesses.iter().any(|witness| is_older(witness.proposer.active_config()))
+    })
 }
 
 /// The states after the start, up to `end`.

@@ -2,10 +2,10 @@
 //! explains the rules and names the counterexamples.
 
 use twinsite_protocol::mutants::Mutant;
-use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
 use super::*;
-use crate::action::{Sequel, WitnessDisk};
+use crate::action::{Action, Sequel, WitnessDisk};
 use crate::node::NodeDisk;
 use crate::scenario::Restriction;
 use crate::scenario::Start::{self, After};
@@ -40,7 +40,7 @@ mod every_interleaving {
     }
 
     #[test]
-    fn the_witness_forgets_a_proposal_that_it_has_put_in_force() {
+    fn the_witness_forgets_a_proposal_that_it_has_made_active() {
         let start = After(|it| {
             it.allow_omission().complain(WITNESS, SITE_A).accept(WITNESS, SITE_A);
             it.restart_witness(WitnessDisk::Old { index: 0, has_decided: true });
@@ -76,9 +76,13 @@ mod random_walks {
     }
 
     #[test]
-    #[ignore = "finds the defect that journal/two-faults.md records as still wrong"]
     fn a_node_has_an_old_disk_and_there_is_a_standby() {
         find_nothing(with(2, "rollbacks=1"));
+    }
+
+    #[test]
+    fn a_node_has_an_empty_disk_and_there_is_a_standby() {
+        find_nothing(with(2, "wipes=1"));
     }
 
     #[test]
@@ -190,6 +194,121 @@ mod counterexamples {
             it.talk(STANDBY, ALL).complain(STANDBY, SITE_B).accept(STANDBY, SITE_B);
             it.talk(STANDBY, SITE_B).talk(WITNESS, SITE_A);
             it.go_on_with(WITNESS, &[1]);
+        });
+    }
+
+    /// The standby inherits the first witness's proposal, and tells no member that it is active.
+    /// One of those members then forgets the proposal, and the first witness returns.
+    #[test]
+    fn a_witness_voids_its_own_proposal_after_the_standby_has_inherited_it() {
+        is_safe_but_for(Mutant::InheritUnrecorded, 2, |it| {
+            it.back_up(0).complain(WITNESS, SITE_A).rule(WITNESS, SITE_A, Sequel::Accept);
+            it.inherit(STANDBY, ALL);
+            it.restart(&[0], NodeDisk::Old).restart_witness(WitnessDisk::Intact);
+            it.talk(WITNESS, ALL).go_on_with(WITNESS, SITE_B);
+        });
+    }
+
+    /// Node 2 promises the standby, forgets that, and then accepts the first witness's proposal. The
+    /// standby still holds its earlier report, which denies the proposal. Two rules each prevent a
+    /// fork: the denial is from another incarnation, and node 2 has not answered the health check.
+    #[test]
+    fn a_denial_is_older_than_the_proposal() {
+        fn history(it: &mut Script) {
+            it.back_up(2).allow_omission().talk(STANDBY, &[2]).restart(&[2], NodeDisk::Old);
+            it.talk(WITNESS, &[2]).complain(WITNESS, &[0, 2, 3]).accept(WITNESS, &[0, 2, 3]);
+            it.talk(STANDBY, &[0, 1, 3]).stop_waiting(STANDBY).accept(STANDBY, &[0, 1, 3]);
+        }
+        is_safe_but_for(Mutant::VoidOnEarlyDenial, 2, history);
+        for bug in [Mutant::StandbyVoidsOnOneWord, Mutant::RelyOnEarlyPromise] {
+            let flaw = Some(Flaw::Planted(bug));
+            let scenario = Scenario { flaw, ..four(2, After(history), "") };
+            assert_eq!(scenario.run(|| Script::start(&scenario).violation), None);
+        }
+    }
+
+    /// Node 2 promises the standby and forgets that. Node 3 vouches for it without hearing from it,
+    /// and the first witness leaves the group to it. Only then do the others promise the standby.
+    #[test]
+    fn a_member_forgets_its_promise_before_the_others_make_theirs() {
+        is_safe_but_for(Mutant::RelyOnEarlyPromise, 2, |it| {
+            it.go_on_with(WITNESS, &[1, 2, 3]).back_up(2).talk(STANDBY, &[2]);
+            it.restart(&[2], NodeDisk::Old).talk(WITNESS, &[2]);
+            it.offer(Action::PeerStatus { from: NodeId(3), to: NodeId(2) });
+            it.go_on_with(WITNESS, &[2]).talk(STANDBY, &[1, 3]).go_on_with(STANDBY, &[1]);
+        });
+    }
+
+    /// The first witness has a promise from node 3 when the standby takes over. Node 2 then returns
+    /// on a disk with a proposal that the first witness had given up, and makes the other promise.
+    #[test]
+    fn an_old_disk_brings_back_an_abandoned_proposal() {
+        is_safe_but_for(Mutant::InheritOnEarlyPromise, 2, |it| {
+            it.go_on_with(WITNESS, &[1, 2, 3]).go_on_with(WITNESS, &[2, 3]);
+            it.complain(WITNESS, &[2]).rule(WITNESS, &[2], Sequel::Accept).back_up(2);
+            it.stop_waiting(WITNESS).complain(WITNESS, &[2, 3]).rule(WITNESS, &[2], Sequel::Accept);
+            it.restart_witness(WitnessDisk::Intact).talk(WITNESS, &[3]);
+            it.talk(STANDBY, &[2, 3]).go_on_with(STANDBY, &[3]).write();
+            it.restart(&[2], NodeDisk::Old).talk(WITNESS, &[2]);
+        });
+    }
+
+    /// Node 3 promises the standby, forgets that, and has the first witness leave the group to it.
+    /// Its second promise shows that proposal, but arrives after node 2's has made a quorum.
+    #[test]
+    fn a_second_promise_shows_a_proposal_that_the_first_did_not() {
+        is_safe_but_for(Mutant::RelyOnEarlyPromise, 2, |it| {
+            it.go_on_with(WITNESS, &[1, 2, 3]).go_on_with(WITNESS, &[2, 3]);
+            it.back_up(3).talk(STANDBY, &[3]).restart(&[3], NodeDisk::Old);
+            it.talk(WITNESS, &[3]).meet(&[2, 3]).complain(WITNESS, &[3]).accept(WITNESS, &[3]);
+            it.talk(STANDBY, &[2]).talk(STANDBY, &[2, 3]).accept(STANDBY, &[2, 3]);
+        });
+    }
+
+    /// The first witness gives up three proposals, and one of the witnesses then inherits the first.
+    /// Node 2 is rolled back to the second, and the other witness takes over.
+    #[test]
+    fn an_old_disk_holds_a_later_proposal_than_the_one_that_was_inherited() {
+        fn history(it: &mut Script, inheritor: WitnessId, successor: WitnessId) {
+            it.go_on_with(WITNESS, &[1, 2, 3]).go_on_with(WITNESS, &[2, 3]);
+            it.complain(WITNESS, &[3]).rule(WITNESS, &[3], Sequel::Accept).stop_waiting(WITNESS);
+            it.complain(WITNESS, &[2]).rule(WITNESS, &[2], Sequel::Accept).stop_waiting(WITNESS);
+            it.back_up(2).complain(WITNESS, &[2, 3]).rule(WITNESS, &[2], Sequel::Accept);
+            it.restart_witness(WitnessDisk::Intact);
+            it.inherit(inheritor, &[2, 3]).restart(&[2], NodeDisk::Old);
+            it.talk(successor, &[2, 3]).talk(successor, &[2, 3]);
+        }
+        is_safe_but_for(Mutant::PreferLaterEpoch, 2, |it| history(it, STANDBY, WITNESS));
+        is_safe_but_for(Mutant::PreferLaterEpoch, 2, |it| history(it, WITNESS, STANDBY));
+    }
+
+    /// Node 3 promises the standby, forgets that, and has the first witness leave the group to it.
+    /// Node 2 holds an abandoned proposal of the same term, and must not be asked to accept it again.
+    #[test]
+    fn an_early_promise_leads_to_the_reacceptance_of_an_abandoned_proposal() {
+        is_safe_but_for(Mutant::InheritOnEarlyPromise, 2, |it| {
+            it.go_on_with(WITNESS, &[1, 2, 3]).go_on_with(WITNESS, &[2, 3]);
+            it.complain(WITNESS, &[2]).rule(WITNESS, &[2], Sequel::Accept).stop_waiting(WITNESS);
+            it.back_up(3).talk(STANDBY, &[3]).restart(&[3], NodeDisk::Old);
+            it.talk(WITNESS, &[3]).meet(&[2, 3]).complain(WITNESS, &[3]).accept(WITNESS, &[3]);
+            assert_eq!(it.world.history.newest().members.len(), 1);
+            it.talk(STANDBY, &[2]).talk(STANDBY, &[2, 3]).talk(STANDBY, &[2, 3]);
+        });
+    }
+
+    /// Node 0 is rolled back to an abandoned proposal, which the first witness inherits without
+    /// hearing node 2. That node holds a void proposal of a later term, which the standby then sees.
+    #[test]
+    fn a_void_proposal_is_of_a_later_term_than_the_one_that_was_inherited() {
+        is_safe_but_for(Mutant::PreferLaterEpoch, 2, |it| {
+            it.complain(WITNESS, SITE_A).rule(WITNESS, SITE_A, Sequel::Accept).back_up(0);
+            it.stop_waiting(WITNESS).complain(WITNESS, &[0, 3]).rule(WITNESS, &[0], Sequel::Accept);
+            it.restart_witness(WitnessDisk::Intact).talk(WITNESS, ALL).stop_waiting(WITNESS);
+            it.complain(WITNESS, SITE_B).rule(WITNESS, &[2], Sequel::Accept);
+            it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]);
+            it.restart_witness(WitnessDisk::Intact);
+            it.inherit(WITNESS, &[0, 1, 3]);
+            it.talk(STANDBY, ALL).talk(STANDBY, ALL).go_on_with(STANDBY, SITE_B);
         });
     }
 

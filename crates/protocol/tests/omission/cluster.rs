@@ -101,9 +101,9 @@ impl Cluster {
         records.any(|it| matches!(it, Record::Step(_, Step::Acceptor(step)) if matches(step)))
     }
 
-    /// Whether the answer is on its way to the first witness.
-    pub(crate) fn has_answered_a_poll(&self, node: Peer) -> bool {
-        self.in_flight[&(node, WITNESS)].iter().any(|message| {
+    /// Whether the answer is on its way to `witness`.
+    pub(crate) fn has_answered_a_poll(&self, node: Peer, witness: Peer) -> bool {
+        self.in_flight.get(&(node, witness)).into_iter().flatten().any(|message| {
             matches!(message, Message::Group(_, GroupMessage::Report(_, report)) if report.answered.0 > 0)
         })
     }

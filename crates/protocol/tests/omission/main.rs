@@ -8,7 +8,7 @@ mod common;
 
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::mutants::Mutant;
-use twinsite_protocol::types::ids::{Peer, WitnessId};
+use twinsite_protocol::types::ids::Peer;
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 
@@ -38,9 +38,9 @@ fn a_replaced_witness_confirms_an_old_disk() -> bool {
     cluster.cut(SITE_A, SITE_B);
     let old = cluster.disk(A0);
     cluster.heal(&NODES, &[STANDBY]);
-    let is_promise = |it: &AcceptorStep| matches!(it, AcceptorStep::Promise(term) if term.witness == WitnessId(1));
-    cluster
-        .run_until("site b promises", |it| SITE_B.iter().all(|b| it.has_pledged(*b, is_promise)));
+    cluster.run_until("the standby has site b's final promises", |it| {
+        SITE_B.iter().all(|b| it.has_answered_a_poll(*b, STANDBY))
+    });
     cluster.hold_notes(STANDBY, B0);
     cluster.hold_notes(STANDBY, B1);
     cluster.run_for(100);
@@ -66,7 +66,7 @@ fn a_proposal_arrives_after_a_peer_has_forgotten_it() -> bool {
     cluster.run_for(2000);
     cluster.cut(SITE_A, SITE_B);
     let old = cluster.disk(A0);
-    cluster.run_until("a1 answers a poll", |it| it.has_answered_a_poll(A1));
+    cluster.run_until("a1 answers a poll", |it| it.has_answered_a_poll(A1, WITNESS));
     cluster.hold_notes(WITNESS, A1);
     cluster.run_until("a0 accepts the proposal", |it| it.has_pledged(A0, is_acceptance));
     cluster.run_for(20);

@@ -99,6 +99,7 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         exposed: Default::default(),
         started_empty: Default::default(),
         restarts: Default::default(),
+        proposed_to: Default::default(),
     });
     config.id.timeline.promotions = 9;
     let group = GroupId(record["id"].as_u64().unwrap());

@@ -17,7 +17,9 @@ use crate::types::status::Rule;
 impl Proposer {
     pub(super) fn start_health_check(&mut self) {
         self.health_check.0 += 1;
-        self.phase = Phase::Checking;
+        if self.phase != Phase::Preparing {
+            self.phase = Phase::Checking;
+        }
     }
 
     /// Whether `report` is the first from a member's new incarnation, so that the health check must
@@ -28,7 +30,8 @@ impl Proposer {
         let is_awaited = match &self.phase {
             Phase::Checking => true,
             Phase::Proposed(proposal, rule) => proposal.has(node) && *rule != Rule::Promotion,
-            Phase::Preparing | Phase::Stable => false,
+            Phase::Preparing => self.rechecking.is_some(),
+            Phase::Stable => false,
         };
         is_awaited
             && self

@@ -13,6 +13,7 @@
 //!                                       └───────────────────────────────┘
 //! ```
 //!
+//! A term that may replace another witness's runs a health check before it leaves `Preparing`.
 //! A health check that finds nothing to propose returns to `Stable`. A new term, or news of a newer
 //! configuration, leads back to `Preparing` from any phase.
 //!
@@ -30,7 +31,7 @@ mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Announcement, HealthCheck, Report};
-use crate::types::config::{Config, LogPoint, Term};
+use crate::types::config::{Config, ConfigId, LogPoint, Term};
 use crate::types::ids::{Incarnation, NodeId, WitnessId};
 use crate::types::status::Rule;
 use crate::types::time::WallTime;
@@ -93,6 +94,9 @@ pub struct Proposer {
     /// Whether a member has promised another witness a higher term, and no member has reported to
     /// this witness since.
     deposed: bool,
+    /// Set while `Preparing` waits for the answers to `health_check`. It holds the proposal that the
+    /// promises showed when that check began, if any.
+    rechecking: Option<Option<ConfigId>>,
     health_check: HealthCheck,
     /// The epoch of the last configuration proposed in this term.
     epoch: u32,
@@ -203,7 +207,7 @@ impl Proposer {
             self.start_term(context);
         }
         let enacted = match &self.phase {
-            Phase::Preparing => self.count_promises(),
+            Phase::Preparing => self.count_promises(context),
             Phase::Proposed(..) => self.follow_proposal(context),
             Phase::Checking => {
                 self.follow_health_check(context);
@@ -236,6 +240,7 @@ impl Proposer {
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
             group_backlog: self.group_backlog(node),
             watermark: None,
+            inherits: self.inheriting(),
             proposal,
         })
     }

@@ -11,6 +11,8 @@ impl Proposer {
         self.epoch += 1;
         let term = self.term.expect("a proposal without a term");
         config.id = ConfigId { timeline: config.id.timeline, term, epoch: self.epoch };
+        let incarnation = |node| Some((node, self.replicas.get(node)?.report.incarnation));
+        config.proposed_to = config.members.iter().filter_map(|it| incarnation(it.node)).collect();
         config.note_exposure(context.wall);
         self.note_removed_replicas(&mut config, context);
         self.phase = Phase::Proposed(config, rule);
@@ -37,19 +39,24 @@ impl Proposer {
         None
     }
 
-    /// Whether a member will never accept `proposal`: its disk has turned out to be old, it knows
-    /// of an omission, or it is a source whose log has grown since the seal.
+    /// Whether a member will never accept `proposal`: it has restarted, its disk has turned out to
+    /// be old, it knows of an omission, or it is a source whose log has grown since the seal.
     fn has_backed_out(&self, node: NodeId, report: &Report, proposal: &Config) -> bool {
+        if report.accepted_id() == Some(proposal.id) {
+            return false;
+        }
+        if !proposal.is_proposed_to(node, report.incarnation) {
+            return true;
+        }
         let Some(base) =
             self.active_config.as_ref().filter(|base| base.id.timeline == proposal.id.timeline)
         else {
             return false;
         };
         let mut joiners = proposal.joiners_of(node, base);
-        report.accepted_id() != Some(proposal.id)
-            && ((base.has(node) && report.is_out())
-                || !report.omissions.allow(base, proposal, report.placement.shard)
-                || !report.omissions.are_recorded_in(proposal)
-                || joiners.any(|j| !report.joiners.contains(&(j, proposal.admission_of(j)))))
+        (base.has(node) && report.is_out())
+            || !report.omissions.allow(base, proposal, report.placement.shard)
+            || !report.omissions.are_recorded_in(proposal)
+            || joiners.any(|j| !report.joiners.contains(&(j, proposal.admission_of(j))))
     }
 }

@@ -2,20 +2,34 @@
 //! is the first phase of Paxos.
 //!
 //! A configuration becomes active only when all its members have accepted it, and a member that has
-//! promised this term accepts nothing more from an older one. The witness waits until the members
-//! that have not promised are too few to form a configuration by themselves. The reports then show
-//! every proposal that an older term could have made active.
+//! promised this term accepts nothing more from an older one. One disk may be old, and its member may
+//! then have forgotten both a promise and an acceptance. A term takes four steps, in this order.
 //!
-//! Such a proposal is void if its members' promises show that one of them never accepted it. If all
-//! accepted it, this term makes it active. Until one or the other is known, the witness waits.
+//! 1. **It collects promises** until the members that have not promised are too few to form a
+//!    configuration. A witness that may be replacing another needs every member.
+//! 2. **It makes sure that they are final,** if it may have a rival. A member that has forgotten its
+//!    promise is trusted again only after it hears from a peer, and it adopts that peer's promise.
+//!    So the witness runs a health check once it has the promises, and waits for every answer. The
+//!    reports then show every proposal that an older term has made active, or still could.
+//! 3. **It picks the open proposal with the latest term.** A proposal belongs to the latest term in
+//!    which a member accepted it. It is void if a member never accepted it. An old disk may deny what
+//!    it did accept, so a denial counts only if it comes from the incarnation that was asked, or if
+//!    two members deny, or if this witness is the author and nobody has accepted the proposal again.
+//!    Until the proposal is known to be void or to have been accepted by all, the witness waits.
+//! 4. **It has that proposal accepted again in this term,** and only then makes it active. This is
+//!    the second phase of Paxos. It makes every later term pick the same proposal in step 3.
+//!
+//! The steps do not cover a rollback of the only member of a configuration. See
+//! `journal/two-faults.md` for that, and for the history that each rule prevents.
 
 use super::{Phase, Proposer, StepContext};
 use crate::membership::{Fitness, HealthCheck, Report};
 use crate::mutants::{self, Mutant};
-use crate::types::config::{Config, Term};
-use crate::types::ids::NodeId;
+use crate::types::config::{Config, ConfigId, Term};
+use crate::types::ids::{NodeId, WitnessId};
 use crate::types::layout::Placement;
 use crate::types::status::Rule;
+use crate::util::tables::SmallVec;
 
 impl Proposer {
     /// Whether to start a new term. A term that can decide is given up only if every member is
@@ -31,7 +45,7 @@ impl Proposer {
         let (witness, nonce) = (context.witness, context.nonce);
         self.term = Some(Term { counter: highest.counter.saturating_add(1), witness, nonce });
         (self.phase, self.health_check, self.epoch) = (Phase::Preparing, HealthCheck(0), 0);
-        self.deposed = false;
+        (self.deposed, self.rechecking) = (false, None);
         for record in self.replicas.values_mut() {
             record.promises.clear();
         }
@@ -45,19 +59,116 @@ impl Proposer {
 
     /// Ends the `Preparing` phase if enough members have promised. If all the members of a proposal
     /// accepted it, an older term may have made it active, so this term must.
-    pub(super) fn count_promises(&mut self) -> Option<Rule> {
+    pub(super) fn count_promises(&mut self, context: &StepContext) -> Option<Rule> {
         let active_config = self.active_config.as_ref().filter(|_| self.term.is_some())?;
         let skip = mutants::active(Mutant::SkipPromises)
             && active_config.members.iter().any(|placement| self.promise(placement.node).is_some());
+        if !(skip || self.has_quorum(active_config)) {
+            return None;
+        }
+        let to_recheck = self.to_recheck();
+        if std::mem::replace(&mut self.rechecking, to_recheck) != to_recheck && to_recheck.is_some()
+        {
+            self.start_health_check();
+        }
         let open = self.newest_open_proposal();
-        let inherited = open.filter(|proposal| self.is_accepted_by_all(proposal)).cloned();
-        if !(skip || self.has_quorum(active_config) && open.is_some() == inherited.is_some()) {
+        let inherited = open.filter(|proposal| self.can_inherit(proposal)).cloned();
+        if !self.are_promises_final() || (open.is_some() != inherited.is_some() && !skip) {
             return None;
         }
         self.has_decided = true;
         self.phase = Phase::Stable;
+        if self.rechecking.take() == Some(None) {
+            self.phase = Phase::Checking;
+            self.follow_health_check(context);
+        }
         self.active_config = Some(inherited?);
         Some(Rule::Inherited)
+    }
+
+    /// What the promises show, if a health check has to confirm it.
+    fn to_recheck(&self) -> Option<Option<ConfigId>> {
+        let open = self.newest_open_proposal().map(|proposal| proposal.id);
+        let skips_check = mutants::active(Mutant::RelyOnEarlyPromise)
+            || mutants::active(Mutant::VoidOnEarlyDenial)
+            || (open.is_some() && mutants::active(Mutant::InheritOnEarlyPromise));
+        (self.may_have_rival() && !skips_check).then_some(open)
+    }
+
+    fn are_promises_final(&self) -> bool {
+        self.rechecking == self.to_recheck() && self.members_to_answer().next().is_none()
+    }
+
+    /// Whether another witness may have been deciding while this term got its promises.
+    fn may_have_rival(&self) -> bool {
+        // No other witness can have a term below the first witness's first.
+        let is_lowest = self.term.is_some_and(|it| (it.counter, it.witness) == (1, WitnessId(0)));
+        !is_lowest && self.members_promises().any(|report| !report.has_sole_witness)
+    }
+
+    fn members_promises(&self) -> impl Iterator<Item = &Report> {
+        let members = self.active_config.iter().flat_map(|config| &config.members);
+        members.filter_map(|placement| self.promise(placement.node))
+    }
+
+    /// The members whose promises are not yet known to be final.
+    fn members_to_answer(&self) -> impl Iterator<Item = NodeId> {
+        let is_awaited =
+            |it: &&Report| self.rechecking.is_some() && it.answered < self.health_check;
+        self.members_promises().filter(is_awaited).map(|report| report.placement.node)
+    }
+
+    /// Whether this term can make an older term's `proposal` active now.
+    fn can_inherit(&self, proposal: &Config) -> bool {
+        self.was_accepted_by_all(proposal)
+            && (self.members_to_reaccept(proposal).next().is_none()
+                || mutants::active(Mutant::InheritUnrecorded))
+    }
+
+    /// One reacceptance proves that all had accepted, so a member that denies it has an old disk.
+    /// That member resigns when it learns of the configuration.
+    fn was_accepted_by_all(&self, proposal: &Config) -> bool {
+        self.is_accepted_by_all(proposal)
+            || (self.is_reaccepted(proposal) && !self.denials(proposal).is_empty())
+    }
+
+    /// The members that report `proposal`, and have not yet accepted it again in this term.
+    fn members_to_reaccept(&self, proposal: &Config) -> impl Iterator<Item = NodeId> {
+        let awaited = self.acceptances(proposal).filter(|report| report.reaccepted != self.term);
+        awaited.map(|report| report.placement.node)
+    }
+
+    /// The older term's proposal that its members should now accept again, if any.
+    pub(super) fn inheriting(&self) -> Option<ConfigId> {
+        let active_config = self.active_config.as_ref()?;
+        if self.deposed || self.phase != Phase::Preparing || !self.has_quorum(active_config) {
+            return None;
+        }
+        let open = self.newest_open_proposal()?;
+        let is_due = self.are_promises_final() && self.was_accepted_by_all(open);
+        (is_due && !mutants::active(Mutant::InheritUnrecorded)).then_some(open.id)
+    }
+
+    fn is_ours(&self, proposal: &Config) -> bool {
+        self.term.is_some_and(|term| term.witness == proposal.id.term.witness)
+    }
+
+    fn is_reaccepted(&self, proposal: &Config) -> bool {
+        self.acceptances(proposal).any(|report| report.reaccepted.is_some())
+    }
+
+    /// The reports of the members of `proposal` that have promised this term and have accepted it.
+    fn acceptances(&self, proposal: &Config) -> impl Iterator<Item = &Report> {
+        let promises = proposal.members.iter().filter_map(|placement| self.promise(placement.node));
+        promises.filter(|report| report.accepted_id() == Some(proposal.id))
+    }
+
+    /// The latest term in which a member is known to have accepted `proposal`.
+    fn accepted_in(&self, proposal: &Config) -> Term {
+        let again = self.acceptances(proposal).filter_map(|report| report.reaccepted);
+        again
+            .filter(|_| !mutants::active(Mutant::PreferLaterEpoch))
+            .fold(proposal.id.term, Term::max)
     }
 
     /// Whether enough members have promised. A witness that lacks some promises relies on the disks
@@ -83,6 +194,9 @@ impl Proposer {
         let needed = self.active_config.iter().chain(self.newest_open_proposal());
         let mut nodes: Vec<_> = needed.flat_map(|config| &config.members).map(|s| s.node).collect();
         nodes.retain(|node| self.deposed || self.promise(*node).is_none());
+        nodes.extend(self.members_to_answer());
+        let inherited = self.newest_open_proposal().filter(|_| self.inheriting().is_some());
+        nodes.extend(inherited.into_iter().flat_map(|it| self.members_to_reaccept(it)));
         nodes.sort();
         nodes.dedup();
         nodes
@@ -104,28 +218,42 @@ impl Proposer {
         let active_config = self.active_config.as_ref()?;
         let reports =
             active_config.members.iter().filter_map(|placement| self.promise(placement.node));
-        let accepted = reports.filter_map(|report| report.accepted.as_ref());
-        let open =
-            accepted.filter(|proposal| proposal.id > active_config.id && !self.is_void(proposal));
-        open.max_by_key(|proposal| (proposal.id.term, proposal.id.epoch))
+        let accepted: SmallVec<_, 8> = reports
+            .filter_map(|report| report.accepted.as_ref())
+            .filter(|proposal| proposal.id > active_config.id)
+            .collect();
+        // A term proposes only after it has found every older proposal void. A promotion does not
+        // look, but it starts a new timeline.
+        let is_superseded = |old: &Config| {
+            accepted.iter().any(|new| {
+                new.id.timeline == old.id.timeline && self.accepted_in(new) > self.accepted_in(old)
+            })
+        };
+        let open = accepted.iter().copied().filter(|it| !is_superseded(it) && !self.is_void(it));
+        open.max_by_key(|it| (self.accepted_in(it), it.id.term, it.id.epoch))
     }
 
-    /// Whether a member of `proposal` has promised this term without accepting it, and so never
-    /// will.
-    ///
-    /// A copy that is not trusted may have accepted it and been rolled back. If the proposal is
-    /// another witness's, that witness may still be running and have made it active, so that copy's
-    /// report alone is not enough.
-    fn is_void(&self, proposal: &Config) -> bool {
+    /// The reports of the members of `proposal` that have promised this term without accepting it.
+    fn denials(&self, proposal: &Config) -> SmallVec<&Report, 4> {
         let promises = proposal.members.iter().filter_map(|placement| self.promise(placement.node));
-        let denials: Vec<_> = promises.filter(|it| it.accepted_id() != Some(proposal.id)).collect();
-        let is_ours = self.term.is_some_and(|term| term.witness == proposal.id.term.witness);
+        promises.filter(|it| it.accepted_id() != Some(proposal.id)).collect()
+    }
+
+    /// Whether no witness has made `proposal` active, and none can.
+    ///
+    /// A denial proves that if it comes from the one incarnation that may accept the proposal. Any
+    /// other comes from before the proposal, or may follow a rollback. It is enough only for the
+    /// witness that made the proposal, and only if no other witness has begun to inherit it.
+    fn is_void(&self, proposal: &Config) -> bool {
+        let is_inherited = self.is_reaccepted(proposal);
         let may_have_forgotten = |report: &Report| {
-            report.fitness != Fitness::Trusted && !mutants::active(Mutant::StandbyVoidsOnOneWord)
+            !proposal.is_proposed_to(report.placement.node, report.incarnation)
+                && !mutants::active(Mutant::StandbyVoidsOnOneWord)
+                && !mutants::active(Mutant::VoidOnEarlyDenial)
         };
-        match denials[..] {
+        match self.denials(proposal)[..] {
             [] => false,
-            [only] => is_ours || !may_have_forgotten(only),
+            [only] => !is_inherited && (self.is_ours(proposal) || !may_have_forgotten(only)),
             _ => true,
         }
     }

@@ -86,7 +86,8 @@ impl Replica {
     /// not grown since the seal.
     fn proposal<'a>(&'a self, cx: &Cx) -> Option<&'a Config> {
         let acceptor = &cx.durable.acceptor;
-        let proposal = acceptor.proposal_to_accept(self.proposer_client.announcement()?)?;
+        let proposal = acceptor
+            .proposal_to_accept(self.proposer_client.announcement()?, cx.shared.incarnation)?;
         let sealed = |joiner| self.sources.seal_of(joiner) == proposal.admission_of(joiner);
         let base = acceptor.active_config.as_ref()?;
         let promotion = acceptor.is_promotion(proposal);
@@ -249,6 +250,7 @@ impl Replica {
             has_sole_witness: self.proposer_client.has_sole_witness(cx),
             active_config: acceptor.active_config.clone(),
             accepted: acceptor.accepted.clone(),
+            reaccepted: acceptor.reaccepted,
             fitness,
             omissions: self.omissions(cx),
             log_point: match fitness {

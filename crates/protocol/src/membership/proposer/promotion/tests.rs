@@ -44,6 +44,7 @@ fn base() -> Config {
         exposed: SmallVec::new(),
         started_empty: SmallVec::new(),
         restarts: SmallVec::new(),
+        proposed_to: SmallVec::new(),
     })
 }
 
@@ -70,6 +71,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         omissions: Default::default(),
         active_config: copy.active_config.clone(),
         accepted: copy.accepted.clone(),
+        reaccepted: copy.reaccepted,
         fitness: Fitness::Stale,
         damaged: false,
         log_point: log_point(index),
@@ -100,8 +102,8 @@ fn promote(copy: &mut Acceptor, witness: u8, nonce: u32, known: Timeline) -> Tim
         )
         .unwrap();
     let announcement = proposer.announcement(node, context.connected).unwrap();
-    copy.apply(&copy.promise(&announcement).unwrap());
-    let proposal = copy.proposal_to_accept(&announcement).unwrap().clone();
+    copy.apply(&copy.answer(&announcement).unwrap());
+    let proposal = copy.proposal_to_accept(&announcement, Incarnation(1)).unwrap().clone();
     copy.apply(&AcceptorStep::Accept(proposal.clone()));
     proposal.id.timeline
 }
@@ -321,4 +323,43 @@ fn only_the_witness_that_would_know_of_a_removal_calls_a_member_current() {
         proposer.step(&context(0, 0));
         assert_eq!(images_at_a(&proposer), [(1, age)]);
     }
+}
+
+/// Two shards have one copy a site. Witness 0 proposed
+/// site a, and witness 1 later proposed site b. One member accepted each proposal, and then every
+/// process restarted on its own disk. At least one of the witnesses must be able to decide.
+#[test]
+fn two_unfinished_proposals_of_two_witnesses_do_not_stop_both() {
+    let at = |node: u32| Placement {
+        shard: ShardIndex(node as u16 / 2),
+        site: Site::BOTH[node as usize % 2],
+        node: NodeId(node),
+    };
+    let mut active = base();
+    active.members = (0..4).map(at).collect();
+    (active.absent, active.removed_replicas, active.fallback) = Default::default();
+    let proposal = |kept: [u32; 2], counter, witness| {
+        let mut proposal = active.keeping(kept.map(at).to_vec());
+        let term = Term { counter, witness: WitnessId(witness), nonce: 0 };
+        proposal.id = ConfigId { term, epoch: 1, ..active.id };
+        proposal
+    };
+    let accepted = [None, None, Some(proposal([0, 2], 2, 0)), Some(proposal([1, 3], 3, 1))];
+    let decides = |witness| {
+        let context = StepContext { connected: &|_| true, ..context(witness, 0) };
+        let mut proposer = Proposer::restored(active.clone());
+        let mut promised = accepted[3].as_ref().map(|it| it.id.term);
+        for _ in 0..2 {
+            for (node, accepted) in (0..4).zip(accepted.clone()) {
+                let copy = Acceptor::founder(NodeId(node), active.clone());
+                let copy = Acceptor { promised, accepted, ..copy };
+                let (placement, fitness) = (at(node), Fitness::Unvouched);
+                proposer.hear(copy.node, Report { placement, fitness, ..report(&copy, 20) });
+            }
+            proposer.step(&context);
+            promised = proposer.announcement(NodeId(0), context.connected).map(|it| it.term);
+        }
+        proposer.decides()
+    };
+    assert!(decides(0) || decides(1), "each witness waits for the other to void its proposal");
 }
