@@ -122,6 +122,8 @@ pub enum Mutant {
     PromoteResigned,
     /// A witness calls a member current although another witness may have removed it.
     VouchForOtherWitness,
+    /// A survivor does not count the writes that were under way at the split as being at risk.
+    ForgetWritesInDoubt,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
     /// A group that needs both sites serves with only another shard's lease, which no promotion ends.
@@ -178,6 +180,7 @@ impl Mutant {
         Mutant::ReuseViewNumber,
         Mutant::KeepOmitted,
         Mutant::TrustOmitted,
+        Mutant::ForgetWritesInDoubt,
         Mutant::VouchForOtherWitness,
         Mutant::PromoteResigned,
         Mutant::ServeCrossedInSplit,

@@ -1,4 +1,5 @@
-//! P2 when a survivor has restarted, and the witness has lost its count and cannot confirm it.
+//! P2: which writes a survivor counts. It has restarted, and the witness has lost its count and
+//! cannot confirm it.
 
 mod common;
 
@@ -13,7 +14,7 @@ use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Incarnation, Lsn, NodeId, Peer, VolumeId, WitnessId,
 };
-use twinsite_protocol::types::log::{Entry, Index, Origin, RequestId, View, Write};
+use twinsite_protocol::types::log::{Entry, Index, Origin, Position, RequestId, Tail, View, Write};
 use twinsite_protocol::types::status::Exposure;
 use twinsite_protocol::types::time::{Instant, TICK, WallTime};
 use twinsite_protocol::wire::message::{GroupMessage, Message};
@@ -28,6 +29,10 @@ const SURVIVOR: NodeId = NodeId(0);
 const WITNESS: WitnessId = WitnessId(0);
 
 fn write(request: u64) -> Step {
+    part_of_write(request, true)
+}
+
+fn part_of_write(request: u64, first: bool) -> Step {
     let (id, low_water) = (RequestId(request), RequestId(0));
     let origin = Origin { gateway: GatewayId(0), incarnation: Incarnation(1), id, low_water };
     let piece = Piece { offset: 0, content: Content::Data(vec![1; 512].into()) };
@@ -36,12 +41,17 @@ fn write(request: u64) -> Step {
         volume: VOLUME,
         token: Default::default(),
         piece,
-        first: true,
+        first,
     }))
 }
 
-/// The durable state of a copy that lost the other site, created a volume, and then took `steps`.
 fn survivor(steps: Vec<Step>) -> DurableState {
+    survivor_with_past(Vec::new(), steps)
+}
+
+/// The durable state of a copy that created a volume, took the steps `before`, lost the other site,
+/// and then took the steps `after` in a new view.
+fn survivor_with_past(before: Vec<Step>, after: Vec<Step>) -> DurableState {
     let layout = layout();
     let mut alone = Config::first(&layout);
     alone.id.epoch += 1;
@@ -49,15 +59,21 @@ fn survivor(steps: Vec<Step>) -> DurableState {
     alone.absent.extend(removed_replica);
     alone.losses = [0, 1];
     alone.note_exposure(WallTime::default());
+    let view = |number| View { number, ..View::default() };
     let beginning = [
+        Step::Enter(view(1), Box::default()),
+        Step::Append(Entry::Resize { volume: VOLUME, size: 4096 }),
+    ];
+    let appends = before.iter().filter(|step| matches!(step, Step::Append(_))).count() as u64;
+    let base = Position { view: view(1), index: Index(1 + appends) };
+    let split = [
         Step::Acceptor(Box::new(AcceptorStep::Accept(alone.clone()))),
         Step::Acceptor(Box::new(AcceptorStep::Active(alone))),
-        Step::Enter(View { number: 1, nonce: 0 }, Box::default()),
-        Step::Append(Entry::Resize { volume: VOLUME, size: 4096 }),
+        Step::Enter(view(2), Box::new(Tail { base, ..Tail::default() })),
     ];
     let mut durable_state = DurableState::default();
     durable_state.apply(&Record::Layout(SURVIVOR, Box::new(layout)), &mut Vec::new());
-    for step in beginning.into_iter().chain(steps) {
+    for step in beginning.into_iter().chain(before).chain(split).chain(after) {
         durable_state.apply(&Record::Step(GROUP, step), &mut Vec::new());
     }
     durable_state
@@ -113,4 +129,20 @@ fn writes_whose_commit_was_lost_in_the_crash_count_once() {
     let durable_state =
         survivor(vec![write(1), Step::Commit(Index(2)), write(2), write(1), write(3)]);
     assert_eq!(shown_after_restart(durable_state), [Exposure { writes: 3, bytes: 1536 }; 2]);
+}
+
+/// The first write had committed at both sites. The other site may have acknowledged the second,
+/// since its gateway never sends it again.
+#[test]
+fn a_write_that_was_under_way_at_the_split_counts_once_it_is_sent_again() {
+    let before = vec![write(1), Step::Commit(Index(2)), write(2), write(3)];
+    let durable_state = survivor_with_past(before, vec![write(1), write(3), write(3)]);
+    assert_eq!(shown_after_restart(durable_state), [Exposure { writes: 1, bytes: 512 }; 2]);
+}
+
+#[test]
+fn a_write_counts_if_only_its_later_parts_are_at_risk() {
+    let before = vec![write(1), Step::Commit(Index(2))];
+    let durable_state = survivor_with_past(before, vec![part_of_write(2, false)]);
+    assert_eq!(shown_after_restart(durable_state), [Exposure { writes: 1, bytes: 512 }; 2]);
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::at_risk::AtRisk;
 use super::damage::LogDamage;
 use super::lacking::Lacking;
 use super::resync::{DirtyLog, DirtyLogStep, Staging, StagingStep};
@@ -19,9 +20,8 @@ use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
 use crate::types::ids::{GroupId, NodeId, VolumeId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
-use crate::types::log::{Applied, Entry, Index, Log, Tail, View, Write};
+use crate::types::log::{Applied, Entry, Index, Log, Tail, View};
 use crate::types::scrub::Rescrub;
-use crate::types::status::Exposure;
 use crate::types::store::{Change, ImageId, Unencoded};
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::Basis;
@@ -251,40 +251,6 @@ pub(super) struct DurableReplica {
     pub(super) refused: Vec<(Index, Failure)>,
 }
 
-/// The writes that only this site holds.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct AtRisk {
-    /// While the shard's members lie in one site: the last view in which they did not.
-    after: Option<View>,
-    pub(super) total: Exposure,
-}
-
-impl AtRisk {
-    pub(super) fn is_exposed(&self) -> bool {
-        self.after.is_some()
-    }
-
-    fn count(&mut self, view: View, write: &Write) {
-        if self.after.is_some_and(|safe| view > safe) {
-            self.total.writes += u64::from(write.first);
-            self.total.bytes += write.piece.extent().len;
-        }
-    }
-
-    /// What the total will be once the tail of `log` has been applied.
-    pub(super) fn with_tail_of(mut self, log: &Log) -> Exposure {
-        if self.is_exposed() && log.unapplied().next().is_some() {
-            let mut log = log.clone();
-            while log.committed().index < log.end().index {
-                if let Some(Applied::Write(view, write)) = log.apply_next() {
-                    self.count(view, &write);
-                }
-            }
-        }
-        self.total
-    }
-}
-
 impl DurableReplica {
     fn new(node: NodeId, layout: &Layout) -> Option<DurableReplica> {
         Some(DurableReplica {
@@ -408,9 +374,9 @@ impl DurableReplica {
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
             self.dirty_logs.values_mut().for_each(|dirty_log| dirty_log.note_applied(&applied));
+            self.at_risk.note_applied(&applied);
             match applied {
-                Applied::Write(view, write) => {
-                    self.at_risk.count(view, &write);
+                Applied::Write(_, write) => {
                     self.lacking.note_readable(write.volume, write.piece.extent());
                     changes.push(Change::Write {
                         volume: self.image(write.volume),
@@ -426,7 +392,7 @@ impl DurableReplica {
                 Applied::Rescrub(node) if node == self.placement.node => {
                     (self.rescrub, self.lacking) = (Rescrub::Running, Lacking::default())
                 }
-                Applied::Created(_) | Applied::Rescrub(_) => {}
+                Applied::Repeat(..) | Applied::Created(_) | Applied::Rescrub(_) => {}
             }
         }
         if self.rescrub == Rescrub::Running && !self.log.scrub().after_damage {
@@ -469,7 +435,7 @@ impl DurableReplica {
         let shard = self.placement.shard;
         if !before.as_ref().is_some_and(|before| config.continues_exposure_of(before, shard)) {
             let after = config.exposure_of(shard).map(|_| self.log.end().view);
-            self.at_risk = AtRisk { after, total: Exposure::default() };
+            self.at_risk = AtRisk::after(after);
         }
         self.dirty_logs.retain(|node, _| before.is_some() && !config.has(*node));
         let former = before.iter().flat_map(|before| before.members_of(shard));

@@ -8,6 +8,7 @@
 //! [`Machine::poll`] then advances each marked replica, so that a batch of events costs one round
 //! of acknowledgements.
 
+mod at_risk;
 mod damage;
 mod durable_state;
 mod interface;

@@ -138,6 +138,8 @@ impl Entry {
 /// The result of applying an entry.
 pub(crate) enum Applied {
     Write(View, Write),
+    /// A write that was sent again, and that changes nothing.
+    Repeat(View, Write),
     Created(VolumeId),
     Deleted(VolumeId),
     /// The gateway that sent it is to be given this error.
@@ -413,7 +415,7 @@ impl Log {
         let new = self.request_histories.entry(origin.gateway).or_default().admit(origin)
             || mutants::active(Mutant::ApplyRetryTwice);
         if !(new && fits) {
-            return None;
+            return fits.then_some(Applied::Repeat(view, write));
         }
         if let Some(fences) = fences {
             fences.note_write(view, origin, token);

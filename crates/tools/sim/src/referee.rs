@@ -74,6 +74,9 @@ impl Referee {
             p9_recovery::on_data_written(evidence, &request)?;
         }
         if request.is_write() {
+            if self.split.spans(&request) {
+                self.reports.writes_in_split.insert(tag);
+            }
             self.split.on_acknowledgement(evidence, &request)?;
             self.isolation.on_acknowledgement(world, &request)?;
             if world.rng.chance(DURABILITY_SAMPLE) {

@@ -168,7 +168,7 @@ impl Replica {
         if self.tail_in_doubt {
             durable.at_risk.with_tail_of(&durable.log)
         } else {
-            durable.at_risk.total
+            durable.at_risk.total()
         }
     }
 

@@ -120,7 +120,7 @@ impl DirtyLog {
                 self.bad_sectors.remove_volume(*volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
-            Applied::Refused(_) | Applied::Rescrub(_) => {}
+            Applied::Repeat(..) | Applied::Refused(_) | Applied::Rescrub(_) => {}
         }
     }
 

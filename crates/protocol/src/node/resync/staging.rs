@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::DirtyLog;
 use crate::mutants::{self, Mutant};
-use crate::node::durable_state::{AtRisk, DurableReplica};
+use crate::node::at_risk::AtRisk;
+use crate::node::durable_state::DurableReplica;
 use crate::node::lacking::Lacking;
 use crate::types::config::{LogPoint, Seal, Timeline};
 use crate::types::extent::Piece;
@@ -199,7 +200,7 @@ impl DurableReplica {
         ReplicaSnapshot {
             timeline: self.timeline,
             log: self.log.clone(),
-            at_risk: self.at_risk,
+            at_risk: self.at_risk.clone(),
             dirty_logs: dirty_logs.collect(),
         }
     }
@@ -208,7 +209,7 @@ impl DurableReplica {
 impl Validate for ReplicaSnapshot {
     fn validate(&self) -> Validity {
         let ReplicaSnapshot { timeline: _, log, at_risk, dirty_logs } = self;
-        log.validate().and(at_risk.total.validate()).and(per_copy(&Vec::from_iter(dirty_logs)))?;
+        log.validate().and(at_risk.validate()).and(per_copy(&Vec::from_iter(dirty_logs)))?;
         dirty_logs.values().try_for_each(|dirty_log| dirty_log.validate())
     }
 }

@@ -1,8 +1,9 @@
 //! P2: only what a lone survivor acknowledged can be lost, and that is reported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ImageAge, PromotedImage};
@@ -21,7 +22,11 @@ const STALENESS: Duration = ms(5000);
 const PART_MIN: u64 = 32 << 10;
 
 #[derive(Default)]
-pub(crate) struct Reports(BTreeMap<(WitnessId, GroupId), Report>);
+pub(crate) struct Reports {
+    latest: BTreeMap<(WitnessId, GroupId), Report>,
+    /// The acknowledged writes during whose whole life nothing passed between the sites.
+    pub(crate) writes_in_split: BTreeSet<Tag>,
+}
 
 /// The shards whose members lie in one site, each with the time since when they have.
 type Spell = BTreeMap<ShardIndex, Time>;
@@ -37,7 +42,7 @@ struct Report {
 impl Reports {
     /// The witness died or paused.
     pub(crate) fn forget(&mut self, witness: WitnessId) {
-        self.0.retain(|(id, _), _| *id != witness);
+        self.latest.retain(|(id, _), _| *id != witness);
     }
 
     pub(crate) fn on_status(
@@ -50,7 +55,7 @@ impl Reports {
         let (group, at_risk) = (status.group, status.at_risk);
         let membership = evidence.membership(group);
         let spell = exposed_since(membership).filter(|_| status.config == *membership.newest());
-        let last = self.0.remove(&(witness, group));
+        let last = self.latest.remove(&(witness, group));
         let Some(spell) = spell else { return Ok(()) };
         // The figures start again only when some shard's exposure ends.
         let continues = |old: &Spell| old.iter().all(|(shard, at)| spell.get(shard) == Some(at));
@@ -77,14 +82,15 @@ impl Reports {
         let informed_since =
             informed.then(|| last.and_then(|last| last.informed_since).unwrap_or(now));
         if informed_since.is_some_and(|since| since + STALENESS < now) {
-            let least = surely_exposed(evidence, group, &spell, now - STALENESS);
+            let least =
+                surely_exposed(evidence, group, &spell, &self.writes_in_split, now - STALENESS);
             require!(
                 at_risk.writes >= least.writes && at_risk.bytes >= least.bytes,
                 "P2 exposure is hidden",
                 "{witness:?} {group:?} reports {at_risk:?} of at least {least:?}"
             );
         }
-        self.0.insert((witness, group), Report { spell, at_risk, informed_since });
+        self.latest.insert((witness, group), Report { spell, at_risk, informed_since });
         Ok(())
     }
 }
@@ -208,10 +214,22 @@ fn possibly_exposed(evidence: &Evidence, group: GroupId, spell: &Spell) -> Expos
     })
 }
 
-fn surely_exposed(evidence: &Evidence, group: GroupId, spell: &Spell, until: Time) -> Exposure {
+/// A write that was issued before the survivor was chosen counts too, if the link was already cut.
+fn surely_exposed(
+    evidence: &Evidence,
+    group: GroupId,
+    spell: &Spell,
+    writes_in_split: &BTreeSet<Tag>,
+    until: Time,
+) -> Exposure {
+    let timeline_began = evidence.membership(group).timeline_began();
     let writes = evidence.history.writes(group).filter(|write| {
+        let met_the_cut = writes_in_split.contains(&write.tag) && write.issued > timeline_began;
+        let is_exposed = |since: &Time| {
+            write.issued > *since || (met_the_cut && !write.acknowledged_before(*since))
+        };
         write.verb == Verb::Write
-            && spell.get(&write.address.shard).is_some_and(|since| write.issued > *since)
+            && spell.get(&write.address.shard).is_some_and(is_exposed)
             && write.acknowledged_before(until)
     });
     writes.fold(Exposure::default(), |sum, write| Exposure {

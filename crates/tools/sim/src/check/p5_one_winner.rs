@@ -39,6 +39,11 @@ impl Split {
         }
     }
 
+    /// Whether nothing has passed between the sites since `write` was issued.
+    pub(crate) fn spans(&self, write: &Request) -> bool {
+        self.since.is_some_and(|since| since <= write.issued)
+    }
+
     /// A gateway reaches only its own site's nodes, so it is they that took the write. Only a
     /// promotion may move the group to the other site.
     pub(crate) fn on_acknowledgement(&mut self, evidence: &Evidence, write: &Request) -> Verdict {

@@ -1,0 +1,86 @@
+//! The count of the writes that would be lost with the one site that holds them.
+//!
+//! A write that is numbered after the split counts when it is applied. A write from before the split
+//! that had not committed here is **in doubt**: the other site may have it, and may even have
+//! acknowledged it. If not, its gateway sends it again and this site acknowledges it alone, so it
+//! counts when that repeat is applied.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::mutants::{self, Mutant};
+use crate::types::ids::{GatewayId, Incarnation};
+use crate::types::log::{Applied, Log, Origin, RequestId, View, Write};
+use crate::types::status::Exposure;
+use crate::wire::validate::{Validate, Validity};
+
+/// The writes that only this site is known to hold.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct AtRisk {
+    /// While the shard's members lie in one site: the last view in which they did not.
+    after: Option<View>,
+    /// There are no more of these than the log's tail had entries at the split.
+    in_doubt: BTreeSet<(GatewayId, Incarnation, RequestId)>,
+    counted: Exposure,
+}
+
+impl AtRisk {
+    pub(super) fn after(after: Option<View>) -> AtRisk {
+        AtRisk { after, ..AtRisk::default() }
+    }
+
+    pub(super) fn is_exposed(&self) -> bool {
+        self.after.is_some()
+    }
+
+    pub(super) fn note_applied(&mut self, applied: &Applied) {
+        let Some(safe) = self.after else { return };
+        let name = |Origin { gateway, incarnation, id, .. }| (gateway, incarnation, id);
+        match applied {
+            Applied::Write(view, write) if *view > safe => self.count(write),
+            Applied::Write(_, write) if !mutants::active(Mutant::ForgetWritesInDoubt) => {
+                self.in_doubt.insert(name(write.origin));
+            }
+            Applied::Repeat(view, write)
+                if *view > safe && self.in_doubt.remove(&name(write.origin)) =>
+            {
+                self.count(write)
+            }
+            _ => {}
+        }
+    }
+
+    fn count(&mut self, write: &Write) {
+        self.counted.writes += u64::from(write.first);
+        self.counted.bytes += write.piece.extent().len;
+    }
+
+    /// A host's write is counted by its first part, which may have committed before the split. If
+    /// only later parts are at risk, there is still one write to report.
+    pub(super) fn total(&self) -> Exposure {
+        let Exposure { writes, bytes } = self.counted;
+        Exposure { writes: writes.max(u64::from(bytes > 0)), bytes }
+    }
+
+    /// What the total will be once the tail of `log` has been applied.
+    pub(super) fn with_tail_of(&self, log: &Log) -> Exposure {
+        if !self.is_exposed() || log.unapplied().next().is_none() {
+            return self.total();
+        }
+        let (mut at_risk, mut log) = (self.clone(), log.clone());
+        while log.committed().index < log.end().index {
+            if let Some(applied) = log.apply_next() {
+                at_risk.note_applied(&applied);
+            }
+        }
+        at_risk.total()
+    }
+}
+
+impl Validate for AtRisk {
+    fn validate(&self) -> Validity {
+        let AtRisk { after: _, in_doubt: _, counted } = self;
+        counted.validate()
+    }
+}
