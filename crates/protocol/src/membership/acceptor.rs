@@ -64,6 +64,12 @@ impl Acceptor {
         }
     }
 
+    /// What remains of this acceptor once its copy's image and log have been dropped.
+    pub fn without_image(&self) -> Acceptor {
+        let (promised, active_config) = (self.promised, self.active_config.clone());
+        Acceptor { promised, active_config, ..Acceptor::blank(self.node) }
+    }
+
     /// The active configuration, if this copy is a member of it.
     pub fn membership(&self) -> Option<&Config> {
         self.active_config.as_ref().filter(|_| self.image == Image::Current)

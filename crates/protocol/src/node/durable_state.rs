@@ -111,6 +111,10 @@ pub struct DurableState {
     replicas: Map<GroupId, Arc<DurableReplica>>,
     /// The deleted groups, kept so that an old catalog cannot bring one back.
     deleted: BTreeSet<GroupId>,
+    /// What each dropped copy had promised and learnt. A later copy of the same group starts from
+    /// it, because this node may be the only one that can tell a witness with an old disk that a
+    /// configuration has been replaced.
+    dropped: BTreeMap<GroupId, Acceptor>,
     pub(super) resync_limit: ResyncLimit,
 }
 
@@ -137,16 +141,23 @@ impl DurableState {
                             .any(|placement| placement.node == *node)
                     });
                 }
-                None => self.replicas.extend(
-                    DurableReplica::new(*node, layout).map(|c| (layout.group, Arc::new(c))),
-                ),
+                None => {
+                    let Some(mut durable) = DurableReplica::new(*node, layout) else { return };
+                    if let Some(acceptor) = self.dropped.remove(&layout.group) {
+                        durable.acceptor = acceptor;
+                    }
+                    self.replicas.insert(layout.group, Arc::new(durable));
+                }
             },
             Record::DeleteGroup(group) | Record::DropReplica(group) => {
+                let removed = self.replicas.swap_remove(group);
                 if matches!(record, Record::DeleteGroup(_)) {
                     self.deleted.insert(*group);
+                    self.dropped.remove(group);
+                } else if let Some(durable) = &removed {
+                    self.dropped.insert(*group, durable.acceptor.without_image());
                 }
-                let volumes =
-                    self.replicas.swap_remove(group).map(|durable| durable.log.volumes().clone());
+                let volumes = removed.map(|durable| durable.log.volumes().clone());
                 changes.push(Change::DiscardStaged { group: *group });
                 let image = |volume| ImageId { group: *group, volume };
                 let volumes = volumes.unwrap_or_default().into_keys().map(image);

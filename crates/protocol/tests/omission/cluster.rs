@@ -1,4 +1,6 @@
-//! Real nodes and two real witnesses, with control over each connection and each disk.
+//! Real nodes and witnesses, with control over each connection and each disk.
+
+#![allow(dead_code, reason = "each test that includes this module uses a part of it")]
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -8,12 +10,12 @@ use twinsite_protocol::node::{
     DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, Step,
 };
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::types::layout::{Layout, Placement};
-use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message, Opening};
-use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{GroupRecord, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::common::{layout, poll};
@@ -29,13 +31,16 @@ pub(crate) const STANDBY: Peer = Peer::Witness(WitnessId(1));
 /// A node's disk is its whole journal.
 pub(crate) type Disk = Vec<Record>;
 
+pub(crate) type WitnessDisk = BTreeMap<GroupId, GroupRecord>;
+
 /// A sender and a receiver.
 type Path = (Peer, Peer);
 
 pub(crate) struct Cluster {
     now: Instant,
     nodes: Vec<(Node, Disk)>,
-    witnesses: Vec<Witness>,
+    witnesses: Vec<(Witness, WitnessDisk)>,
+    stopped: BTreeSet<Peer>,
     /// What is on its way over each open connection.
     in_flight: BTreeMap<Path, VecDeque<Message>>,
     cut: BTreeSet<Path>,
@@ -52,19 +57,26 @@ impl Cluster {
             node: NodeId(node),
         };
         let placements = (0..4 * shards).map(placement).collect();
-        let (layout, now) = (Box::new(Layout { placements, ..layout() }), Instant(0));
-        let found = |id| start(id, vec![Record::Layout(id, layout.clone())], now);
-        let witness = |id| Witness::new(WitnessId(id), id.into(), Vec::new(), now);
-        let mut cluster = Cluster {
+        let mut cluster = Cluster::new(&Layout { placements, ..layout() }, 2);
+        cluster.run_until("the group serves", |it| it.serving_nodes() == NODES);
+        cluster
+    }
+
+    /// Starts so many witnesses, and a node for each placement. The nodes are numbered from 0.
+    pub(crate) fn new(layout: &Layout, witnesses: u8) -> Cluster {
+        let now = Instant(0);
+        let found = |id| start(id, vec![Record::Layout(id, layout.clone().into())], witnesses, now);
+        let witness =
+            |id| (Witness::new(WitnessId(id), id.into(), Vec::new(), now), WitnessDisk::new());
+        Cluster {
             now,
-            nodes: (0..4 * shards).map(NodeId).map(found).collect(),
-            witnesses: (0..2).map(witness).collect(),
+            nodes: (0..layout.placements.len() as u32).map(NodeId).map(found).collect(),
+            witnesses: (0..witnesses).map(witness).collect(),
+            stopped: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             cut: BTreeSet::new(),
             held: BTreeSet::new(),
-        };
-        cluster.run_until("the group serves", |it| it.serving_nodes() == NODES);
-        cluster
+        }
     }
 
     /// Neither end is told. Each finds out when its heartbeats go unanswered.
@@ -91,9 +103,42 @@ impl Cluster {
         self.nodes[index(node)].1.clone()
     }
 
+    pub(crate) fn witness_disk(&self, witness: Peer) -> WitnessDisk {
+        self.witnesses[index(witness)].1.clone()
+    }
+
+    /// The process loses power, and its peers are not told.
+    pub(crate) fn stop(&mut self, process: Peer) {
+        self.in_flight.retain(|(from, to), _| *from != process && *to != process);
+        self.stopped.insert(process);
+    }
+
     pub(crate) fn restart(&mut self, node: Peer, disk: Disk) {
-        self.in_flight.retain(|(from, to), _| *from != node && *to != node);
-        self.nodes[index(node)] = start(NodeId(index(node) as u32), disk, self.now);
+        self.stop(node);
+        self.stopped.remove(&node);
+        let (id, witnesses) = (NodeId(index(node) as u32), self.witnesses.len() as u8);
+        self.nodes[index(node)] = start(id, disk, witnesses, self.now);
+    }
+
+    pub(crate) fn restart_witness(&mut self, witness: Peer, disk: WitnessDisk) {
+        self.stop(witness);
+        self.stopped.remove(&witness);
+        let (id, records) = (WitnessId(index(witness) as u8), disk.clone().into_iter().collect());
+        self.witnesses[index(witness)] = (Witness::new(id, self.now.0, records, self.now), disk);
+    }
+
+    pub(crate) fn tell_node(&mut self, node: Peer, input: NodeInput) {
+        self.nodes[index(node)].0.handle(self.now, Event::Local(input));
+    }
+
+    pub(crate) fn tell_witness(&mut self, witness: Peer, input: WitnessInput) {
+        self.witnesses[index(witness)].0.handle(self.now, Event::Local(input));
+    }
+
+    /// The status of the node's copy, if it runs and has one.
+    pub(crate) fn status(&self, node: Peer) -> Option<ReplicaStatus> {
+        let (node, _) = self.nodes.get(index(node)).filter(|_| !self.stopped.contains(&node))?;
+        node.status(self.now).pop()
     }
 
     pub(crate) fn has_pledged(&self, node: Peer, matches: impl Fn(&AcceptorStep) -> bool) -> bool {
@@ -119,13 +164,14 @@ impl Cluster {
 
     /// Those of the first shard.
     pub(crate) fn serving_nodes(&self) -> Vec<Peer> {
-        let state = |node: &Peer| self.nodes[index(*node)].0.status(self.now).remove(0).state;
-        NODES.into_iter().filter(|node| state(node) == ReplicaState::Serving).collect()
+        let serves = |node| self.status(node).is_some_and(|it| it.state == ReplicaState::Serving);
+        NODES.into_iter().filter(|node| serves(*node)).collect()
     }
 
     /// The newest configuration that a witness has put in force.
     pub(crate) fn newest_config(&self) -> Config {
-        let configs = self.witnesses.iter().flat_map(Witness::status).map(|status| status.config);
+        let configs =
+            self.witnesses.iter().flat_map(|(it, _)| it.status()).map(|status| status.config);
         configs.max_by_key(|config| config.id).expect("a witness knows of the group")
     }
 
@@ -156,8 +202,17 @@ impl Cluster {
                 self.deliver(path, Some(message));
             }
         }
-        self.all_nodes().into_iter().for_each(|node| self.poll_node(node));
-        [WITNESS, STANDBY].into_iter().for_each(|witness| self.poll_witness(witness));
+        self.running_nodes().into_iter().for_each(|node| self.poll_node(node));
+        self.running_witnesses().into_iter().for_each(|witness| self.poll_witness(witness));
+    }
+
+    fn running_nodes(&self) -> Vec<Peer> {
+        self.all_nodes().into_iter().filter(|it| !self.stopped.contains(it)).collect()
+    }
+
+    fn running_witnesses(&self) -> Vec<Peer> {
+        let all = (0..self.witnesses.len() as u8).map(WitnessId).map(Peer::Witness);
+        all.filter(|it| !self.stopped.contains(it)).collect()
     }
 
     pub(crate) fn all_nodes(&self) -> Vec<Peer> {
@@ -165,8 +220,8 @@ impl Cluster {
     }
 
     fn connect(&mut self) {
-        let nodes = self.all_nodes();
-        for path in paths(&nodes, &nodes).chain(paths(&nodes, &[WITNESS, STANDBY])) {
+        let (nodes, witnesses) = (self.running_nodes(), self.running_witnesses());
+        for path in paths(&nodes, &nodes).chain(paths(&nodes, &witnesses)) {
             if !self.cut.contains(&path) && !self.in_flight.contains_key(&path) {
                 self.in_flight.insert(path, VecDeque::new());
                 self.deliver(path, None);
@@ -181,7 +236,7 @@ impl Cluster {
         }
         match to {
             Peer::Node(_) => self.nodes[index(to)].0.handle(self.now, event(from, message)),
-            _ => self.witnesses[index(to)].handle(self.now, event(from, message)),
+            _ => self.witnesses[index(to)].0.handle(self.now, event(from, message)),
         }
     }
 
@@ -196,9 +251,12 @@ impl Cluster {
     }
 
     fn poll_witness(&mut self, id: Peer) {
-        for effect in poll(&mut self.witnesses[index(id)], self.now) {
-            if let Some(WitnessOutput::Save(save, ..)) = self.carry_out(id, effect) {
-                self.witnesses[index(id)].handle(self.now, Event::Local(WitnessInput::Saved(save)));
+        for effect in poll(&mut self.witnesses[index(id)].0, self.now) {
+            if let Some(WitnessOutput::Save(save, group, record)) = self.carry_out(id, effect) {
+                let disk = &mut self.witnesses[index(id)].1;
+                disk.remove(&group);
+                disk.extend(record.map(|record| (group, record)));
+                self.tell_witness(id, WitnessInput::Saved(save));
             }
         }
     }
@@ -217,10 +275,10 @@ impl Cluster {
     }
 }
 
-fn start(id: NodeId, disk: Disk, now: Instant) -> (Node, Disk) {
+fn start(id: NodeId, disk: Disk, witnesses: u8, now: Instant) -> (Node, Disk) {
     let mut durable_state = DurableState::default();
     disk.iter().for_each(|record| durable_state.apply(record, &mut Vec::new()));
-    let (witnesses, seed) = (vec![WitnessId(0), WitnessId(1)], now.0 + u64::from(id.0));
+    let (witnesses, seed) = ((0..witnesses).map(WitnessId).collect(), now.0 + u64::from(id.0));
     (Node::new(NodeOptions { id, witnesses, seed }, durable_state, Lsn(0), now), disk)
 }
 

@@ -1,0 +1,7 @@
+//! Exact histories of membership and trust, on real nodes and witnesses.
+
+#[path = "../omission/cluster.rs"]
+mod cluster;
+#[path = "../common/mod.rs"]
+mod common;
+mod dropped_replica;
