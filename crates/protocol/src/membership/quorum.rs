@@ -75,6 +75,8 @@ impl Config {
     /// Whether the reports show that `kept` hold every acknowledged write. Each shard needs a trusted
     /// member that was not omitted. If it may have been, it needs a second member to stay with it, and
     /// the word of a trusted member or of two others, since only one of those can have an old disk.
+    /// A damaged log may have lost its record of an omission, so it counts as one of the two only if
+    /// no member is left to hear.
     pub(super) fn is_current_in<'a>(
         &self,
         kept: &[Placement],
@@ -86,13 +88,14 @@ impl Config {
             let trusted: SmallVec<_, 4> =
                 reports.filter(|it| it.fitness == Fitness::Trusted).collect();
             let is_cleared_by_two = |node| {
-                let others =
-                    self.members_of(member.shard).filter(|placement| placement.node != node);
-                let reports = others.filter_map(|placement| report(placement.node));
-                let clearing: SmallVec<_, 4> = reports
-                    .filter(|it| !it.is_out() && !it.omissions.omitted.contains(&node))
-                    .collect();
-                clearing.len() >= 2 && clearing.iter().any(|it| !it.damaged)
+                let others = self.members_of(member.shard).filter(|it| it.node != node);
+                let reports: SmallVec<_, 4> = others.map(|it| report(it.node)).collect();
+                let heard = reports.iter().flatten();
+                let clearing =
+                    heard.filter(|it| !it.is_out() && !it.omissions.omitted.contains(&node));
+                let undamaged = clearing.clone().filter(|it| !it.damaged).count();
+                let is_all_heard = reports.iter().all(Option::is_some);
+                undamaged >= 2 || (undamaged == 1 && clearing.count() >= 2 && is_all_heard)
             };
             trusted.len() >= 2
                 || trusted.iter().any(|report| {

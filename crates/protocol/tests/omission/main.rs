@@ -8,7 +8,9 @@ mod common;
 
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::mutants::Mutant;
+use twinsite_protocol::node::{Record, Step};
 use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::log::Entry;
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 
@@ -129,9 +131,6 @@ fn a_change_keeps_two_members_of_each_shard() {
 /// Whole tails can fill a narrow link faster than it drains, and no view then ever opens.
 #[test]
 fn an_opening_carries_no_entry_that_its_recipient_has() {
-    use twinsite_protocol::node::{Record, Step};
-    use twinsite_protocol::types::log::Entry;
-
     let mut cluster = Cluster::serving(1);
     cluster.run_for(1000);
     // The members log a new quorum when they lose the witnesses, and A0 cannot learn of its commit.
@@ -151,4 +150,76 @@ fn an_opening_carries_no_entry_that_its_recipient_has() {
         assert!(opening.suffix.base.index > opening.committed.index, "{opening:?}");
     }
     cluster.run_until("the group serves", |it| it.serving_nodes() == NODES);
+}
+
+/// The log of a1 is cut back to a time when the members had no witness. Its quorum then differs from
+/// the others', so no view can make the logs equal.
+#[test]
+fn a_damaged_log_does_not_make_a_sound_member_doubt_that_it_is_current() {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[WITNESS, STANDBY]);
+    cluster.run_for(2000);
+    let cut_back = cluster.disk(A1);
+    cluster.heal(&NODES, &[WITNESS]);
+    cluster.run_for(3000);
+
+    let damaged = |disk: Vec<Record>| [disk, vec![Record::Damaged]].concat();
+    cluster.restart(A0, cluster.disk(A0));
+    cluster.restart(A1, damaged(cut_back));
+    cluster.restart(B0, damaged(cluster.disk(B0)));
+    let mut emptied = cluster.disk(B1);
+    emptied.truncate(1);
+    let Record::Layout(_, layout) = &mut emptied[0] else { panic!("a disk starts with a layout") };
+    layout.founded = true;
+    cluster.restart(B1, emptied);
+    cluster.run_until("the sound member serves", |it| it.serving_nodes().contains(&A0));
+}
+
+/// Three members cannot omit one. But a fourth may be admitted before they have logged another quorum,
+/// and three may then omit a member that has entered views which the others never saw.
+#[test]
+fn view_numbers_are_promised_until_the_log_needs_every_member_again() {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[WITNESS, STANDBY]);
+    cluster.run_for(2000);
+    let three = [A0, A1, B0];
+    cluster.cut(&[B1], &three);
+    cluster.run_for(2000);
+    cluster.heal(&three, &[WITNESS]);
+    cluster.run_until("b1 is removed", |it| it.newest_config().members.len() == 3);
+    cluster.run_until("a view is opened", |it| !it.openings().is_empty());
+    // That view commits nothing, so the next opens with the same quorum in the log.
+    cluster.restart(A1, cluster.disk(A1));
+    cluster.run_until("the three serve", |it| it.serving_nodes() == three);
+
+    for node in three {
+        let mut promised = None;
+        for record in cluster.disk(node) {
+            match record {
+                Record::Step(_, Step::PromiseView(number)) => promised = Some(number),
+                Record::Step(_, Step::Enter(view, _)) if promised.is_some() => {
+                    assert_eq!(Some(view.number), promised, "{node:?}");
+                }
+                _ => {}
+            }
+        }
+        assert!(promised.is_some());
+    }
+}
+
+/// Three members open a view without b1, and add nothing to the log. Two of them then fail.
+/// If the third went on naming b1, the witness would have too few members to choose from.
+#[test]
+fn a_member_that_missed_no_entry_is_not_kept_out() {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[WITNESS, STANDBY]);
+    cluster.run_for(2000);
+    cluster.cut(&[B1], &NODES);
+    cluster.run_until("three serve", |it| it.serving_nodes() == [A0, A1, B0]);
+    cluster.stop(A1);
+    cluster.stop(B0);
+    cluster.run_for(2000);
+    cluster.heal(&[B1], &NODES);
+    cluster.heal(&NODES, &[WITNESS]);
+    cluster.run_until("the other two serve", |it| it.serving_nodes() == [A0, B1]);
 }

@@ -188,10 +188,14 @@ impl Replica {
     }
 
     /// Promises a number for the next view: a new one, and as high as any other participant's.
+    ///
+    /// The log alone says whether that is needed. A configuration that cannot omit anybody may grow
+    /// into one that can, with no view completed in between. The member that is then omitted must
+    /// not have entered a view whose number the others go on to use.
     pub(super) fn promise_view(&mut self, cx: &mut Cx) {
         let is_needed = self.view.is_none()
             && self.proposer_client.is_confirmed()
-            && cx.durable.quorum() != QuorumState::All
+            && cx.durable.log.quorums().any(|quorum| quorum == Quorum::AllButOne)
             && !mutants::active(Mutant::ReuseViewNumber);
         let Some(config) = cx.membership().filter(|_| is_needed) else { return };
         let offers = self.participants(config).filter(|peer| peer.fresh_view_nonce().is_some());
@@ -214,13 +218,16 @@ impl Replica {
     }
 
     /// Takes the members that have caught up off the list of the omitted. A member has caught up
-    /// once it has entered our last view, or a later one.
+    /// once it has entered our last view, or a later one. Between views it is also enough that its
+    /// log ends with our last entry, for the view that omitted it may have committed nothing.
     pub(super) fn forget_omissions(&mut self, cx: &mut Cx) {
         let Some(config) = cx.membership() else { return };
         let is_behind =
             |node: &NodeId| match self.peers.get(*node).and_then(|it| it.member_state(config)) {
-                Some(MemberState::Member { log_end, .. }) => {
-                    log_end.view < cx.durable.log.end().view
+                Some(MemberState::Member { log_end, last_entry, .. }) => {
+                    let lacks_nothing =
+                        self.view.is_none() && last_entry == cx.durable.log.last_entry();
+                    log_end.view < cx.durable.log.end().view && !lacks_nothing
                 }
                 _ => true,
             };

@@ -112,14 +112,15 @@ impl Replica {
                     if credit == Credit::Trusted && quorum == QuorumState::All {
                         return Evidence::Vouched;
                     }
-                    may_omit |= quorum != QuorumState::All;
                     trusted += usize::from(credit == Credit::Trusted);
                     let meets_watermark =
                         credit == Credit::Unvouched && Some(log_end.index) >= watermark;
-                    whole.extend(
-                        (credit == Credit::Trusted || meets_watermark)
-                            .then_some(peer.placement.site),
-                    );
+                    // A log that has lost its end shows only what the quorum was at some earlier
+                    // time. Ours is at least as new, so it shows any change up to that time too.
+                    if credit == Credit::Trusted || meets_watermark {
+                        may_omit |= quorum != QuorumState::All;
+                        whole.push(peer.placement.site);
+                    }
                 }
             }
         }
