@@ -5,3 +5,4 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod dropped_replica;
+mod standby;

@@ -147,10 +147,12 @@ impl Proposer {
     }
 
     /// Notes the term that a member has promised. If that is a higher term of another witness, this
-    /// one stops deciding, so that the remaining copies turn to the other too.
+    /// one stops deciding, so that the remaining copies turn to the other too. A member that has
+    /// reported the same promise here has turned from that witness, and will not report it again.
     pub fn learn_promise(&mut self, node: NodeId, promised: Option<Term>) {
         let (Some(ours), Some(theirs)) = (self.term, promised) else { return };
-        if theirs > ours && theirs.witness != ours.witness {
+        let has_turned_here = self.live(node).is_some_and(|it| it.promised == promised);
+        if theirs > ours && theirs.witness != ours.witness && !has_turned_here {
             self.lose(node);
             self.deposed = true;
         }
