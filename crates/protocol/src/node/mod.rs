@@ -28,7 +28,7 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-pub use self::resync::{DirtyLogStep, DirtyMap, Diverged, ReplicaSnapshot, StagingStep};
+pub use self::resync::{DirtyLogStep, DirtyMap, Diverged, MapPart, ReplicaSnapshot, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
 use crate::connections::{Change, Heard, Rejection};

@@ -80,7 +80,8 @@ pub enum Change {
     DropVolume {
         volume: ImageId,
     },
-    /// Writes to the staged layer. The pieces of one call together cover whole blocks.
+    /// Writes whole sectors to the staged layer. The rest of a block keeps what the layer has, or
+    /// else what the image has.
     Stage {
         volume: ImageId,
         pieces: Vec<Piece>,

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::extent::Extent;
+use crate::types::extent::{Extent, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
+use crate::wire::validate::{Validate, Validity, require};
 
 /// Runs of sectors in several volumes. No two runs overlap or adjoin.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +80,18 @@ impl ExtentSet {
 
     pub(crate) fn retain_volumes(&mut self, keeps: impl Fn(VolumeId) -> bool) {
         self.runs.retain(|(volume, _), _| keeps(*volume));
+    }
+}
+
+impl Validate for ExtentSet {
+    fn validate(&self) -> Validity {
+        let mut last = None;
+        for (&(volume, start), &end) in &self.runs {
+            let fits = start < end && between(start, end).fits(VOLUME_SIZE_MAX);
+            require(fits && last < Some((volume, start)), "a run of sectors is out of place")?;
+            last = Some((volume, end));
+        }
+        Ok(())
     }
 }
 

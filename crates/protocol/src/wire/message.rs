@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::connections::Heartbeat;
 use crate::gateway::{Failure, Outcome};
 use crate::membership::{Announcement, Report};
-use crate::node::ReplicaSnapshot;
+use crate::node::{MapPart, ReplicaSnapshot};
 use crate::types::config::{Config, ConfigId, Seal, Term, Timeline};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::FencePolicy;
@@ -380,6 +380,8 @@ pub enum ResyncMessage {
     AskRoom,
     /// The volumes whose deletion is committed in the source's log.
     Deleted(BTreeSet<VolumeId>),
+    /// Part of the dirty map of another absent copy.
+    MapPart(Box<MapPart>),
     /// The staged layer is complete, and this goes with it.
     Seal(Seal, Box<ReplicaSnapshot>),
     /// The joiner is a member that was omitted, and may take this sealed layer as its image at once.
@@ -399,5 +401,6 @@ pub enum ResyncMessage {
         id: ChunkId,
         room: u64,
     },
+    MapPartStored,
     Sealed(Seal),
 }

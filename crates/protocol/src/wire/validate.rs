@@ -230,7 +230,9 @@ impl Validate for ResyncMessage {
             ResyncMessage::Begun { reached: id, room: _, gives_up: _ }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
+            ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
             ResyncMessage::AskRoom
+            | ResyncMessage::MapPartStored
             | ResyncMessage::Readmit(_)
             | ResyncMessage::Room(_)
             | ResyncMessage::Unrelated

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId};
+use twinsite_protocol::types::log::Index;
 
 use super::discovery::LeaderDiscovery;
 use super::wire::EXPORT_CHUNK_PATH;
@@ -22,19 +23,22 @@ pub struct DivergedStatus {
     pub trouble: Option<String>,
 }
 
-/// Identifies the diverged extents of one volume from one promotion.
+/// Identifies the diverged extents of one volume from one image.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DivergedSetId {
     pub group: GroupId,
     pub timeline: Timeline,
+    /// The log index of the image, if the extents are kept because the members could not read theirs.
+    pub salvaged_at: Option<Index>,
     pub volume: VolumeId,
 }
 
 impl DivergedSetId {
-    /// The name of the set's timeline, as used in file paths.
+    /// The name of the set's timeline and image, as used in file paths.
     pub fn timeline_name(&self) -> Name {
         let Timeline { promotions, term: Term { counter, witness, nonce } } = self.timeline;
-        format!("timeline-{promotions}-{counter}-{}-{nonce:08x}", witness.0)
+        let image = self.salvaged_at.map(|index| format!("-at-{:x}", index.0)).unwrap_or_default();
+        format!("timeline-{promotions}-{counter}-{}-{nonce:08x}{image}", witness.0)
             .parse()
             .expect("that is a plain name")
     }

@@ -72,7 +72,8 @@ impl NewSnapshot {
             losses.extend(context.take_loss(volume));
         }
         for (volume, staged) in stacks.all_staged() {
-            context.flush(frozen, &[staged], Level::Upper, &mut layers)?;
+            let stack = [stacks.image(volume), &[staged]].concat();
+            context.flush(frozen, &stack, Level::Upper, &mut layers)?;
             losses.extend(context.take_loss(volume));
         }
 

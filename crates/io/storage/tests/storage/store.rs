@@ -359,3 +359,14 @@ proptest! {
         prop_assert!(places.collect::<BTreeSet<_>>().len() <= 1);
     }
 }
+
+#[test]
+fn a_block_that_is_staged_in_part_keeps_the_rest_of_the_image() {
+    let ops = [write(0..8, Sector::Data(1)), stage(2..3, Sector::Data(2)), Op::Admit { group: 0 }];
+    let mut rig = Rig::new(GEOMETRY);
+    for op in ops {
+        rig.run([op]);
+        rig.checkpoint();
+    }
+    assert_eq!(rig.image(), Model::of(&rig.ops).image);
+}

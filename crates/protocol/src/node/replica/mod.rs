@@ -415,6 +415,7 @@ impl Replica {
                 | ResyncMessage::Deleted(_)
                 | ResyncMessage::Survey { .. }
                 | ResyncMessage::Chunk { .. }
+                | ResyncMessage::MapPart(_)
                 | ResyncMessage::Seal(..)) => {
                     self.joiner.handle_message(cx, from, attempt, message)
                 }

@@ -74,6 +74,34 @@ impl DirtyBlocks {
         self.data.remove(volume, extent);
     }
 
+    pub(super) fn touches(&self, volume: VolumeId, extent: Extent) -> bool {
+        [&self.zeros, &self.data].iter().any(|map| map.within(volume, extent).next().is_some())
+    }
+
+    /// The blocks that `earlier` lacks, or has as the other kind.
+    pub(super) fn without(&self, earlier: &DirtyBlocks) -> DirtyBlocks {
+        DirtyBlocks {
+            zeros: self.zeros.without(&earlier.zeros),
+            data: self.data.without(&earlier.data),
+        }
+    }
+
+    /// Adds the blocks of `later`, with the kinds that they have there.
+    pub(super) fn extend(&mut self, later: &DirtyBlocks) {
+        self.zeros.remove_all(&later.data);
+        self.data.remove_all(&later.zeros);
+        self.zeros.insert_all(&later.zeros);
+        self.data.insert_all(&later.data);
+    }
+
+    /// Takes out blocks of one kind that have about `len` bytes when encoded, or all of that kind.
+    pub(super) fn take_front(&mut self, len: usize) -> DirtyBlocks {
+        match self.zeros.bytes() {
+            0 => DirtyBlocks { data: self.data.take_front(len), ..DirtyBlocks::default() },
+            _ => DirtyBlocks { zeros: self.zeros.take_front(len), ..DirtyBlocks::default() },
+        }
+    }
+
     pub(super) fn remove_volume(&mut self, volume: VolumeId) {
         self.zeros.remove_volume(volume);
         self.data.remove_volume(volume);

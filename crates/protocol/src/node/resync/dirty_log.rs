@@ -4,6 +4,9 @@
 //! so it adds no I/O to a write. A block is dirty until it is read for a chunk, and then in flight
 //! until the joiner has stored that chunk. A write in the meantime makes the block dirty again, and
 //! so does the start of a new attempt.
+//!
+//! A write to part of a block makes the whole block dirty, but the joiner still has the rest. If the
+//! source loses that rest, it must not send it as lost, so the log also remembers such sectors.
 
 use std::collections::BTreeMap;
 
@@ -12,12 +15,16 @@ use serde::{Deserialize, Serialize};
 use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
 use crate::mutants::{self, Mutant};
-use crate::types::extent::{Extent, Piece};
+use crate::types::extent::{Content, Extent, Piece};
 use crate::types::ids::VolumeId;
 use crate::types::log::{Applied, Log};
 use crate::types::store::Digests;
+use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{Basis, ChunkId, ResumePoint, StagingId};
 use crate::wire::validate::{self, SPAN_MAX, Validate, Validity, require};
+
+/// The most runs of unwritten sectors that a dirty log remembers.
+const UNWRITTEN_RUNS_MAX: usize = 4096;
 
 /// A journalled change to a dirty log, other than those that follow from applied entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +61,9 @@ pub(in crate::node) struct DirtyLog {
     in_flight: BTreeMap<ChunkId, InFlight>,
     /// The bytes in flight, indexed by [`BlockKind`].
     in_flight_bytes: [u64; 2],
+    /// Sectors that the joiner is known to have, although a write to the rest of their block made
+    /// that block dirty.
+    unwritten: ExtentSet,
     pub(in crate::node) bad_sectors: BadSectors,
     /// Set if the dirty blocks come from a comparison. It holds the next block to compare in each
     /// unfinished volume.
@@ -108,6 +118,7 @@ impl DirtyLog {
     pub(in crate::node) fn note_applied(&mut self, applied: &Applied) {
         match applied {
             Applied::Write(_, write) => {
+                self.track_unwritten(write.volume, write.piece.extent());
                 self.dirty.note_written(write.volume, &write.piece);
                 self.bad_sectors.note_written(write.volume, write.piece.extent());
             }
@@ -118,10 +129,57 @@ impl DirtyLog {
             Applied::Deleted(volume) => {
                 self.dirty.remove_volume(*volume);
                 self.bad_sectors.remove_volume(*volume);
+                self.unwritten.retain_volumes(|it| it != *volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
             Applied::Repeat(..) | Applied::Refused(_) | Applied::Rescrub(_) => {}
         }
+    }
+
+    /// Accounts for a write whose blocks have yet to be marked as dirty.
+    fn track_unwritten(&mut self, volume: VolumeId, written: Extent) {
+        self.forget_unwritten(volume, written);
+        for rest in Extent::of_blocks(written.blocks()).without(written) {
+            if self.unwritten.run_count() < UNWRITTEN_RUNS_MAX
+                && self.next_to_compare().is_none()
+                && !self.dirty.touches(volume, rest)
+                && !self.is_in_flight(volume, rest)
+            {
+                self.unwritten.insert(volume, rest);
+            }
+        }
+    }
+
+    /// A full set forgets whole blocks, so that it does not grow by splitting a run.
+    fn forget_unwritten(&mut self, volume: VolumeId, extent: Extent) {
+        let is_full = self.unwritten.run_count() >= UNWRITTEN_RUNS_MAX;
+        self.unwritten
+            .remove(volume, if is_full { Extent::of_blocks(extent.blocks()) } else { extent });
+    }
+
+    fn is_in_flight(&self, volume: VolumeId, extent: Extent) -> bool {
+        self.in_flight.values().filter(|chunk| chunk.volume == volume).any(|chunk| {
+            let first = chunk.extents.partition_point(|it| it.end() <= extent.offset);
+            chunk.extents.get(first).is_some_and(|it| it.overlaps(extent))
+        })
+    }
+
+    /// Leaves out of a chunk the lost sectors that the joiner is known to have.
+    pub(super) fn without_needless_losses(
+        &self,
+        volume: VolumeId,
+        pieces: Vec<Piece>,
+    ) -> Vec<Piece> {
+        let mut needed = Vec::with_capacity(pieces.len());
+        for piece in pieces {
+            if !piece.is_lost() {
+                needed.push(piece);
+                continue;
+            }
+            let lost = |gap: Extent| Piece { offset: gap.offset, content: Content::Lost(gap.len) };
+            needed.extend(self.unwritten.gaps(volume, piece.extent()).into_iter().map(lost));
+        }
+        needed
     }
 
     /// Marks repaired sectors dirty, because the joiner may have been sent them as lost.
@@ -142,7 +200,10 @@ impl DirtyLog {
             }
             DirtyLogStep::Compared { volume, differing, next } => {
                 self.basis = None;
-                differing.iter().for_each(|(kind, run)| self.dirty.add(*kind, *volume, *run));
+                for (kind, run) in differing {
+                    self.forget_unwritten(*volume, *run);
+                    self.dirty.add(*kind, *volume, *run);
+                }
                 let uncompared = self.uncompared.get_or_insert_default();
                 if uncompared.remove(volume).is_some() && *next != Digests::END {
                     uncompared.insert(*volume, *next);
@@ -179,6 +240,7 @@ impl DirtyLog {
                     self.mark(chunk.kind, chunk.volume, &chunk.extents, log);
                 }
                 for (volume, extents) in std::mem::take(&mut self.bad_sectors).into_extents() {
+                    extents.iter().for_each(|extent| self.forget_unwritten(volume, *extent));
                     self.mark(BlockKind::Data, volume, &extents, log);
                 }
             }
@@ -207,12 +269,14 @@ impl Validate for DirtyLog {
             dirty,
             in_flight,
             in_flight_bytes,
+            unwritten,
             bad_sectors,
             uncompared,
             copied_bytes,
         } = self;
         basis.validate().and(staged.validate()).and(validate::counters([*copied_bytes]))?;
-        dirty.validate().and(bad_sectors.validate())?;
+        dirty.validate().and(unwritten.validate()).and(bad_sectors.validate())?;
+        validate::at_most(unwritten.run_count(), 2 * UNWRITTEN_RUNS_MAX)?;
         uncompared.iter().flatten().try_for_each(|(_, from)| validate::block_or_end(*from))?;
         let mut sums = [0; 2];
         for InFlight { kind, volume: _, extents, bytes } in in_flight.values() {

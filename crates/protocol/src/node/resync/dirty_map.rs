@@ -94,6 +94,60 @@ impl DirtyMap {
         self.blocks -= spans.map(|(_, bitmap)| bitmap.len()).sum::<u64>();
     }
 
+    /// The blocks of this map that are not in `other`.
+    pub(super) fn without(&self, other: &DirtyMap) -> DirtyMap {
+        let mut rest = DirtyMap::default();
+        for (key, ours) in &self.spans {
+            match other.spans.get(key) {
+                None => rest.put(*key, ours.clone()),
+                Some(theirs) if Arc::ptr_eq(ours, theirs) => {}
+                Some(theirs) => rest.put(*key, Arc::new(&**ours - &**theirs)),
+            }
+        }
+        rest
+    }
+
+    pub(super) fn insert_all(&mut self, other: &DirtyMap) {
+        for (key, theirs) in &other.spans {
+            let union =
+                self.take(*key).map(|ours| Arc::new(Arc::unwrap_or_clone(ours) | &**theirs));
+            self.put(*key, union.unwrap_or_else(|| theirs.clone()));
+        }
+    }
+
+    pub(super) fn remove_all(&mut self, other: &DirtyMap) {
+        for (key, theirs) in &other.spans {
+            if let Some(ours) = self.take(*key) {
+                self.put(*key, Arc::new(Arc::unwrap_or_clone(ours) - &**theirs));
+            }
+        }
+    }
+
+    /// Takes bitmaps from the front until they have at least `len` bytes when encoded.
+    pub(super) fn take_front(&mut self, mut len: usize) -> DirtyMap {
+        let mut front = DirtyMap::default();
+        while len > 0
+            && let Some((key, bitmap)) = self.spans.pop_first()
+        {
+            self.blocks -= bitmap.len();
+            len = len.saturating_sub(size_of::<Address>() + bitmap.serialized_size());
+            front.put(key, bitmap);
+        }
+        front
+    }
+
+    fn take(&mut self, key: (VolumeId, u64)) -> Option<Arc<RoaringBitmap>> {
+        self.spans.remove(&key).inspect(|bitmap| self.blocks -= bitmap.len())
+    }
+
+    /// Adds the bitmap of a span that has none.
+    fn put(&mut self, key: (VolumeId, u64), bitmap: Arc<RoaringBitmap>) {
+        if !bitmap.is_empty() {
+            self.blocks += bitmap.len();
+            self.spans.insert(key, bitmap);
+        }
+    }
+
     /// Up to `limit` blocks in up to `runs` extents, at or after `from` and all in one volume.
     pub(super) fn next(
         &self,

@@ -4,6 +4,9 @@
 //! the group lacks. Before it acknowledges a chunk, it reads the blocks that the chunk will replace
 //! and has the driver save them. Its image does not change until admission, so exporting a block
 //! again after an interruption is harmless.
+//!
+//! Any other joiner saves in the same way the data that is about to be replaced by lost sectors.
+//! Nothing shows that this data is current, but it may be the last copy that can be read.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -15,16 +18,20 @@ use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece};
 use crate::types::ids::{GroupId, GroupKey, VolumeId};
+use crate::types::log::Index;
 use crate::types::store::Query;
 use crate::wire::message::{Attempt, ChunkId};
 
-/// Blocks of a replica's image that are about to be replaced by those of a later timeline.
+/// Blocks of a replica's image that are about to be replaced, and that no member has.
 #[derive(Clone, Debug)]
 pub struct Diverged {
     pub group: GroupId,
     pub key: GroupKey,
     /// The timeline that the blocks belong to.
     pub timeline: Timeline,
+    /// Set if the blocks are kept because the members cannot read theirs, and not because of a
+    /// promotion. It is the log index of the image that they come from.
+    pub salvaged_at: Option<Index>,
     pub volume: VolumeId,
     pub pieces: Vec<Piece>,
 }
@@ -46,6 +53,8 @@ pub(super) struct DivergedExport {
     busy: bool,
     /// The old blocks of this chunk and all earlier ones have been saved.
     saved: ChunkId,
+    /// Whether it saves only data that the members have lost.
+    salvages: bool,
 }
 
 /// Whether this replica served in one site alone, or an image older than its own was promoted.
@@ -72,6 +81,11 @@ pub(super) fn has_lost_volumes(cx: &Cx) -> bool {
 }
 
 impl DivergedExport {
+    /// An empty export of the data that lost sectors replace.
+    pub(super) fn salvage() -> DivergedExport {
+        DivergedExport { salvages: true, ..DivergedExport::default() }
+    }
+
     /// Returns an empty export if this replica may hold writes that the current timeline lacks.
     pub(super) fn if_needed(cx: &Cx) -> Option<DivergedExport> {
         let acceptor = &cx.durable.acceptor;
@@ -125,8 +139,9 @@ impl DivergedExport {
     }
 
     pub(super) fn add(&mut self, id: ChunkId, volume: VolumeId, pieces: &[Piece]) {
-        let extents = pieces.iter().map(Piece::extent);
-        let start = pieces.first().map(|piece| piece.offset);
+        let replaced = pieces.iter().filter(|piece| piece.is_lost() || !self.salvages);
+        let extents = Vec::from_iter(replaced.map(Piece::extent));
+        let start = extents.first().map(|extent| extent.offset);
         let begun = usize::from(self.busy);
         let follows = |batch: &&mut Batch| {
             batch.volume == volume && batch.extents.last().map(|extent| extent.end()) <= start
@@ -136,7 +151,7 @@ impl DivergedExport {
                 batch.last = id;
                 batch.extents.extend(extents);
             }
-            None => self.batches.push_back(Batch { last: id, volume, extents: extents.collect() }),
+            None => self.batches.push_back(Batch { last: id, volume, extents }),
         }
     }
 
@@ -154,13 +169,18 @@ impl DivergedExport {
         }
     }
 
-    pub(super) fn handle_read(&mut self, cx: &mut Cx, attempt: Attempt, pieces: Vec<Piece>) {
+    pub(super) fn handle_read(&mut self, cx: &mut Cx, attempt: Attempt, mut pieces: Vec<Piece>) {
         let batch = self.batches.front_mut().expect("a read without a batch");
         batch.extents = unread_extents(&batch.extents, &pieces);
+        pieces.retain(|piece| piece.payload() > 0 || !self.salvages);
+        if pieces.is_empty() {
+            return self.handle_saved();
+        }
         let diverged = Diverged {
             group: cx.group,
             key: cx.durable.layout.key,
             timeline: cx.durable.timeline,
+            salvaged_at: self.salvages.then(|| cx.durable.log.committed().index),
             volume: batch.volume,
             pieces,
         };

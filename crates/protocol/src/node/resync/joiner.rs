@@ -1,6 +1,6 @@
 //! The joiner's side of a resync: it stages the chunks that the source sends.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::diverged_export::{DivergedExport, has_lost_volumes};
 use super::{StagingStep, digest_compare};
@@ -9,7 +9,7 @@ use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
-use crate::types::ids::{Lsn, NodeId};
+use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::log::Index;
 use crate::types::store::Answer;
 use crate::wire::message::{
@@ -23,7 +23,7 @@ struct CurrentAttempt {
     /// Answers to the source, each waiting for a record to be durable. The source's window bounds
     /// their number.
     answers: VecDeque<(Lsn, ResyncMessage)>,
-    diverged_export: Option<DivergedExport>,
+    diverged_export: DivergedExport,
 }
 
 /// The state of a replica as the target of a resync.
@@ -66,7 +66,7 @@ impl Joiner {
     fn diverged_export(&mut self, attempt: Attempt) -> Option<&mut DivergedExport> {
         match (&mut self.whole_export, &mut self.current) {
             (Some((ours, diverged_export)), _) if *ours == attempt => Some(diverged_export),
-            (_, Some(current)) if current.attempt == attempt => current.diverged_export.as_mut(),
+            (_, Some(current)) if current.attempt == attempt => Some(&mut current.diverged_export),
             _ => None,
         }
     }
@@ -81,14 +81,10 @@ impl Joiner {
         else {
             return;
         };
-        if let Some(diverged_export) = diverged_export {
-            diverged_export.advance(cx, *attempt);
-        }
-        let is_exported = |answer: &ResyncMessage| match (answer, &diverged_export) {
-            (ResyncMessage::Begun { .. }, Some(diverged_export)) => diverged_export.is_finished(),
-            (ResyncMessage::Staged { id, .. }, Some(diverged_export)) => {
-                diverged_export.has_saved(*id)
-            }
+        diverged_export.advance(cx, *attempt);
+        let is_exported = |answer: &ResyncMessage| match answer {
+            ResyncMessage::Begun { .. } => diverged_export.is_finished(),
+            ResyncMessage::Staged { id, .. } => diverged_export.has_saved(*id),
             _ => true,
         };
         while let Some((_, it)) =
@@ -118,10 +114,8 @@ impl Joiner {
                 self.postponed = Some((from, attempt, message));
             } else if known && cx.membership().is_none() {
                 self.whole_export = None;
-                self.current = CurrentAttempt::begin(cx, from, attempt, staging, staged, basis);
-                if let Some(diverged_export) = self.diverged_export(attempt) {
-                    diverged_export.add_volumes_other_than(cx, volumes);
-                }
+                self.current =
+                    CurrentAttempt::begin(cx, from, attempt, staging, staged, basis, volumes);
                 if self.current.is_none() {
                     send(cx, from, attempt, ResyncMessage::Unrelated);
                 }
@@ -153,13 +147,15 @@ impl Joiner {
                 return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
             }
             ResyncMessage::Chunk { id, volume, pieces, needs } => {
-                if let Some(diverged_export) = &mut current.diverged_export {
-                    diverged_export.add(id, volume, &pieces);
-                }
+                current.diverged_export.add(id, volume, &pieces);
                 cx.shared.space.staging.reserve(cx.now, from, needs);
                 let room = cx.shared.space.staging.available_to(cx.now, from);
                 let at = ResumePoint { attempt, chunk: id };
-                (StagingStep::Chunk { at, volume, pieces }, ResyncMessage::Staged { id, room })
+                let step = StagingStep::Chunk { source: from, at, volume, pieces };
+                (step, ResyncMessage::Staged { id, room })
+            }
+            ResyncMessage::MapPart(part) => {
+                (StagingStep::MapPart(part), ResyncMessage::MapPartStored)
             }
             ResyncMessage::Seal(seal, snapshot) => {
                 (StagingStep::Seal(seal, snapshot), ResyncMessage::Sealed(seal))
@@ -202,9 +198,10 @@ impl CurrentAttempt {
         id: StagingId,
         staged: Option<ResumePoint>,
         basis: Option<Basis>,
+        volumes: &BTreeSet<VolumeId>,
     ) -> Option<CurrentAttempt> {
-        let (durable, diverged_export) = (&*cx.durable, DivergedExport::if_needed(cx));
-        let resumable = durable.staging.as_ref().filter(|it| it.can_resume(id, staged));
+        let (durable, mut diverged_export) = (&*cx.durable, DivergedExport::if_needed(cx));
+        let resumable = durable.staging.as_ref().filter(|it| it.can_resume(source, id, staged));
         let start = |committed| (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0));
         let (step, reached) = match (resumable, basis) {
             (Some(staging), _) => (Step::Probe, staging.reached()),
@@ -224,6 +221,10 @@ impl CurrentAttempt {
         let room = cx.shared.space.staging.available_to(cx.now, source);
         let begun = ResyncMessage::Begun { reached, room, gives_up: diverged_export.is_some() };
         let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
+        if let Some(diverged_export) = &mut diverged_export {
+            diverged_export.add_volumes_other_than(cx, volumes);
+        }
+        let diverged_export = diverged_export.unwrap_or_else(DivergedExport::salvage);
         Some(CurrentAttempt { source, attempt, answers, diverged_export })
     }
 }

@@ -28,7 +28,9 @@
 //!   leaves a consistent image.
 //! - A seal is offered to the witness only while the shard has been frozen ever since it was made.
 //! - The source sends sectors that it cannot read as lost, and does not seal until it has asked the
-//!   other members for them ([`bad_sectors`]).
+//!   other members for them ([`bad_sectors`]). It leaves out those that the joiner is known to have
+//!   ([`DirtyLog`]), and the joiner saves whatever else a lost sector replaces.
+//! - A joiner inherits the dirty logs of the replicas that are still absent ([`map_transfer`]).
 //! - Acknowledged writes that only the joiner has are saved before they are replaced
 //!   ([`diverged_export`]).
 
@@ -41,6 +43,7 @@ mod dirty_map;
 mod diverged_export;
 mod joiner;
 mod lockstep;
+mod map_transfer;
 mod path;
 mod probe_rtt;
 mod quiesce_limiter;
@@ -58,6 +61,7 @@ pub use self::dirty_log::DirtyLogStep;
 pub use self::dirty_map::DirtyMap;
 pub use self::diverged_export::Diverged;
 pub(super) use self::joiner::Joiner;
+pub use self::map_transfer::MapPart;
 pub(super) use self::reservations::SpaceReservations;
 pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;

@@ -9,6 +9,7 @@ use super::blocks::BlockKind;
 use super::digest_compare::{self, DigestCompare};
 use super::dirty_map::Address;
 use super::lockstep::ShardLockstep;
+use super::map_transfer::MapTransfer;
 use super::path::QueuedChunk;
 use super::scheduler::Rank;
 use super::throttle::Urgency;
@@ -111,6 +112,7 @@ pub(super) struct Source {
     reading: VecDeque<PendingChunk>,
     sent: VecDeque<PendingChunk>,
     comparison: Option<DigestCompare>,
+    map_transfer: MapTransfer,
     pub(super) auto_converge: AutoConverge,
 }
 
@@ -137,6 +139,7 @@ impl Source {
             reading: VecDeque::new(),
             sent: VecDeque::new(),
             comparison: None,
+            map_transfer: MapTransfer::default(),
             auto_converge: AutoConverge::default(),
         };
         let staging = StagingId(cx.shared.rng.next_u64());
@@ -173,7 +176,10 @@ impl Source {
 
     /// Whether so little remains that the shard may be frozen and the layer sealed.
     pub(super) fn is_converged(&self) -> bool {
-        self.auto_converge.is_converged() && self.blocked_by.is_none() && !self.has_unconfirmed
+        self.auto_converge.is_converged()
+            && self.blocked_by.is_none()
+            && !self.has_unconfirmed
+            && self.map_transfer.is_idle()
     }
 
     pub(super) fn state(&self, now: Instant, dirty_log: &DirtyLog) -> ResyncState {
@@ -262,6 +268,8 @@ impl Source {
             self.end_pass(dirty_log.data_bytes());
         }
         self.auto_converge.update(remaining, freeze_bytes, comparing);
+        let is_complete = frozen && remaining == 0 && self.sent.is_empty();
+        self.transfer_maps(cx, is_complete);
         self.blocked_by = self.find_blocker(cx);
         self.update_lockstep(cx, frozen);
         if self.blocked_by.is_some()
@@ -284,12 +292,25 @@ impl Source {
             cx.shared.resync.path(self.joiner).prioritize(cx.group);
         }
 
-        if self.urgency == Urgency::Frozen && remaining == 0 && self.sent.is_empty() {
+        if self.urgency == Urgency::Frozen && is_complete {
             let seal = Seal(cx.shared.rng.next_u64());
             self.phase = Phase::Sealing(seal);
-            self.send(cx, ResyncMessage::Seal(seal, Box::new(cx.durable.snapshot(self.joiner))));
+            let snapshot = cx.durable.snapshot_after(self.joiner, &self.map_transfer);
+            self.send(cx, ResyncMessage::Seal(seal, Box::new(snapshot)));
         }
         self.rank(cx)
+    }
+
+    /// Sends the large dirty maps of other replicas once the attempt has converged, and again if they
+    /// have grown too much by the time that the layer `is_complete`.
+    fn transfer_maps(&mut self, cx: &mut Cx, is_complete: bool) {
+        let is_due = is_complete || !self.map_transfer.has_begun;
+        if is_due && self.auto_converge.is_converged() && self.map_transfer.is_idle() {
+            self.map_transfer.plan(cx.durable, self.joiner);
+        }
+        if let Some(part) = self.map_transfer.next_part() {
+            self.send(cx, ResyncMessage::MapPart(Box::new(part)));
+        }
     }
 
     /// Tells the joiner of deleted volumes at once, because it may need their space to make
@@ -459,6 +480,7 @@ impl Source {
             self.cursor = self.cursor.min((pending.kind, (volume, first.blocks().start)));
             self.record(cx, DirtyLogStep::Unsent { id, volume, extents });
         }
+        let pieces = self.dirty_log(cx).without_needless_losses(volume, pieces);
         let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
         if !lost.is_empty() {
             self.record(cx, DirtyLogStep::SentLost(volume, lost));
@@ -514,6 +536,7 @@ impl Source {
                     self.dirty_log(cx).data_bytes(),
                 );
             }
+            (Phase::Copying, ResyncMessage::MapPartStored) => self.map_transfer.handle_stored(),
             (Phase::Sealing(ours), ResyncMessage::Sealed(seal)) if seal == ours => {
                 self.phase = Phase::Sealed(seal);
             }

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::DirtyLog;
+use super::blocks::DirtyBlocks;
+use super::map_transfer::{MapTransfer, SEALED_MAP_MAX};
+use super::{DirtyLog, MapPart};
 use crate::mutants::{self, Mutant};
 use crate::node::at_risk::AtRisk;
 use crate::node::durable_state::DurableReplica;
@@ -28,7 +30,9 @@ pub enum StagingStep {
     /// Applies the log up to `committed`, and starts an empty layer.
     Begin { id: StagingId, committed: Index },
     /// Adds a chunk to the layer, which invalidates any seal.
-    Chunk { at: ResumePoint, volume: VolumeId, pieces: Vec<Piece> },
+    Chunk { source: NodeId, at: ResumePoint, volume: VolumeId, pieces: Vec<Piece> },
+    /// Stores part of the dirty map of another absent replica.
+    MapPart(Box<MapPart>),
     /// Marks the layer as complete, as of the source's snapshot.
     Seal(Seal, Box<ReplicaSnapshot>),
     /// Frees a volume that the members have deleted, in the old image as well as in the layer.
@@ -39,9 +43,6 @@ pub enum StagingStep {
 /// compare digests instead.
 const RESUME_POINTS_MAX: usize = 64;
 
-/// A dirty log that is larger than this many bytes when encoded is left out of a snapshot.
-const SNAPSHOT_MAP_MAX: usize = 4 << 20;
-
 /// The source's state, which becomes the joiner's if the sealed layer is admitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaSnapshot {
@@ -51,6 +52,8 @@ pub struct ReplicaSnapshot {
     /// The dirty logs of the replicas that are still absent, so that the joiner can become their
     /// source.
     dirty_logs: BTreeMap<NodeId, Box<DirtyLog>>,
+    /// The replicas whose dirty logs here leave out the blocks that were sent in [`MapPart`]s.
+    partial: Vec<NodeId>,
 }
 
 /// What a joiner knows of its staged layer. The blocks themselves are in the store.
@@ -59,20 +62,27 @@ pub(in crate::node) struct Staging {
     pub(super) id: StagingId,
     /// The last chunk of each recent attempt, the oldest attempt first.
     resume_points: VecDeque<ResumePoint>,
-    /// Whether any chunk contained lost sectors.
-    has_lost_sectors: bool,
+    /// The sources that have sent lost sectors.
+    lost_from: BTreeSet<NodeId>,
     /// What the copy will lack once the layer has been admitted.
     pub(in crate::node) lacking: Lacking,
     volumes: BTreeSet<VolumeId>,
+    /// The parts of other replicas' dirty maps that have arrived.
+    inherited: BTreeMap<NodeId, DirtyBlocks>,
     sealed: Option<Box<ReplicaSnapshot>>,
 }
 
 impl Staging {
-    /// Whether a source whose resume point is `staged` may continue with this layer. The layer must
-    /// hold every chunk up to that point. If it also holds later chunks, it must have no lost
-    /// sectors: another source may have sent them in place of data that this source counts as
-    /// copied.
-    pub(super) fn can_resume(&self, id: StagingId, staged: Option<ResumePoint>) -> bool {
+    /// Whether `source`, whose resume point is `staged`, may continue with this layer. The layer
+    /// must hold every chunk up to that point. If it also holds later chunks, it must have no lost
+    /// sectors from another source, which may have sent them in place of data that this source
+    /// counts as copied. What this source itself sent after that point, it sends again.
+    pub(super) fn can_resume(
+        &self,
+        source: NodeId,
+        id: StagingId,
+        staged: Option<ResumePoint>,
+    ) -> bool {
         let passed = staged.is_none_or(|staged| {
             self.resume_points
                 .iter()
@@ -80,7 +90,8 @@ impl Staging {
         });
         self.id == id
             && passed
-            && (self.resume_points.back() == staged.as_ref() || !self.has_lost_sectors)
+            && (self.resume_points.back() == staged.as_ref()
+                || self.lost_from.iter().all(|it| *it == source))
     }
 
     pub(super) fn reached(&self) -> ChunkId {
@@ -109,16 +120,17 @@ impl DurableReplica {
                 self.staging = Some(Staging {
                     id: *id,
                     resume_points,
-                    has_lost_sectors: false,
+                    lost_from: BTreeSet::new(),
+                    inherited: BTreeMap::new(),
                     lacking: self.lacking.clone(),
                     volumes,
                     sealed: None,
                 });
             }
-            (StagingStep::Chunk { at, volume, pieces }, Some(staging)) => {
+            (StagingStep::Chunk { source, at, volume, pieces }, Some(staging)) => {
                 staging.advance_to(*at);
                 staging.sealed = None;
-                staging.has_lost_sectors |= pieces.iter().any(Piece::is_lost);
+                staging.lost_from.extend(pieces.iter().any(Piece::is_lost).then_some(*source));
                 for piece in pieces {
                     match piece.is_lost() {
                         true => staging.lacking.note_unreadable(*volume, piece.extent()),
@@ -132,6 +144,15 @@ impl DurableReplica {
                         .extend(pieces.into_iter().map(|piece| Change::Write { volume, piece }));
                 }
                 changes.push(Change::Stage { volume, pieces });
+            }
+            (StagingStep::MapPart(part), Some(staging)) => {
+                staging.sealed = None;
+                if part.is_first {
+                    staging.inherited.remove(&part.absent);
+                    let placement = self.layout.placement_of(part.absent);
+                    staging.inherited.extend(placement.map(|it| (it.node, DirtyBlocks::default())));
+                }
+                staging.inherited.entry(part.absent).and_modify(|it| it.extend(&part.blocks));
             }
             (StagingStep::Seal(seal, snapshot), Some(staging)) => {
                 staging.sealed = Some(snapshot.clone());
@@ -168,12 +189,20 @@ impl DurableReplica {
 
     /// Makes the sealed layer part of the image, and replaces the log with the source's snapshot.
     pub(in crate::node) fn admit_staged(&mut self, changes: &mut Vec<Change>) {
-        let Some(Staging { mut volumes, lacking, sealed: Some(snapshot), .. }) =
+        let Some(Staging { mut volumes, lacking, mut inherited, sealed: Some(snapshot), .. }) =
             self.staging.take()
         else {
             unreachable!("a seal without a sealed layer");
         };
-        let ReplicaSnapshot { timeline, log, at_risk, dirty_logs } = *snapshot;
+        let ReplicaSnapshot { timeline, log, at_risk, mut dirty_logs, partial } = *snapshot;
+        for absent in partial {
+            let both = dirty_logs.remove(&absent).zip(inherited.remove(&absent));
+            let Some((mut dirty_log, mut blocks)) = both else { continue };
+            blocks.extend(&dirty_log.dirty);
+            log.deleted().iter().for_each(|volume| blocks.remove_volume(*volume));
+            dirty_log.dirty = blocks;
+            dirty_logs.insert(absent, dirty_log);
+        }
         changes.push(Change::AdmitStaged { group: self.layout.group });
         volumes.extend(self.log.volumes().keys());
         let gone = volumes.into_iter().filter(|volume| !log.volumes().contains_key(volume));
@@ -189,26 +218,32 @@ impl DurableReplica {
         }
     }
 
+    /// The snapshot for a joiner that has been sent no [`MapPart`].
+    #[cfg(test)]
     pub(in crate::node) fn snapshot(&self, joiner: NodeId) -> ReplicaSnapshot {
-        let fits = |node: NodeId, dirty_log: &DirtyLog| {
-            node != joiner
-                && dirty_log.dirty.encoded_len() + dirty_log.bad_sectors.encoded_len()
-                    <= SNAPSHOT_MAP_MAX
-        };
-        let dirty_logs = self.dirty_logs.iter().filter(|(node, it)| fits(**node, it));
-        let dirty_logs = dirty_logs.map(|(node, it)| (*node, it.clone()));
-        ReplicaSnapshot {
-            timeline: self.timeline,
-            log: self.log.clone(),
-            at_risk: self.at_risk.clone(),
-            dirty_logs: dirty_logs.collect(),
+        self.snapshot_after(joiner, &MapTransfer::default())
+    }
+
+    /// The snapshot for a joiner that has stored all the parts of `transfer`.
+    pub(super) fn snapshot_after(&self, joiner: NodeId, transfer: &MapTransfer) -> ReplicaSnapshot {
+        let (mut dirty_logs, mut partial) = (self.dirty_logs.clone(), Vec::new());
+        dirty_logs
+            .retain(|node, it| *node != joiner && it.bad_sectors.encoded_len() <= SEALED_MAP_MAX);
+        for (absent, dirty_log) in &mut dirty_logs {
+            if let Some(rest) = transfer.rest_of(*absent, &dirty_log.dirty) {
+                dirty_log.dirty = rest;
+                partial.push(*absent);
+            }
         }
+        let (timeline, log, at_risk) = (self.timeline, self.log.clone(), self.at_risk.clone());
+        ReplicaSnapshot { timeline, log, at_risk, dirty_logs, partial }
     }
 }
 
 impl Validate for ReplicaSnapshot {
     fn validate(&self) -> Validity {
-        let ReplicaSnapshot { timeline: _, log, at_risk, dirty_logs } = self;
+        let ReplicaSnapshot { timeline: _, log, at_risk, dirty_logs, partial } = self;
+        per_copy(partial)?;
         log.validate().and(at_risk.validate()).and(per_copy(&Vec::from_iter(dirty_logs)))?;
         dirty_logs.values().try_for_each(|dirty_log| dirty_log.validate())
     }

@@ -110,11 +110,41 @@ fn a_layer_is_resumed_only_if_it_holds_the_very_chunks_that_the_source_counted()
         let id = StagingId(1);
         cx.record(Step::Staging(StagingStep::Begin { id, committed: Index(0) }));
         for at in [at(1, 1), at(1, 2), at(1, 3), at(3, 4)] {
-            cx.record(Step::Staging(StagingStep::Chunk { at, volume: VOLUME, pieces: Vec::new() }));
+            let (source, volume, pieces) = (OTHER, VOLUME, Vec::new());
+            cx.record(Step::Staging(StagingStep::Chunk { source, at, volume, pieces }));
         }
         let layer = cx.durable.staging.as_ref().unwrap();
-        assert!([None, Some(at(1, 2)), Some(at(3, 4))].iter().all(|it| layer.can_resume(id, *it)));
+        assert!(
+            [None, Some(at(1, 2)), Some(at(3, 4))]
+                .iter()
+                .all(|it| layer.can_resume(OTHER, id, *it))
+        );
         // Attempt 2 went to a disk that had only the first chunk.
-        assert!([at(2, 2), at(1, 4), at(3, 5)].iter().all(|it| !layer.can_resume(id, Some(*it))));
+        assert!([at(2, 2), at(1, 4), at(3, 5)].iter().all(|it| !layer.can_resume(
+            OTHER,
+            id,
+            Some(*it)
+        )));
+    });
+}
+
+#[test]
+fn lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming() {
+    as_survivor(|cx, _| {
+        let at = |chunk| ResumePoint { attempt: Attempt(1), chunk: ChunkId(chunk) };
+        let id = StagingId(1);
+        cx.record(Step::Staging(StagingStep::Begin { id, committed: Index(0) }));
+        for at in [at(1), at(2)] {
+            let pieces = vec![Piece { offset: 0, content: Content::Lost(BLOCK) }];
+            cx.record(Step::Staging(StagingStep::Chunk {
+                source: OTHER,
+                at,
+                volume: VOLUME,
+                pieces,
+            }));
+        }
+        let layer = cx.durable.staging.as_ref().unwrap();
+        assert!(layer.can_resume(OTHER, id, Some(at(1))));
+        assert!(!layer.can_resume(NodeId(2), id, Some(at(1))));
     });
 }

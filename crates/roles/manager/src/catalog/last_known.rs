@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::config::{Config, Timeline};
 use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::log::Index;
 use twinsite_protocol::types::status::{Exposure, ReplicaStatus};
 
 /// What the nodes and witnesses have reported of one group, merged over time.
@@ -40,6 +41,8 @@ pub(crate) enum Finding {
     Diverged(Timeline),
     /// Blocks that no member can read, while some copy is absent and may have them.
     Unreadable(u64),
+    /// The node keeps data of this image in place of which the members have only lost sectors.
+    Salvaged(Timeline, Index),
 }
 
 impl Finding {

@@ -12,7 +12,8 @@ pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
         ),
         Finding::Lost(blocks) => format!(
             "{node} found {blocks} block(s) with no good copy; restore them from a backup, or \
-             write them again"
+             write them again; `twinsite group diverged {group}` lists any contents of them that \
+             an earlier copy has kept"
         ),
         Finding::Unreadable(blocks) => format!(
             "{node} cannot read {blocks} block(s), which a copy that is absent may have; they are \
@@ -25,6 +26,10 @@ pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
         Finding::Unrepaired(blocks) => format!(
             "{node} found {blocks} block(s) that were still damaged at some copy after their \
              repair; run `twinsite group verify {group}`"
+        ),
+        Finding::Salvaged(..) => format!(
+            "{node} keeps its old contents of blocks that the members cannot read, which may or \
+             may not be current; see `twinsite group diverged {group}`"
         ),
         Finding::Diverged(_) => format!(
             "{node} has returned after a promotion, and keeps the extents that it gives up; see \

@@ -20,7 +20,10 @@ impl State {
         let kept = self.reports.diverged(group).filter(|(holder, _)| *holder == node);
         let sets = kept.flat_map(|(_, status)| &status.sets);
         let found: BTreeSet<_> = (copy.iter().flat_map(|copy| Finding::of(copy.status)))
-            .chain(sets.map(|status| Finding::Diverged(status.set.timeline)))
+            .chain(sets.map(|status| match status.set.salvaged_at {
+                Some(index) => Finding::Salvaged(status.set.timeline, index),
+                None => Finding::Diverged(status.set.timeline),
+            }))
             .collect();
 
         // Other findings can clear and recur, but a timeline diverges only once, so that finding is

@@ -65,8 +65,9 @@ impl Saver {
 
     fn save(&mut self, unsaved: &[(GiveUpId, Diverged)]) -> io::Result<()> {
         let mut sets = BTreeMap::<DivergedSetId, (GroupKey, Vec<&Piece>)>::new();
-        for (_, Diverged { group, key, timeline, volume, pieces }) in unsaved {
-            let set = DivergedSetId { group: *group, timeline: *timeline, volume: *volume };
+        for (_, diverged) in unsaved {
+            let Diverged { group, ref key, timeline, salvaged_at, volume, ref pieces } = *diverged;
+            let set = DivergedSetId { group, timeline, salvaged_at, volume };
             sets.entry(set).or_insert((*key, Vec::new())).1.extend(pieces);
         }
         sets.into_iter().try_for_each(|(set, (key, pieces))| {
@@ -100,6 +101,7 @@ mod tests {
     use twinsite_protocol::types::config::{Term, Timeline};
     use twinsite_protocol::types::extent::Content;
     use twinsite_protocol::types::ids::VolumeId;
+    use twinsite_protocol::types::log::Index;
 
     use super::*;
 
@@ -113,9 +115,23 @@ mod tests {
             group: GroupId(0xab),
             key: GroupKey([9; 16]),
             timeline,
+            salvaged_at: None,
             volume: VolumeId(0xcd),
             pieces,
         }
+    }
+
+    #[test]
+    fn the_same_block_of_two_images_is_kept_twice() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = folder.path().join("diverged");
+        let Diverged { group, key, timeline, volume, pieces, .. } = block(0);
+        let images = [None, Some(Index(7)), Some(Index(0x1f))];
+        let sets = images.map(|salvaged_at| DivergedSetId { group, timeline, salvaged_at, volume });
+        let mut store = DivergedStore::load(root.clone());
+        sets.iter().for_each(|set| store.add(*set, key, &pieces).unwrap());
+        let kept = Vec::from_iter(DivergedStore::load(root).status().map(|it| (it.set, it.bytes)));
+        assert_eq!(kept, sets.map(|set| (set, 4096)));
     }
 
     #[tokio::test]

@@ -13,6 +13,7 @@ use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
 use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
+use twinsite_protocol::types::log::Index;
 
 use crate::checksummed::{self, decode};
 
@@ -123,8 +124,13 @@ fn parcel_at(list: &Path) -> Option<DivergedSetId> {
     let witness = WitnessId(words.next()?.parse().ok()?);
     let nonce = u32::from_str_radix(words.next()?, 16).ok()?;
     let timeline = Timeline { promotions, term: Term { counter, witness, nonce } };
+    let salvaged_at = match (words.next(), words.next()) {
+        (None, _) => None,
+        (Some("at"), Some(index)) => Some(Index(u64::from_str_radix(index, 16).ok()?)),
+        _ => return None,
+    };
     let group = u64::from_str_radix(names.next()??, 16).ok()?;
-    Some(DivergedSetId { group: GroupId(group), timeline, volume: VolumeId(volume) })
+    Some(DivergedSetId { group: GroupId(group), timeline, salvaged_at, volume: VolumeId(volume) })
 }
 
 fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

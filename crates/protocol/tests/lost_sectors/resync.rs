@@ -1,0 +1,89 @@
+//! A resync never replaces the last readable copy of a sector with a lost one.
+
+use std::ops::Range;
+
+use twinsite_protocol::types::ids::Site;
+
+use crate::cluster::{A, B, Cluster, SPARE_A};
+
+/// The sectors that are written while both sites are in sync.
+const OLD: Range<u64> = 1 << 20..(1 << 20) + 64;
+
+/// Site a has gone on alone since [`OLD`] was written.
+fn split() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, OLD, 1);
+    cluster.run_for(100);
+    cluster.cut_link();
+    cluster.await_members(&[A]);
+    cluster.run_for(100);
+    cluster
+}
+
+#[test]
+fn an_interruption_after_a_lost_sector_costs_the_joiner_none_of_its_good_ones() {
+    let mut cluster = split();
+    cluster.write(Site::A, 0..16_384, 2);
+    cluster.rot(A, 0..8);
+    cluster.rot(A, OLD);
+    cluster.heal_link();
+    let copied = |it: &Cluster| it.status(A).unwrap().resyncs[0].copied_bytes;
+    cluster.run_until("some chunks are staged", |it| copied(it) > 1 << 20);
+    cluster.restart(A);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(B, OLD, 1) && cluster.holds(B, 8..16_384, 2));
+}
+
+#[test]
+fn a_write_to_part_of_a_rotten_block_leaves_the_joiner_the_rest() {
+    let mut cluster = split();
+    cluster.rot(A, OLD);
+    cluster.write(Site::A, OLD.start + 2..OLD.start + 3, 2);
+    cluster.heal_link();
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(B, OLD.start + 2..OLD.start + 3, 2));
+    assert!(cluster.holds(B, OLD.start..OLD.start + 2, 1));
+    assert!(cluster.holds(B, OLD.start + 3..OLD.end, 1));
+}
+
+#[test]
+fn a_sector_that_was_written_and_then_lost_is_kept_as_diverged_data_and_not_served() {
+    let mut cluster = split();
+    let block = OLD.start..OLD.start + 8;
+    cluster.write(Site::A, block.clone(), 2);
+    cluster.rot(A, block.clone());
+    cluster.write(Site::A, block.start..block.start + 1, 3);
+    cluster.heal_link();
+    cluster.await_whole(&[A, B]);
+    let lost = block.start + 1..block.end;
+    assert!(lost.clone().all(|sector| !cluster.holds(B, sector..sector + 1, 1)));
+    assert_eq!(cluster.diverged(B), Vec::from_iter(lost.map(|sector| (sector, Some(1)))));
+    assert_eq!(cluster.status(B).unwrap().lost_blocks, 1);
+}
+
+#[test]
+fn a_copy_that_is_moved_during_a_split_inherits_a_large_dirty_map() {
+    let mut cluster = split();
+    // Each of these trims takes 8 KiB of the map, and the last write is in none of its parts.
+    let trims =
+        (3..700).map(|number| cluster.submit(Site::A, number << 19..(number << 19) + 40_960, 0));
+    let trims = Vec::from_iter(trims);
+    cluster.run_until("the trims are done", |it| {
+        trims.iter().all(|tag| it.outcome(*tag) == Some(true))
+    });
+    cluster.write(Site::A, 0..8, 2);
+    cluster.rot(A, OLD);
+    cluster.place(&[SPARE_A, B], &[A]);
+    let mut written = 8;
+    while cluster.serving_members() != Some([SPARE_A].into()) {
+        cluster.write(Site::A, written..written + 8, 2);
+        written += 8;
+    }
+    cluster.heal_link();
+    cluster.await_whole(&[SPARE_A, B]);
+    assert!(
+        [SPARE_A, B]
+            .iter()
+            .all(|it| cluster.holds(*it, OLD, 1) && cluster.holds(*it, 0..written, 2))
+    );
+}
