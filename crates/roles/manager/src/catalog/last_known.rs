@@ -35,12 +35,12 @@ pub(crate) enum Finding {
     Unvouched,
     /// Blocks that none of the shard's copies can read.
     Lost(u64),
+    /// Blocks that no member can read, while some copy is absent and may have them.
+    Unreadable(u64),
     /// This variant and the next count the blocks that a scrub found in that state.
     Different(u64),
     Unrepaired(u64),
     Diverged(Timeline),
-    /// Blocks that no member can read, while some copy is absent and may have them.
-    Unreadable(u64),
     /// The node keeps data of this image in place of which the members have only lost sectors.
     Salvaged(Timeline, Index),
 }

@@ -16,8 +16,8 @@ pub(crate) fn describe(group: &Name, node: &str, finding: Finding) -> String {
              an earlier copy has kept"
         ),
         Finding::Unreadable(blocks) => format!(
-            "{node} cannot read {blocks} block(s), which a copy that is absent may have; they are \
-             repaired when that copy is back, so do not restore them from a backup yet"
+            "{node} found {blocks} block(s) with no good copy within reach; a copy that is absent \
+             may have them, and repairs them when it is back, so do not restore them yet"
         ),
         Finding::Different(blocks) => format!(
             "{node} found {blocks} block(s) that differ between copies; this is a bug, so keep \
