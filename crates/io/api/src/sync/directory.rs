@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch};
+use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch, Revocations};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::layout::Placement;
 
@@ -36,6 +36,8 @@ pub struct Listing {
     /// attachment.
     pub hosts: BTreeMap<Name, AttachmentEpoch>,
     pub access: AccessEpoch,
+    /// The attachments that have ended, which keeps a stale catalog from bringing one back.
+    pub revoked: Revocations,
 }
 
 impl Directory {
@@ -76,6 +78,8 @@ impl Directory {
                     if known.address == listing.address {
                         listing.size = listing.size.max(known.size);
                         listing.access = listing.access.max(known.access);
+                        listing.revoked.merge(&known.revoked);
+                        listing.hosts.retain(|_, epoch| !listing.revoked.contains(*epoch));
                         if known.revision > listing.revision {
                             (listing.placements, listing.revision) =
                                 (known.placements.clone(), known.revision);

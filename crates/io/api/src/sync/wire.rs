@@ -21,7 +21,7 @@ use crate::Name;
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/8/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/2/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/8/gateway";
+pub const GATEWAY_PATH: &str = "/sync/9/gateway";
 pub const WITNESS_PATH: &str = "/sync/5/witness";
 
 /// The longest time for which the manager holds a reply.

@@ -90,6 +90,7 @@ pub(super) mod tests {
                     revision: 1,
                     hosts: [].into(),
                     access: Default::default(),
+                    revoked: Default::default(),
                 },
             )
         };

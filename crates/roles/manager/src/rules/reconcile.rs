@@ -27,12 +27,19 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         return is_founded.then(|| Group { founded: true, ..revisions::raised(group) });
     }
     if let Some(refreshed) = revisions::refreshed(state, group) {
-        return Some(volumes::confirm_pending(state, &refreshed).unwrap_or(refreshed));
+        return Some(confirm_volumes(state, &refreshed).unwrap_or(refreshed));
     }
     let followed = state.config(group.id).and_then(|config| relocation::follow(group, config));
     (followed.filter(|_| revisions::is_current(state, group)))
-        .or_else(|| volumes::confirm_pending(state, group))
+        .or_else(|| confirm_volumes(state, group))
         .or_else(|| fences::follow(state, group))
+}
+
+/// Gateways are told of a volume once it is confirmed. Its fences are taken from the reports in the
+/// same step, so that no gateway is given a host that the nodes know to be detached.
+fn confirm_volumes(state: &State, group: &Group) -> Option<Group> {
+    let confirmed = volumes::confirm_pending(state, group)?;
+    Some(fences::follow(state, &confirmed).unwrap_or(confirmed))
 }
 
 /// Cleans up a group whose creation an earlier leader left unfinished. The group is deleted only if

@@ -66,6 +66,7 @@ impl Orders {
                 revision: group.revision,
                 hosts: volume.hosts.clone(),
                 access: volume.fence.access,
+                revoked: volume.fence.revoked.clone(),
             };
             self.gateways.set(id, GatewayOrder::Publish(volume.name.clone(), listing));
         }

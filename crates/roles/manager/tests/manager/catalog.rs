@@ -110,6 +110,22 @@ fn an_old_catalog_does_not_give_a_name_back_to_a_deleted_volume() {
 }
 
 #[test]
+fn an_old_catalog_does_not_attach_a_detached_host_again() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.client.attach(&name("v"), &name("detached")).unwrap();
+    let backup = back_up(&mut lab);
+    lab.client.detach(&name("v"), &name("detached")).unwrap();
+    lab.nodes.clear();
+    restore(&mut lab, &backup);
+
+    // Once the gateway has this attachment, it has all that the old catalog says of the volume.
+    lab.client.attach(&name("v"), &name("other")).unwrap();
+    let hosts = || Vec::from_iter(lab.world().directory.volumes["v"].hosts.keys().cloned());
+    eventually(true, || hosts().contains(&name("other")));
+    assert_eq!(hosts(), [name("other")]);
+}
+
+#[test]
 fn a_group_creation_cut_short_by_a_crash_is_cleared_up() {
     let mut lab = Deployment::new(1);
     crash_while_founding(&mut lab);
