@@ -243,8 +243,16 @@ pub(crate) enum Error {
          carry on; start a majority of etcd's members"
     )]
     Isolated,
-    #[error("the catalog is down, so nothing can be changed; start a majority of etcd's members")]
+    #[error(
+        "the catalog is down, so nothing can be changed; check the manager's disk, or see that a \
+         majority of etcd's members run and have room"
+    )]
     CatalogDown,
+    #[error(
+        "the catalog has not saved the change in a minute; once `twinsite status` shows it as up \
+         again, look whether the change was made"
+    )]
+    CommitHangs,
     #[error(transparent)]
     Catalog(#[from] CatalogError),
 }

@@ -7,12 +7,12 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Notify, watch};
-use twinsite_api::admin::CatalogState;
+use tokio::sync::{Notify, OwnedMutexGuard, watch};
 use twinsite_identity::Credential;
 use twinsite_settings::NodeEntry;
 
-use crate::catalog::{Catalog, CatalogError, Edit, Record};
+use crate::COMMAND_TIMEOUT;
+use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Record};
 use crate::error::Error;
 use crate::rules::reconcile;
 use crate::state::{Moment, State};
@@ -40,7 +40,7 @@ struct Shared {
     credential: Credential,
     /// This lock is held for the whole of an edit, so that edits run one at a time. It must be
     /// taken before `state`.
-    catalog: Mutex<Box<dyn Catalog>>,
+    catalog: Arc<tokio::sync::Mutex<Box<dyn Catalog>>>,
     /// This lock is never held across I/O, so that a slow catalog delays neither reports nor
     /// `status`.
     state: Mutex<State>,
@@ -66,7 +66,7 @@ impl Manager {
             started: Instant::now(),
             command_timeout,
             credential,
-            catalog: Mutex::new(catalog),
+            catalog: Arc::new(tokio::sync::Mutex::new(catalog)),
             state: Mutex::new(state),
             fast_report_requests: watch::Sender::new(0),
             unreconciled: Notify::new(),
@@ -112,33 +112,77 @@ impl Manager {
     }
 
     /// Calls `plan`, commits the edits that it returns, and only then applies them to the state. No
-    /// other edit runs in between, and the edit completes even if the caller is cancelled.
+    /// other edit runs in between, and an edit that has begun completes even if the caller is cancelled.
     pub(crate) async fn edit<T: Send + 'static>(
         &self,
         plan: impl FnOnce(&State) -> Result<(Vec<Edit>, T), Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let manager = self.clone();
+        let (manager, mut catalog) = (self.clone(), self.lock_catalog().await?);
         let work = tokio::task::spawn_blocking(move || {
-            let mut catalog = manager.shared.catalog.lock().expect("nothing panics during an edit");
             let (edits, outcome) = plan(&manager.state())?;
             if !edits.is_empty() {
-                if manager.state().catalog == CatalogState::Down {
-                    return Err(Error::CatalogDown);
-                }
-                catalog.commit(&edits)?;
+                manager.commit(&mut **catalog, &edits)?;
                 manager.update(|state| edits.into_iter().for_each(|edit| state.apply(edit)));
             }
             Ok(outcome)
         });
-        joined(work).await
+        tokio::select! {
+            outcome = joined(work) => outcome,
+            () = self.commit_has_taken(COMMIT_TIMEOUT + CATALOG_RETRY) => Err(Error::CommitHangs),
+        }
+    }
+
+    fn commit(&self, catalog: &mut dyn Catalog, edits: &[Edit]) -> Result<(), Error> {
+        if self.state().catalog_health.is_leadership_unconfirmed {
+            return Err(Error::CatalogDown);
+        }
+        self.state().catalog_health.commit_began = Some(self.now());
+        let committed = catalog.commit(edits);
+        let health = &mut self.state().catalog_health;
+        (health.commit_began, health.has_last_commit_failed) = (None, committed.is_err());
+        Ok(committed?)
+    }
+
+    /// Waits for the edits that came earlier, but not for a commit that hangs.
+    async fn lock_catalog(&self) -> Result<OwnedMutexGuard<Box<dyn Catalog>>, Error> {
+        tokio::select! {
+            biased;
+            catalog = self.shared.catalog.clone().lock_owned() => Ok(catalog),
+            () = self.commit_has_taken(COMMAND_TIMEOUT) => Err(Error::CatalogDown),
+        }
+    }
+
+    /// Returns once some commit has been under way for `time`.
+    async fn commit_has_taken(&self, time: Duration) {
+        loop {
+            tokio::time::sleep(CATALOG_RETRY).await;
+            if self.state().has_commit_taken(time) {
+                return;
+            }
+        }
     }
 
     /// Returns a consistent copy of all records in the catalog.
-    pub(crate) async fn records(&self) -> Result<Vec<Record>, CatalogError> {
-        let manager = self.clone();
-        let load =
-            move || manager.shared.catalog.lock().expect("nothing panics during an edit").load();
-        joined(tokio::task::spawn_blocking(load)).await
+    pub(crate) async fn records(&self) -> Result<Vec<Record>, Error> {
+        let mut catalog = self.lock_catalog().await?;
+        Ok(joined(tokio::task::spawn_blocking(move || catalog.load())).await?)
+    }
+
+    /// Runs for ever. After a commit has failed it commits nothing, again and again, so that the
+    /// catalog undoes that commit and counts as up as soon as it can be written.
+    pub(crate) async fn keep_probing(self) {
+        loop {
+            tokio::time::sleep(CATALOG_RETRY).await;
+            if self.state().catalog_health.has_last_commit_failed
+                && let Ok(mut catalog) = self.lock_catalog().await
+            {
+                let manager = self.clone();
+                let probe = move || manager.commit(&mut **catalog, &[]);
+                if joined(tokio::task::spawn_blocking(probe)).await.is_ok() {
+                    tracing::info!("the catalog can be written again");
+                }
+            }
+        }
     }
 
     /// Polls `check` until it returns a value or `timeout` has passed. It is called at least once.
@@ -225,5 +269,61 @@ pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and is about to drop the caller too.
         Err(_) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use twinsite_api::admin::{CatalogState, ResyncControl};
+    use twinsite_identity::{Authority, Identity, Role, Terms};
+
+    use super::*;
+    use crate::ops::inspect;
+
+    /// A catalog whose every commit waits to be told whether it succeeds.
+    struct Scripted(mpsc::Receiver<bool>);
+
+    impl Catalog for Scripted {
+        fn load(&mut self) -> Result<Vec<Record>, CatalogError> {
+            Ok(Vec::new())
+        }
+
+        fn commit(&mut self, _: &[Edit]) -> Result<(), CatalogError> {
+            let succeeds = self.0.recv() == Ok(true);
+            succeeds.then_some(()).ok_or_else(|| CatalogError("the disk is full".into()))
+        }
+    }
+
+    #[tokio::test]
+    async fn the_catalog_is_shown_as_down_while_commits_fail_or_hang() {
+        let (outcomes, script) = mpsc::channel();
+        let identity = Identity::new("manager", Role::Manager).unwrap();
+        let credential =
+            Authority::generate().unwrap().issue(&identity, &Terms::default()).unwrap();
+        let catalog = Box::new(Scripted(script));
+        let manager = Manager::load(catalog, Vec::new(), COMMAND_TIMEOUT, credential).unwrap();
+        let change = |manager: Manager| async move {
+            let edit = Edit::Put(Record::ResyncControl(ResyncControl::default()));
+            manager.edit(|_| Ok((vec![edit], ()))).await
+        };
+        let becomes = async |wanted| {
+            let is_shown = |state: &State| (inspect::roles(state).catalog == wanted).then_some(());
+            manager.wait_until(COMMIT_TIMEOUT, is_shown).await.expect("the state is shown");
+        };
+
+        outcomes.send(false).unwrap();
+        change(manager.clone()).await.unwrap_err();
+        assert_eq!(inspect::roles(&manager.state()).catalog, CatalogState::Down);
+        tokio::spawn(manager.clone().keep_probing());
+        outcomes.send(true).unwrap();
+        becomes(CatalogState::Up).await;
+
+        let hanging = tokio::spawn(change(manager.clone()));
+        becomes(CatalogState::Down).await;
+        outcomes.send(true).unwrap();
+        hanging.await.unwrap().unwrap();
+        becomes(CatalogState::Up).await;
     }
 }

@@ -98,6 +98,7 @@ fn start_leader(
     let manager = Manager::load(catalog, settings.nodes.clone(), command_timeout, credential)?;
     let mut tasks = JoinSet::new();
     tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
+    tasks.spawn_on(manager.clone().keep_probing(), runtime);
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
     tasks.spawn_on(mover::run(manager.clone(), repair_after), runtime);
     let snapshots = SnapshotCache::new(manager.clone());

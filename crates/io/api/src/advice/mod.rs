@@ -15,7 +15,8 @@ const NO_NODE_HEARD: &str = "No node reports to this manager. If hosts still hav
     manager's site that is cut off: mend the network to it, and restart nothing meanwhile. If not, \
     start the nodes of both sites.";
 
-const CATALOG_DOWN: &str = "The catalog is down: bring a majority of etcd's members within reach. \
+const CATALOG_DOWN: &str = "The catalog is down: check the manager's disk, or see that a majority of \
+    etcd's members are within reach and have room. The manager's log says which. \
     I/O, failover, resync and `group promote` work, but nothing can be created or changed.";
 
 const ALL_PAUSED: &str =

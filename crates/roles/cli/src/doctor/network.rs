@@ -27,7 +27,7 @@ pub(super) fn reporting(roles: &Roles) -> Finding {
     if !silent.is_empty() {
         Failed.because(format!("No word from {silent}. See `twinsite status`."))
     } else if roles.catalog == CatalogState::Down {
-        Failed.because("The catalog is down. Bring a majority of etcd's members within reach.")
+        Failed.because("The catalog is down. See `twinsite status`.")
     } else {
         Ok.because(format!("All {} processes report to the manager.", all().count()))
     }

@@ -182,6 +182,9 @@ impl Catalog for Etcd {
     }
 
     fn commit(&mut self, edits: &[Edit]) -> Result<(), CatalogError> {
+        if edits.is_empty() {
+            return Ok(self.write(self.head, &[])?);
+        }
         if self.log_bytes > 2 * self.records.bytes() + SLACK_BYTES {
             self.rewrite()?;
         }

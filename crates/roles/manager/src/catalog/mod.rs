@@ -29,13 +29,14 @@ pub(crate) trait Catalog: Send {
     fn load(&mut self) -> Result<Vec<Record>, CatalogError>;
 
     /// Durably applies all the edits in order, or none of them. After an error the outcome may be
-    /// unknown, and no later commit may then be based on a wrong guess about it.
+    /// unknown, and no later commit may then be based on a wrong guess about it. A commit of no edits
+    /// still writes, and so shows whether the catalog can be written.
     fn commit(&mut self, edits: &[Edit]) -> Result<(), CatalogError>;
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("the manager cannot use its catalog: {0}")]
-pub(crate) struct CatalogError(Box<dyn std::error::Error + Send + Sync>);
+pub(crate) struct CatalogError(pub Box<dyn std::error::Error + Send + Sync>);
 
 /// One value in the catalog.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -121,6 +121,7 @@ fn status_of(error: &Error) -> StatusCode {
         | FencesUnheard { .. }
         | Isolated
         | CatalogDown
+        | CommitHangs
         | NoWitness(_)
         | EmptyCopyUnheard(_)
         | DivergedNodeSilent(_)

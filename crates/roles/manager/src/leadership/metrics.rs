@@ -1,6 +1,7 @@
 //! The metrics and health check of a manager process, whether or not it is the leader.
 
 use twinsite_api::LeaderState;
+use twinsite_api::admin::CatalogState;
 use twinsite_metrics::{Health, MetricsSource, Page};
 
 use super::Leadership;
@@ -8,7 +9,7 @@ use crate::state::REPORT_TTL;
 
 impl MetricsSource for Leadership {
     fn health(&self) -> Health {
-        if has_catalog(self.leader_state()) {
+        if self.has_catalog() {
             Health::Ready
         } else {
             Health::Unready("the catalog is out of reach")
@@ -20,7 +21,7 @@ impl MetricsSource for Leadership {
         page.gauge("manager_active", "Whether this is the manager that the others report to.")
             .set(&[], leader_state.is_active().into());
         page.gauge("catalog_up", "Whether this manager is in touch with the catalog.")
-            .set(&[], has_catalog(leader_state).into());
+            .set(&[], self.has_catalog().into());
         // A new leader has no reports yet, and a replaced one no longer gets any. Either would
         // export every group as unavailable, so both export nothing about groups.
         let Some(leader) = self.leader().filter(|it| it.manager.now() >= REPORT_TTL) else {
@@ -34,6 +35,9 @@ impl MetricsSource for Leadership {
     }
 }
 
-fn has_catalog(leader_state: LeaderState) -> bool {
-    matches!(leader_state, LeaderState::Active { .. } | LeaderState::Standby)
+impl Leadership {
+    fn has_catalog(&self) -> bool {
+        matches!(self.leader_state(), LeaderState::Active { .. } | LeaderState::Standby)
+            && self.leader().is_none_or(|it| it.manager.state().catalog() == CatalogState::Up)
+    }
 }

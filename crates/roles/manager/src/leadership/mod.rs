@@ -79,7 +79,8 @@ impl Leadership {
 
     fn set_catalog(&self, catalog: CatalogState) {
         if let Some(leader) = self.leader() {
-            leader.manager.state().catalog = catalog;
+            leader.manager.state().catalog_health.is_leadership_unconfirmed =
+                catalog == CatalogState::Down;
         }
         self.inner().catalog = catalog;
     }

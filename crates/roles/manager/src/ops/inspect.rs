@@ -63,7 +63,7 @@ pub(crate) fn roles(state: &State) -> Roles {
         nodes: nodes.map(|node| role(Peer::Node(node.id), reports.hears(node.id, now))).collect(),
         gateways: gateways.map(|(id, heard)| role(Peer::Gateway(id), heard)).collect(),
         witnesses: witnesses.map(|(id, heard)| role(Peer::Witness(id), heard)).collect(),
-        catalog: state.catalog,
+        catalog: state.catalog(),
     }
 }
 

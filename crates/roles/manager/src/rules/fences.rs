@@ -97,5 +97,5 @@ pub(crate) fn with_fenced_clients(group: &Group, copies: &[&ReplicaStatus]) -> V
 /// Whether a reported fence policy has yet to be saved. Always false while the catalog is down, so
 /// that a promotion does not wait for it.
 pub(crate) fn is_unsaved(state: &State, group: &Group) -> bool {
-    state.catalog != CatalogState::Down && follow(state, group).is_some()
+    state.catalog() != CatalogState::Down && follow(state, group).is_some()
 }

@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twinsite_api::admin::{CatalogState, Event, EventKind};
+use twinsite_api::admin::{Event, EventKind};
 use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, RunId, WitnessOrder,
     WitnessReport,
@@ -119,7 +119,7 @@ impl Role for Gateways {
         // A leader without its catalog may have been replaced. Refuse a gateway that has not
         // applied this leader's orders before: it may hold a successor's attachments, and cannot
         // tell which are newer.
-        if state.catalog == CatalogState::Down && state.version_of(call.applied) == 0 {
+        if state.catalog_health.is_leadership_unconfirmed && state.version_of(call.applied) == 0 {
             return Err(Error::CatalogDown);
         }
         let Some(directories) = &mut state.directories else {

@@ -1,5 +1,6 @@
 //! The manager's in-memory state. Nothing in this module does I/O.
 
+mod catalog_health;
 mod directories;
 mod exchange;
 mod failure_detector;
@@ -30,7 +31,7 @@ pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
-use twinsite_api::admin::{CatalogState, Event, EventKind, ResyncControl};
+use twinsite_api::admin::{Event, EventKind, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
@@ -48,7 +49,7 @@ pub(crate) struct State {
     pub run: RunId,
     /// The current time. It is updated whenever the state is locked.
     pub now: Moment,
-    pub catalog: CatalogState,
+    pub catalog_health: catalog_health::CatalogHealth,
     pub fleet: Fleet,
     /// The removed nodes, merged from the catalog and the witnesses. Reconciliation saves any that
     /// the catalog lacks.
@@ -77,7 +78,7 @@ impl State {
         let mut state = State {
             run: RunId(rand::random()),
             now: Duration::ZERO,
-            catalog: CatalogState::Up,
+            catalog_health: Default::default(),
             fleet: Fleet::new(nodes),
             removals: Removals::default(),
             wanted: Default::default(),
