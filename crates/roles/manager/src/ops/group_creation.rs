@@ -2,9 +2,10 @@
 //!
 //! The groups are first recorded with `founded` unset, which sends their layouts to the nodes.
 //! Reconciliation sets it once every copy has reported a configuration. If progress stalls before
-//! that, the whole batch is deleted again.
+//! each group has served, the whole batch is deleted again.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 
 use twinsite_api::Name;
 use twinsite_api::admin::GroupOptions;
@@ -14,6 +15,7 @@ use twinsite_protocol::types::layout::SHARDS_MAX;
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::health::GroupHealth;
 use crate::rules::placement::shape::VolumeTotals;
 use crate::rules::relocation;
 use crate::state::State;
@@ -29,8 +31,8 @@ pub(crate) struct NewGroup {
     pub totals: VolumeTotals,
 }
 
-/// Creates the groups, and returns once the catalog records each as founded and so able to take
-/// volumes.
+/// Creates the groups, and returns once the catalog records each as founded and it has served, so
+/// that it can take volumes.
 pub(crate) async fn create_groups(
     manager: &Manager,
     groups: Vec<NewGroup>,
@@ -46,12 +48,29 @@ pub(crate) async fn create_groups(
     manager.wait_until(manager.command_timeout() / 2, all_present).await;
     let ids = manager.edit(move |state| plan(state, groups, options)).await?;
 
-    if manager.wait_until_zero(|state| unfounded(state, &ids).count()).await {
+    let missing = if !manager.wait_until_zero(|state| unfounded(state, &ids).count()).await {
+        blocking_processes(&manager.state(), &ids)
+    } else if !await_first_service(manager, &ids).await {
+        vec!["its nodes to reach each other and the witness".to_owned()]
+    } else {
         return Ok(ids);
-    }
-    let missing = blocking_processes(&manager.state(), &ids);
+    };
     undo(manager, ids).await?;
     Err(cannot_create(missing))
+}
+
+/// Waits until each group has served. Nodes take their first configuration from the manager even if
+/// they cannot reach each other, and such a group does not start until they can.
+async fn await_first_service(manager: &Manager, ids: &[GroupId]) -> bool {
+    let waiting = Mutex::new(ids.to_vec());
+    let count = |state: &State| {
+        let mut waiting = waiting.lock().expect("nothing panics while it holds the list");
+        waiting.retain(|id| {
+            state.wanted.get(*id).is_some_and(|it| !GroupHealth::of(state, it).serves())
+        });
+        waiting.len()
+    };
+    manager.wait_until_zero(count).await
 }
 
 /// Rolls back the creation of these groups, except for any that has been given volumes meanwhile.

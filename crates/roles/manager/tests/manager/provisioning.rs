@@ -153,3 +153,13 @@ fn twelve_thousand_groups_are_imported() {
         groups.iter().filter(|it| it.state == GroupState::InSync && it.size_bytes == MIB).count()
     });
 }
+
+#[test]
+fn a_group_whose_nodes_cannot_reach_each_other_is_not_created() {
+    let mut lab = Deployment::new(1);
+    lab.restart_manager(SHORT);
+    lab.world().members_are_apart = true;
+    assert_refused(lab.create_group("g", GroupOptions::default()), "nothing was created");
+    assert_eq!(lab.client.status().unwrap().groups, []);
+    eventually(0, || lab.world().copies());
+}
