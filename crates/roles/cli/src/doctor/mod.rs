@@ -84,6 +84,7 @@ fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
         ("witness-path", network::witness_path(&samples)),
         ("sync-latency", resources::sync_latency(latest)),
         ("staging-space", resources::staging_space(&client.nodes()?.nodes, &status.groups)),
+        ("machines", survival::machines(&status.groups, &client.nodes()?.nodes)),
         ("certificates", resources::certificates(&client.certificates()?)),
         ("losing-a", survival::losing_site(Site::A, &status)),
         ("losing-b", survival::losing_site(Site::B, &status)),

@@ -1,11 +1,13 @@
 //! The checks of whether every group would keep serving, with no operator, if a site or the witness
 //! were lost now.
 
-use twinsite_api::admin::{GroupState, GroupView, Status};
+use std::collections::{HashMap, HashSet};
+
+use twinsite_api::admin::{GroupState, GroupView, NodeView, Status};
 use twinsite_protocol::types::ids::Site;
 
 use super::Finding;
-use super::Verdict::{Failed, Ok};
+use super::Verdict::{Failed, Ok, Warning};
 use crate::output::{count, some_of};
 
 pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
@@ -55,6 +57,26 @@ pub(super) fn losing_witness(groups: &[GroupView]) -> Finding {
             Ok.because("Every group would carry on, and could then still lose any one node.")
         }
         None => Ok.because("Every group would carry on, though with no failure to spare."),
+    }
+}
+
+/// A site's two copies of a shard are parted as soon as another machine can take one.
+pub(super) fn machines(groups: &[GroupView], nodes: &[NodeView]) -> Finding {
+    let hosts: HashMap<_, _> =
+        nodes.iter().filter_map(|node| Some((&node.name, node.host.as_ref()?))).collect();
+    let shares_a_machine = |group: &&GroupView| {
+        let mut seen = HashSet::new();
+        let copies = group.copies.iter().filter(|copy| !copy.leaving);
+        let mut places = copies.filter_map(|it| Some((it.shard, it.site, *hosts.get(&it.node)?)));
+        places.any(|place| !seen.insert(place))
+    };
+    match some_of(groups.iter().filter(shares_a_machine).map(|group| group.name.as_str())) {
+        names if names.is_empty() => {
+            Ok.because("No site's two copies are known to share a machine.")
+        }
+        names => Warning.because(format!(
+            "A site's two copies of {names} share a machine. Start or add a node on another."
+        )),
     }
 }
 

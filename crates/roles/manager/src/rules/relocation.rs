@@ -207,6 +207,7 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
     let may_move = |group: &&Group| {
         state.rebalancing
             || group.is_moving()
+            || group.placements.iter().any(|placement| shares_host(state, group, *placement))
             || any_is_leaving && group.placements.iter().any(|placement| is_leaving(placement.node))
     };
     for group in state.wanted.groups().filter(|group| group.founded).filter(may_move) {
@@ -221,8 +222,14 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
                 let must_go = forced_move_reason(state, config, &health, *placement);
                 let is_stuck = blocks_its_site(config, &health, *placement)
                     && predecessor(state, group, *placement).is_some();
+                let shared_host = (shares_host(state, group, *placement)
+                    && health.is_fully_in_sync())
+                .then_some(MoveReason::SharedHost);
                 Some((
-                    must_go.or(is_stuck.then_some(MoveReason::NoRoom)).or(balance)?,
+                    must_go
+                        .or(is_stuck.then_some(MoveReason::NoRoom))
+                        .or(balance)
+                        .or(shared_host)?,
                     group,
                     *placement,
                 ))
@@ -230,6 +237,16 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
         }
     }
     move_candidates
+}
+
+/// Whether the site's other copy of the shard is on the same machine, as repair may have had to put
+/// it while no other machine was up.
+fn shares_host(state: &State, group: &Group, placement: Placement) -> bool {
+    let host = |placement: &Placement| state.fleet.get(placement.node)?.host.as_deref();
+    let mut others = group.placements.iter().filter(|it| **it != placement);
+    group.options.copies_per_site > 1
+        && host(&placement).is_some()
+        && others.any(|it| same_shard_and_site(it, &placement) && host(it) == host(&placement))
 }
 
 /// Says why a placement must leave its node regardless of balance, if it must.

@@ -163,3 +163,19 @@ fn a_group_whose_nodes_cannot_reach_each_other_is_not_created() {
     assert_eq!(lab.client.status().unwrap().groups, []);
     eventually(0, || lab.world().copies());
 }
+
+#[test]
+fn two_copies_on_one_machine_are_parted_once_another_machine_is_up() {
+    let mut lab = Deployment::new(3);
+    let elsewhere = lab.settings.nodes[5].id;
+    for node in &mut lab.settings.nodes {
+        let machine = if node.site == Site::B && node.id != elsewhere { 1 } else { node.id.0 };
+        node.host = Some(format!("machine-{machine}"));
+    }
+    lab.nodes.remove(&elsewhere);
+    lab.restart_manager(LONG);
+    lab.create_group("g", GroupOptions { copies_per_site: 2, ..GroupOptions::default() }).unwrap();
+    lab.start_node(elsewhere);
+    eventually(true, || lab.group().copies.iter().any(|copy| copy.node == "b-node-2"));
+    assert_eq!(lab.group().copies.iter().filter(|copy| copy.leaving).count(), 1);
+}

@@ -14,6 +14,8 @@ pub(crate) enum MoveReason {
     Drain,
     /// The new node has no room for the copy, and the node that it was to replace can take it back.
     NoRoom,
+    /// The site's other copy is on the same machine. The copy moves only if that parts them.
+    SharedHost,
     /// The operator asked for rebalancing. The copy moves only if another node ranks better.
     Balance,
 }
@@ -44,6 +46,11 @@ impl Placer {
         if reason == MoveReason::Balance && !self.is_misplaced(old?, &peers) {
             return None;
         }
+        if reason == MoveReason::SharedHost
+            && self.shared_domain(old?, &peers) != SharedFailureDomain::SameHost
+        {
+            return None;
+        }
         let holders = group.holders().map(|placement| placement.node).chain(former.iter().copied());
         let taken: Vec<_> = holders.filter_map(|node| self.index(node)).collect();
         let weight = shape::weights(group)[usize::from(from.shard.0)];
@@ -61,7 +68,12 @@ impl Placer {
         old.inspect(|old| self.remove_placement(*old, &peers, weight));
         let new = self.choose(&request, &taken).filter(|(_, rank)| {
             let improves = |old| rank.improves_on(&self.rank(old, &request));
-            !rank.busy && (reason != MoveReason::Balance || old.is_some_and(improves))
+            let is_worthwhile = match reason {
+                MoveReason::Balance => old.is_some_and(improves),
+                MoveReason::SharedHost => rank.has_own_host() && old.is_some_and(improves),
+                _ => true,
+            };
+            !rank.busy && is_worthwhile
         });
         let new = new.map(|(node, _)| node);
         new.or(old).inspect(|node| self.add_placement(*node, &peers, weight));

@@ -40,6 +40,10 @@ pub(super) enum SharedFailureDomain {
 }
 
 impl Rank {
+    pub(super) fn has_own_host(&self) -> bool {
+        self.shared_domain != SharedFailureDomain::SameHost
+    }
+
     /// Whether a move from `old` to this node is worthwhile. Each such move either separates two
     /// copies or lowers the higher load of the two nodes, so rebalancing terminates.
     pub(super) fn improves_on(&self, old: &Rank) -> bool {
