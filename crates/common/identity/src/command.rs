@@ -85,6 +85,12 @@ fn rotate(dir: &Path, step: Step) -> anyhow::Result<()> {
         }
     }
     println!("{}", step.advice());
+    if issued_in(dir).into_iter().any(|(holder, _)| holder.role() == Role::Catalog) {
+        println!(
+            "etcd reads its trusted authorities only when it starts. Once the files are installed, \
+             and before any further step, restart its members one at a time."
+        );
+    }
     Ok(())
 }
 

@@ -14,6 +14,9 @@ pub struct Entry {
     /// The store's revision at which the key was created.
     #[serde(deserialize_with = "wire::number")]
     pub create_revision: u64,
+    /// The store's revision at which the key was last written.
+    #[serde(deserialize_with = "wire::number")]
+    pub mod_revision: u64,
 }
 
 /// One write in a transaction.

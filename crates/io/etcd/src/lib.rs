@@ -31,6 +31,13 @@ pub enum Error {
     InvalidResponse { url: String, reason: serde_json::Error },
 }
 
+impl Error {
+    /// Whether etcd has reached its quota. It then serves reads, and refuses every put.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Error::Refused { message, .. } if message.contains("database space exceeded"))
+    }
+}
+
 /// A blocking client of an etcd cluster. Its clones share the choice of which member to call.
 #[derive(Clone)]
 pub struct Client {

@@ -236,7 +236,12 @@ impl Manager {
     /// Runs for ever, and commits the edits of [`reconcile::edits`] whenever the state has changed.
     pub(crate) async fn keep_reconciling(self) {
         loop {
-            self.shared.unreconciled.notified().await;
+            // Counts whose saving was put off are saved even if no further report changes anything.
+            let has_unsaved = reconcile::unsaved_last_known(&self.state()).next().is_some();
+            tokio::select! {
+                () = self.shared.unreconciled.notified() => {}
+                () = tokio::time::sleep(CATALOG_RETRY), if has_unsaved => {}
+            }
             let planned = self.edit(|state| {
                 let began = Instant::now();
                 Ok((reconcile::edits(state), began.elapsed()))

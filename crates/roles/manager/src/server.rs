@@ -11,6 +11,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use twinsite_api::admin::CatalogState;
 use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
 use twinsite_storage::{Folder, Owner};
@@ -51,10 +52,19 @@ impl Server {
         let election = match &settings.etcd {
             Some(etcd) => {
                 let folder = Folder::claim(&settings.dir, Owner::Manager)?;
-                Some((election::start(etcd, leadership.clone(), Box::new(start_leader))?, folder))
+                Some((
+                    election::start(
+                        etcd,
+                        credential.clone(),
+                        leadership.clone(),
+                        Box::new(start_leader),
+                    )?,
+                    folder,
+                ))
             }
             None => {
-                leadership.install(start_leader(Box::new(Embedded::open(&settings.dir)?))?, 0);
+                let leader = start_leader(Box::new(Embedded::open(&settings.dir)?))?;
+                leadership.install(leader, 0, CatalogState::Up);
                 None
             }
         };

@@ -281,6 +281,60 @@ fn with_etcd_down_status_promote_and_backup_work_and_changes_are_refused() {
     lab.expect_mirrored("g", "v", &mirrored);
 }
 
+/// Raises or clears the alarm by which etcd refuses writes once it has reached its quota.
+fn set_etcd_full(lab: &Lab, is_full: bool) {
+    let settings = fs::read_to_string(lab.path("lab/config/manager-0.toml")).unwrap();
+    let members = settings.lines().find(|line| line.starts_with("members")).unwrap();
+    let port = members.split('"').nth(1).unwrap().rsplit_once(':').unwrap().1;
+    let action = if is_full { "ACTIVATE" } else { "DEACTIVATE" };
+    let alarm = json!({"action": action, "memberID": "1", "alarm": "NOSPACE"});
+    let request = format!(
+        "--noproxy * --fail --cacert lab/credentials/etcd/catalog-0/ca-cert.pem \
+         --cert lab/credentials/etcd/manager-0.pem https://127.0.0.1:{port}/v3/maintenance/alarm"
+    );
+    eventually("etcd takes the alarm", || {
+        let mut curl = lab.run("curl", &request);
+        curl.args(["--data", &alarm.to_string()]).output().unwrap().status.success()
+    });
+}
+
+#[test]
+fn with_etcd_full_status_promote_and_backup_work_after_every_manager_has_restarted() {
+    let lab = Lab::up(ETCD);
+    let mirrored = expose(&lab, "a");
+    set_etcd_full(&lab, true);
+    lab.control("kill a-node-0").succeeds();
+    lab.control("kill manager").succeeds();
+    lab.control("heal").succeeds();
+    lab.control("start manager").succeeds();
+    wait_for_catalog(&lab, "down");
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    lab.expect_contents("b", "v", &mirrored);
+    lab.admin("catalog backup saved").succeeds();
+    lab.admin("volume create w --group g --size 1MiB").fails_saying("catalog");
+
+    set_etcd_full(&lab, false);
+    wait_for_catalog(&lab, "up");
+    eventually("the preferred manager is in office", || {
+        ask_the_preferred_manager(&lab, "status").contains("\"up\"")
+    });
+    lab.admin("volume create w --group g --size 1MiB").succeeds();
+}
+
+#[test]
+fn a_manager_whose_certificate_has_expired_makes_way() {
+    let lab = Lab::up(ETCD);
+    let is_in_office = || ask_the_preferred_manager(&lab, "volume list").contains("volumes");
+    eventually("the preferred manager is in office", is_in_office);
+    let renew = "certificates --dir lab/credentials --renew --valid-for 15s manager-0=manager";
+    lab.run(TWINSITE, renew).succeeds();
+    eventually("it has withdrawn", || {
+        fs::read_to_string(lab.path("lab/logs/manager-0.log")).unwrap().contains("does not stand")
+    });
+    wait_for_catalog(&lab, "up");
+    lab.add_volume("v", "g", "a", "1MiB");
+}
+
 #[test]
 fn a_wait_outlives_a_manager_that_dies_and_one_that_makes_way() {
     let lab = Lab::up(ETCD);

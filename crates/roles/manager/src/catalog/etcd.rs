@@ -37,6 +37,11 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 enum Failure {
     #[error("{0}; a change that was under way may or may not have been made")]
     Etcd(#[from] twinsite_etcd::Error),
+    #[error(
+        "etcd has reached its quota; make room with `etcdctl compact`, `etcdctl defrag` and \
+         `etcdctl alarm disarm`"
+    )]
+    Full,
     #[error("this manager is no longer the active one; try again")]
     NotLeader,
     #[error("etcd holds a catalog of format {0}, and this version knows only {FORMAT}")]
@@ -81,9 +86,16 @@ pub(crate) struct Etcd {
 }
 
 impl Etcd {
-    /// Rewrites the head, which fences off the delayed writes of any earlier leader, and then reads
-    /// the log.
+    /// Reads the log, and then rewrites the head. That fences off the delayed writes of any earlier
+    /// leader, and fails if one has changed the log since it was read.
     pub(crate) fn open(etcd: &Client, holder: &[u8]) -> Result<Etcd, CatalogError> {
+        let mut catalog = Etcd::read(etcd, holder)?;
+        catalog.write(catalog.head, &[])?;
+        Ok(catalog)
+    }
+
+    /// Reads the log and writes nothing, so it works while etcd is full.
+    pub(crate) fn read(etcd: &Client, holder: &[u8]) -> Result<Etcd, CatalogError> {
         let etcd = etcd.with_timeout(CALL_TIMEOUT);
         let found = with_retries(|| etcd.get(HEAD))?.map(|entry| entry.value);
         let head = found.as_deref().map_or(Ok(Head::EMPTY), Head::parse)?;
@@ -98,10 +110,14 @@ impl Etcd {
             records: Records::default(),
             log_bytes: 0,
         };
-        catalog.write(head, &[])?;
         // The damage may be one member's, so the next attempt reads from another.
         catalog.replay_log().inspect_err(|_| catalog.etcd.try_another_member())?;
         Ok(catalog)
+    }
+
+    /// The store's revision at the catalog's last change. It exceeds the term of every leader so far.
+    pub(crate) fn revision(etcd: &Client) -> Result<u64, twinsite_etcd::Error> {
+        Ok(etcd.get(HEAD)?.map_or(0, |head| head.mod_revision))
     }
 
     pub(crate) fn head_tracker(&self) -> HeadTracker {
@@ -224,6 +240,12 @@ impl HeadTracker {
     }
 }
 
+impl CatalogError {
+    pub(crate) fn is_etcd_full(&self) -> bool {
+        matches!(self.0.downcast_ref(), Some(Failure::Full))
+    }
+}
+
 impl From<Failure> for CatalogError {
     fn from(failure: Failure) -> CatalogError {
         CatalogError(failure.into())
@@ -243,6 +265,7 @@ fn with_retries<T>(call: impl Fn() -> Result<T, twinsite_etcd::Error>) -> Result
     let began = Instant::now();
     loop {
         match call() {
+            Err(error) if error.is_full() => return Err(Failure::Full),
             Err(_) if began.elapsed() < RETRY_TIMEOUT => std::thread::sleep(RETRY_PAUSE),
             outcome => return Ok(outcome?),
         }

@@ -92,6 +92,16 @@ impl LastKnown {
         }
     }
 
+    /// Whether this differs from `earlier` only in counts of writes that were above zero already.
+    pub(crate) fn only_counts_more_than(&self, earlier: &LastKnown) -> bool {
+        let are_zero = |it: &LastKnown| {
+            [it.at_risk, it.at_risk_by_site[0], it.at_risk_by_site[1]].map(|it| it.writes == 0)
+        };
+        let (at_risk, at_risk_by_site) = (self.at_risk, self.at_risk_by_site);
+        are_zero(self) == are_zero(earlier)
+            && *self == LastKnown { at_risk, at_risk_by_site, ..earlier.clone() }
+    }
+
     pub(crate) fn see_counts(&mut self, counts: Exposure) {
         self.at_risk = highest(self.at_risk, counts);
     }

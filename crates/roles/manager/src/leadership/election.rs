@@ -6,10 +6,11 @@
 //!
 //! Safety does not depend on any clock, because etcd checks the leader key in every catalog write.
 //! A leader that loses contact with etcd therefore keeps running, unable to change the catalog,
-//! until it learns of a successor. This keeps `status` and `group promote` available.
+//! until it learns of a successor. This keeps `status` and `group promote` available. For the same
+//! reason, while etcd is too full for anybody to be elected, each manager leads in that way.
 
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use twinsite_api::admin::{CatalogState, Event};
 use twinsite_api::transport;
@@ -45,6 +46,10 @@ struct Candidate {
     /// The value that this process writes to the keys that it holds. It differs after each restart.
     name: Vec<u8>,
     preferred: bool,
+    /// The credential that this manager shows to its callers, which is not the one for etcd.
+    credential: Credential,
+    /// Whether the running [`Leader`] was started without an election, because etcd was full.
+    is_unelected: bool,
     /// The catalog's head as this manager last wrote it. It is set only while this manager leads.
     catalog_head: Option<HeadTracker>,
     /// The administrative events that this manager could not save when it last led. It saves them
@@ -57,6 +62,7 @@ struct Candidate {
 
 pub(crate) fn start(
     settings: &EtcdSettings,
+    credential: Credential,
     leadership: Leadership,
     start_leader: StartLeader,
 ) -> anyhow::Result<ElectionHandle> {
@@ -68,6 +74,8 @@ pub(crate) fn start(
         lease,
         name: format!("{lease:?}").into_bytes(),
         preferred: settings.preferred,
+        credential,
+        is_unelected: false,
         catalog_head: None,
         unsaved_admin_events: Vec::new(),
         leaderless_since: None,
@@ -104,7 +112,11 @@ fn every_tick(
 
 impl Candidate {
     fn tick(&mut self) {
-        match self.run_election_step() {
+        let step = match self.run_election_step() {
+            Err(error) if is_etcd_full(&error) => self.carry_on_while_full(error),
+            step => step,
+        };
+        match step {
             Ok(()) => {
                 if std::mem::take(&mut self.warned) {
                     tracing::info!("the catalog is up");
@@ -123,6 +135,9 @@ impl Candidate {
     }
 
     fn run_election_step(&mut self) -> anyhow::Result<()> {
+        if self.credential.expires() <= SystemTime::now() {
+            return self.withdraw();
+        }
         let claimed = self.etcd.get(PREFERRED_KEY)?.is_some();
         if self.preferred && !claimed {
             self.take(PREFERRED_KEY)?;
@@ -146,6 +161,43 @@ impl Candidate {
         Ok(())
     }
 
+    /// Gives up both keys. Nobody can call a manager whose certificate has expired, so it must not
+    /// keep the others from leading.
+    fn withdraw(&mut self) -> anyhow::Result<()> {
+        self.step_down();
+        for key in [PREFERRED_KEY, LEADER_KEY] {
+            if self.etcd.get(key)?.is_some_and(|holder| holder.value == self.name) {
+                self.etcd.transact(&[(key, Some(&self.name))], &[Op::Delete(key)])?;
+            }
+        }
+        anyhow::bail!("this manager's certificate has expired, so it does not stand for election")
+    }
+
+    /// Leaves the lead to the manager that has been elected. If none has, leads without changing the
+    /// catalog, and returns `full`.
+    fn carry_on_while_full(&mut self, full: anyhow::Error) -> anyhow::Result<()> {
+        if self.etcd.get(LEADER_KEY)?.is_some_and(|holder| holder.value != self.name) {
+            self.step_down();
+            return Ok(());
+        }
+        // Callers choose the highest term, so they all turn to the preferred manager if it runs.
+        let term = Etcd::revision(&self.etcd)? + u64::from(self.preferred);
+        if self.has_current_catalog()? {
+            self.leadership.renew(term);
+        } else {
+            self.step_down();
+            self.install(Etcd::read(&self.etcd, &self.name)?, term, CatalogState::Down)?;
+        }
+        self.is_unelected = true;
+        self.leadership.set_catalog(CatalogState::Down);
+        Err(full
+            .context("etcd is full; make room with `etcdctl compact`, `defrag` and `alarm disarm`"))
+    }
+
+    fn has_current_catalog(&self) -> Result<bool, twinsite_etcd::Error> {
+        self.catalog_head.as_ref().map_or(Ok(false), |head| head.is_current(&self.etcd))
+    }
+
     fn may_claim_leadership(&mut self) -> bool {
         let leaderless_for = self.leaderless_since.get_or_insert_with(Instant::now).elapsed();
         self.preferred || self.catalog_head.is_some() || leaderless_for >= PREFERRED_HEAD_START
@@ -166,29 +218,42 @@ impl Candidate {
     /// Acts as the leader in `term`. If the catalog's head is still the one that this manager
     /// wrote, the running [`Leader`] is kept. Otherwise a new one is loaded from etcd.
     fn lead(&mut self, term: u64) -> anyhow::Result<()> {
-        if let Some(head_tracker) = &self.catalog_head
-            && head_tracker.is_current(&self.etcd)?
-        {
+        if !self.is_unelected && self.has_current_catalog()? {
             self.leadership.renew(term);
             return Ok(());
         }
-        self.step_down();
+        if !self.is_unelected {
+            self.step_down();
+        }
         let catalog = Etcd::open(&self.etcd, &self.name)?;
-        let head_tracker = catalog.head_tracker();
-        let leader = (self.start_leader)(Box::new(catalog))?;
-        let acts = std::mem::take(&mut self.unsaved_admin_events);
-        leader.manager.update(|state| state.history.inherit(acts));
-        self.leadership.install(leader, term);
-        self.catalog_head = Some(head_tracker);
+        self.step_down();
+        self.install(catalog, term, CatalogState::Up)?;
         tracing::info!(term, "this manager is the active one");
         Ok(())
     }
 
+    fn install(&mut self, catalog: Etcd, term: u64, state: CatalogState) -> anyhow::Result<()> {
+        let head_tracker = catalog.head_tracker();
+        let leader = (self.start_leader)(Box::new(catalog))?;
+        let acts = std::mem::take(&mut self.unsaved_admin_events);
+        leader.manager.update(|state| state.history.inherit(acts));
+        leader.manager.state().catalog_health.is_leadership_unconfirmed =
+            state == CatalogState::Down;
+        self.leadership.install(leader, term, state);
+        self.catalog_head = Some(head_tracker);
+        Ok(())
+    }
+
     fn step_down(&mut self) {
-        self.catalog_head = None;
+        (self.catalog_head, self.is_unelected) = (None, false);
         if let Some(leader) = self.leadership.remove_leader() {
             self.unsaved_admin_events =
                 leader.manager.state().history.unsaved_admin_events().collect();
         }
     }
+}
+
+fn is_etcd_full(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(twinsite_etcd::Error::is_full)
+        || error.downcast_ref().is_some_and(CatalogError::is_etcd_full)
 }

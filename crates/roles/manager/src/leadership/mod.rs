@@ -49,9 +49,9 @@ impl Leadership {
         Leadership(Arc::new(Mutex::new(inner)))
     }
 
-    pub(crate) fn install(&self, leader: Leader, term: u64) {
+    pub(crate) fn install(&self, leader: Leader, term: u64, catalog: CatalogState) {
         let leader = Some(Arc::new(leader));
-        *self.inner() = Inner { leader, catalog: CatalogState::Up, term };
+        *self.inner() = Inner { leader, catalog, term };
     }
 
     pub(crate) fn leader(&self) -> Option<Arc<Leader>> {

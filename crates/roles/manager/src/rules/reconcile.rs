@@ -4,8 +4,12 @@
 //! volume as committed, is taken here. So it is taken even if the command timed out or the manager
 //! restarted meanwhile.
 
+use std::time::Duration;
+
+use twinsite_protocol::types::ids::GroupId;
+
 use super::{fences, relocation, revisions, volumes};
-use crate::catalog::{Edit, Group, Key, Record};
+use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
 
 pub(crate) fn edits(state: &State) -> Vec<Edit> {
@@ -63,12 +67,76 @@ fn removals(state: &State) -> impl Iterator<Item = Edit> {
     })
 }
 
+/// A cut changes the counts of every busy group several times a second, and etcd keeps each version
+/// until it compacts. So a change to nothing but counts that are not zero is saved only once this
+/// period has passed for each whole batch of groups that have changed.
+const COUNTS_PERIOD: Duration = Duration::from_millis(200);
+const COUNTS_BATCH: usize = 100;
+
+/// The last known states that differ from the catalog's.
+pub(crate) fn unsaved_last_known(state: &State) -> impl Iterator<Item = (&GroupId, &LastKnown)> {
+    let saved = &state.saved_last_known_states;
+    state.last_known_states.iter().filter(|(group, it)| saved.get(*group) != Some(it))
+}
+
 fn last_known_states(state: &State) -> impl Iterator<Item = Edit> {
-    let (current, saved) = (&state.last_known_states, &state.saved_last_known_states);
-    let changed =
-        current.iter().filter(|(group, last_known)| saved.get(*group) != Some(last_known));
+    let (unsaved, saved) =
+        (Vec::from_iter(unsaved_last_known(state)), &state.saved_last_known_states);
+    let period = COUNTS_PERIOD.mul_f64((unsaved.len() / COUNTS_BATCH) as f64);
+    let changed = unsaved.into_iter().filter(move |(group, last_known)| {
+        let is_recent =
+            state.last_known_saved_at.get(*group).is_some_and(|at| state.now < *at + period);
+        !(is_recent
+            && saved.get(*group).is_some_and(|saved| last_known.only_counts_more_than(saved)))
+    });
     let gone = saved.keys().filter(|group| state.wanted.get(**group).is_none());
     changed
         .map(|(group, last_known)| Edit::Put(Record::LastKnown(*group, last_known.clone())))
         .chain(gone.map(|group| Edit::Remove(Key::LastKnown(*group))))
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_api::admin::GroupOptions;
+    use twinsite_protocol::types::config::Config;
+    use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+    use twinsite_protocol::types::layout::Placement;
+
+    use super::*;
+
+    #[test]
+    fn the_counts_of_a_long_cut_are_saved_at_a_bounded_rate() {
+        let (mut state, groups) = (State::new(Vec::new(), Vec::new()), 1000);
+        let place = |site: Site| Placement {
+            shard: ShardIndex(0),
+            site,
+            node: NodeId(site.index() as u32),
+        };
+        for number in 0..groups {
+            let (name, placements) = (format!("g{number}"), Site::BOTH.map(place).to_vec());
+            let group =
+                Group::new(name.parse().unwrap(), Site::A, GroupOptions::default(), placements);
+            state
+                .last_known_states
+                .insert(group.id, LastKnown::new(&Config::first(&group.layout())));
+            state.apply(group.into());
+        }
+        let save = |state: &mut State| {
+            state.now += Duration::from_millis(200);
+            let edits = Vec::from_iter(last_known_states(state));
+            edits.into_iter().map(|edit| state.apply(edit)).count()
+        };
+        let write_and_save = |state: &mut State| {
+            state.last_known_states.values_mut().for_each(|it| it.at_risk.writes += 1);
+            save(state)
+        };
+        assert_eq!(save(&mut state), groups);
+        assert_eq!(write_and_save(&mut state), groups, "the first write at risk is saved at once");
+        let in_ten_seconds: usize = (0..50).map(|_| write_and_save(&mut state)).sum();
+        assert!(in_ten_seconds <= 5000, "{in_ten_seconds} records were saved");
+
+        write_and_save(&mut state);
+        (0..10).for_each(|_| _ = save(&mut state));
+        assert_eq!(unsaved_last_known(&state).count(), 0);
+    }
 }

@@ -62,6 +62,8 @@ pub(crate) struct State {
     pub last_known_states: Map<GroupId, LastKnown>,
     /// The last known states as the catalog has them. Reconciliation saves the difference.
     pub saved_last_known_states: Map<GroupId, LastKnown>,
+    /// When this manager last saved each of them.
+    pub last_known_saved_at: Map<GroupId, Moment>,
     pub resync_control: ResyncControl,
     pub meters: Map<GroupId, RateMeter>,
     pub failure_detector: failure_detector::FailureDetector,
@@ -87,6 +89,7 @@ impl State {
             history: Default::default(),
             last_known_states: Map::default(),
             saved_last_known_states: Map::default(),
+            last_known_saved_at: Map::default(),
             resync_control: ResyncControl::default(),
             meters: Map::default(),
             failure_detector: Default::default(),
@@ -125,6 +128,7 @@ impl State {
             }
             Edit::Put(Record::LastKnown(group, last_known)) => {
                 self.saved_last_known_states.insert(group, last_known);
+                self.last_known_saved_at.insert(group, self.now);
             }
             Edit::Put(Record::Event(number, _)) => self.history.mark_saved(number),
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
@@ -140,6 +144,7 @@ impl State {
             Edit::Remove(Key::Group(group)) => self.forget(group),
             Edit::Remove(Key::LastKnown(group)) => {
                 self.saved_last_known_states.swap_remove(&group);
+                self.last_known_saved_at.swap_remove(&group);
                 self.last_known_states.swap_remove(&group);
             }
             Edit::Remove(Key::Event(number)) => self.history.mark_removed(number),

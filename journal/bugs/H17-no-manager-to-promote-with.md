@@ -1,0 +1,18 @@
+# H17: There was no manager to promote with when etcd was full, or a certificate had expired or been rotated
+
+**How it showed.** A link cut with 3,600 busy groups filled etcd, and `status` did not say so. After the next restart of a manager, no command worked, although all of etcd's members and all managers ran. Separately, a preferred
+manager whose certificate had expired stayed the leader, so that nobody could call any. And after the documented replacement of etcd's authority, etcd refused each manager at its next connection.
+
+**Cause.** Every change of a count of writes at risk saved the group's whole last known state. Becoming the leader takes writes, which a full etcd refuses. The election looked only at etcd, for which a manager has another
+certificate. etcd reads its trusted authorities only when it starts, and the procedure left out the restarts.
+
+**Fix.** A change to nothing but counts above zero is saved at no more than about 500 records a second, and at once while fewer than 100 groups change. A full etcd [shows as a catalog that is down](S9-catalog-cannot-be-written.md). If nobody can be elected
+because it is full, each manager reads the log and leads without changing it, as one that has lost etcd does. Callers prefer the preferred manager, and an elected one as soon as there is room. A manager whose certificate has
+expired gives up both keys. The procedure, and the output of `certificates --rotate`, now include the restarts of etcd.
+
+**Test.** `the_counts_of_a_long_cut_are_saved_at_a_bounded_rate`, `with_etcd_full_status_promote_and_backup_work_after_every_manager_has_restarted` and `a_manager_whose_certificate_has_expired_makes_way`.
+
+**Cost.** The saved counts may be 1.2 s old with 600 busy groups, and 7 s with 3,600. That shows only if the survivor, the witness and the manager are all lost.
+
+**What remains.** An operator who skips the restarts of etcd is still locked out until etcd is restarted. A leader whose port is blocked still keeps its place. While etcd is full and the preferred manager is down,
+callers agree on a manager only if they list them in the same order.
