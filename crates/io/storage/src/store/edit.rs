@@ -12,6 +12,7 @@ use super::FrozenStore;
 use super::heap::{BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
 use super::layer::{Edits, Layer, Level};
 use super::leaf::{Block, Entry, Leaf};
+use super::leak_search::Leaks;
 use super::lookup::Lookup;
 use super::patches::Patches;
 use super::snapshot::{Layers, Snapshot};
@@ -38,6 +39,7 @@ pub(super) struct CheckpointContext<'a, D> {
     pub(super) to_free: Vec<Leaf>,
     /// Whether the volume that is being written has lost blocks to damage that was found just now.
     pub(super) found_loss: bool,
+    leaks: Leaks,
 }
 
 impl NewSnapshot {
@@ -54,6 +56,7 @@ impl NewSnapshot {
             index,
             to_free: old.to_free.clone(),
             found_loss: false,
+            leaks: Leaks::after(old),
         };
         let (mut layers, mut losses) = (old.layers.clone(), BTreeSet::new());
 
@@ -89,10 +92,12 @@ impl NewSnapshot {
         layers.retain(|_, layer| !layer.is_empty());
         context.free_dropped_leaves()?;
 
-        let CheckpointContext { disk, data, index, to_free, .. } = context;
+        let CheckpointContext { disk, mut data, index, to_free, mut leaks, .. } = context;
+        let leaves = layers.values().flat_map(|layer| &layer.leaves).chain(&to_free);
+        leaks.advance(disk, leaves, &mut data)?;
         let mut to_punch = SegmentsToPunch::new();
         let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
-        let snapshot = Snapshot { stacks, layers, to_free, data, index };
+        let snapshot = Snapshot { stacks, layers, to_free, data, index, leaks };
         // The last checkpoint and the journal are still whole if the process ends here.
         assert!(snapshot.is_valid(), "recovery would refuse this checkpoint");
         Ok(NewSnapshot { snapshot: Arc::new(snapshot), folded_away, to_punch, losses })
@@ -102,6 +107,18 @@ impl NewSnapshot {
 impl<D: Disk> CheckpointContext<'_, D> {
     pub(super) fn shape(&self) -> Shape {
         self.index.heap.shape
+    }
+
+    /// Frees a leaf's page, and returns its entries unless it is damaged.
+    pub(super) fn free_page(
+        &mut self,
+        leaf: &Leaf,
+        cause: Cause,
+    ) -> Result<Option<Vec<Entry>>, DiskError> {
+        self.index.free(leaf.page, cause);
+        let entries = leaf.read(self.disk, &self.index.heap, Patience::Normal)?;
+        self.leaks.note_freed(leaf, entries.as_deref());
+        Ok(entries)
     }
 
     fn take_loss(&mut self, volume: ImageId) -> Option<GroupId> {
@@ -213,11 +230,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
         self.index.drain(self.disk)?;
         let kept = self.to_free.len().saturating_sub(self.shape().free_leaves);
         for leaf in self.to_free.split_off(kept) {
-            self.index.free(leaf.page, Cause::Dropped);
-            // If the page is corrupt, its data blocks are unknown, and their space is leaked.
-            for entry in
-                leaf.read(self.disk, &self.index.heap, Patience::Normal)?.unwrap_or_default()
-            {
+            for entry in self.free_page(&leaf, Cause::Dropped)?.unwrap_or_default() {
                 self.data.free(entry.address, Cause::Dropped);
             }
         }

@@ -128,6 +128,30 @@ impl Heap {
         })
     }
 
+    pub(super) fn is_used(&self, Address(block): Address) -> bool {
+        let size = self.shape.segment_blocks;
+        let used = self.used.get((block / size) as usize);
+        used.is_some_and(|used| (Mask::of(block % size..block % size + 1) - *used).is_empty())
+    }
+
+    /// Marks a block as free, and returns whether it was in use.
+    pub(super) fn release(&mut self, address: Address) -> bool {
+        let (was_used, size) = (self.is_used(address), self.shape.segment_blocks);
+        if was_used {
+            let (used, block) = (&mut self.used[(address.0 / size) as usize], address.0 % size);
+            *used = *used - Mask::of(block..block + 1);
+        }
+        was_used
+    }
+
+    /// The blocks in use.
+    pub(super) fn addresses(&self) -> impl Iterator<Item = Address> {
+        let starts = (0..).step_by(self.shape.segment_blocks as usize);
+        let blocks =
+            |(start, used): (u64, &Mask)| used.runs().flatten().map(move |it| Address(start + it));
+        starts.zip(&self.used).flat_map(blocks)
+    }
+
     fn free_in(&self, segment: u64) -> Mask {
         Mask::of(0..self.shape.segment_blocks) - self.used[segment as usize]
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::edit::CheckpointContext;
 use super::heap::{Address, Cause, READS_AT_ONCE};
 use super::leaf::{Entry, Leaf};
-use crate::disk::{Disk, DiskError, Patience};
+use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
 
@@ -153,8 +153,7 @@ impl Layer {
         leaf: &Leaf,
         cause: Cause,
     ) -> Result<Option<Vec<Entry>>, DiskError> {
-        context.index.free(leaf.page, cause);
-        let entries = leaf.read(context.disk, &context.index.heap, Patience::Normal)?;
+        let entries = context.free_page(leaf, cause)?;
         if entries.is_none() {
             self.zeros.remove(leaf.blocks());
             self.lost.insert(leaf.blocks());

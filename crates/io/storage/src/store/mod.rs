@@ -21,6 +21,7 @@ mod flushed;
 mod heap;
 mod layer;
 mod leaf;
+mod leak_search;
 mod lookup;
 mod mask;
 mod patches;

@@ -9,6 +9,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use super::heap::{Heap, HeapKind, SegmentsToPunch};
 use super::layer::{self, Layer};
 use super::leaf::Leaf;
+use super::leak_search::Leaks;
 use super::stacks::{LayerId, Stacks};
 use crate::disk::{Disk, DiskError, FileId};
 use crate::geometry::Shape;
@@ -27,6 +28,7 @@ pub(crate) struct Snapshot {
     pub(super) to_free: Vec<Leaf>,
     pub(super) data: Heap,
     pub(super) index: Heap,
+    pub(super) leaks: Leaks,
 }
 
 impl Snapshot {
@@ -37,6 +39,7 @@ impl Snapshot {
             to_free: Vec::new(),
             data: Heap::new(HeapKind::Data, shape),
             index: Heap::new(HeapKind::Index, shape),
+            leaks: Leaks::None,
         }
     }
 
@@ -73,7 +76,9 @@ impl Snapshot {
     }
 
     pub(super) fn has_cleanup_work(&self) -> bool {
-        !self.to_free.is_empty() || self.stacks.images().any(|(_, stack)| stack.len() > 1)
+        !self.to_free.is_empty()
+            || self.leaks.are_possible()
+            || self.stacks.images().any(|(_, stack)| stack.len() > 1)
     }
 
     pub(super) fn heap(&self, kind: HeapKind) -> &Heap {

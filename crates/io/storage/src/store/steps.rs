@@ -40,7 +40,8 @@ impl Snapshot {
     }
 
     pub(crate) fn without_map(&self) -> Snapshot {
-        Snapshot { stacks: self.stacks.clone(), ..Snapshot::empty(self.index.shape) }
+        let leaks = self.leaks.are_possible().into();
+        Snapshot { stacks: self.stacks.clone(), leaks, ..Snapshot::empty(self.index.shape) }
     }
 
     /// Passes `sink` each encoded step that leads from the map of `old` to this one.

@@ -190,6 +190,27 @@ fn a_loss_is_reported_at_each_start_until_a_running_node_has_saved_another_check
     }
 }
 
+#[test]
+fn the_blocks_of_damaged_pages_are_freed_even_if_the_search_is_interrupted() {
+    for restarts in 0..3 {
+        let other = Op::Write { volume: 1, sectors: 0..SECTORS, value: Sector::Data(2) };
+        let (_, mut rig) = after(vec![write(0..SECTORS, Sector::Data(1))]);
+        rig.tidy_up();
+        let len = rig.disk.size(FileId::Index(0)).unwrap().unwrap();
+        rig.disk.write_at(FileId::Index(0), 0, &vec![9; len as usize]).unwrap();
+        rig.run([other, Op::Drop { volume: 0 }]);
+        for _ in 0..restarts {
+            rig.checkpoint();
+            rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
+        }
+        rig.tidy_up();
+        assert_eq!(rig.image(), Model::of(&rig.ops).image);
+        rig.run([Op::Drop { volume: 1 }]);
+        rig.tidy_up();
+        assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
+    }
+}
+
 /// A quarter of every segment stays, so none is ever empty enough to be used by choice.
 #[test]
 fn gaps_are_filled_before_the_heap_grows_far() {
@@ -313,6 +334,29 @@ proptest! {
         rig.tidy_up();
         prop_assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
         prop_assert_eq!(rig.disk.bytes_used(FileKind::Index), 0);
+    }
+
+    /// A block that was freed while in use would be punched or reused, and fail its checksum.
+    #[test]
+    fn the_search_for_leaks_frees_every_leaked_block_and_no_other(
+        rounds in vec((vec(any_op(), 0..8), any::<bool>()), 1..10),
+        seed: u64,
+    ) {
+        let (mut rig, mut random) = (Rig::new(GEOMETRY), rng(seed));
+        for (ops, rots) in rounds {
+            if rots {
+                rig.disk.ruin(FileKind::Index, &mut random);
+            }
+            rig.run(ops);
+            rig.checkpoint();
+        }
+        rig.run([Op::Admit { group: 0 }, Op::Admit { group: 1 }]);
+        rig.run((0..VOLUMES).map(|volume| Op::Write { volume, sectors: 0..SECTORS, value: Sector::Data(7) }));
+        rig.tidy_up();
+        prop_assert_eq!(rig.image(), Model::of(&rig.ops).image);
+        rig.run((0..VOLUMES).map(|volume| Op::Drop { volume }));
+        rig.tidy_up();
+        prop_assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
     }
 
     #[test]

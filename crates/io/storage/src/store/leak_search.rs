@@ -1,0 +1,111 @@
+//! Finds the data blocks that a damaged index page referred to, so that they can be freed.
+//!
+//! Nothing else says which blocks those were. A search starts from all the data blocks and pages
+//! that one snapshot uses. It reads some of those pages at each checkpoint, is shown those that are
+//! freed first, and strikes out the blocks that they refer to. What is left at the end belongs to no
+//! page. A search is not saved, so a restart begins it again.
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::heap::{BlockWriter, Cause, Heap};
+use super::leaf::{Entry, Leaf};
+use super::snapshot::Snapshot;
+use crate::disk::{DiskError, Patience, ReadDisk};
+
+#[derive(Clone)]
+pub(super) struct LeakSearch {
+    /// The data blocks to which no reference has been found.
+    suspects: Heap,
+    /// The pages that have been neither read nor freed.
+    unread: Heap,
+    /// Whether a page has been freed that was damaged after the search had read it, or that was
+    /// written after the search began.
+    must_repeat: bool,
+}
+
+/// The state of the search for leaked blocks. Only whether one is due is saved.
+#[derive(Clone, Default, Deserialize)]
+#[serde(from = "bool")]
+pub(super) enum Leaks {
+    #[default]
+    None,
+    SearchDue,
+    Searching(Box<LeakSearch>),
+}
+
+impl Leaks {
+    /// The state with which the checkpoint after `snapshot` begins.
+    pub(super) fn after(snapshot: &Snapshot) -> Leaks {
+        match &snapshot.leaks {
+            Leaks::SearchDue => Leaks::Searching(Box::new(LeakSearch {
+                suspects: snapshot.data.clone(),
+                unread: snapshot.index.clone(),
+                must_repeat: false,
+            })),
+            other => other.clone(),
+        }
+    }
+
+    pub(super) fn are_possible(&self) -> bool {
+        !matches!(self, Leaks::None)
+    }
+
+    /// Takes note of a page that is being freed. Its entries are `None` if it is damaged.
+    pub(super) fn note_freed(&mut self, leaf: &Leaf, entries: Option<&[Entry]>) {
+        match self {
+            Leaks::Searching(search) => {
+                let was_unread = search.strike_out(leaf, entries.unwrap_or_default());
+                search.must_repeat |= entries.is_none() && !was_unread;
+            }
+            _ if entries.is_none() => *self = Leaks::SearchDue,
+            _ => {}
+        }
+    }
+
+    /// Does one checkpoint's share of the search. `leaves` must be all that are still in use.
+    pub(super) fn advance<'a>(
+        &mut self,
+        disk: &mut impl ReadDisk,
+        leaves: impl Iterator<Item = &'a Leaf>,
+        data: &mut BlockWriter,
+    ) -> Result<(), DiskError> {
+        let Leaks::Searching(search) = self else { return Ok(()) };
+        let mut unread = leaves.filter(|leaf| search.unread.is_used(leaf.page));
+        let due: Vec<_> = unread.by_ref().take(search.unread.shape.free_leaves).collect();
+        let is_last = unread.next().is_none();
+        for leaf in due {
+            let Some(entries) = leaf.read(disk, &search.unread, Patience::Normal)? else {
+                // The page is in use and may yet be read, so its blocks must not be freed. If it
+                // stays damaged, its repair frees it and starts another search.
+                *self = Leaks::None;
+                return Ok(());
+            };
+            search.strike_out(leaf, &entries);
+        }
+        if is_last {
+            search.suspects.addresses().for_each(|address| data.free(address, Cause::Dropped));
+            *self = if search.must_repeat { Leaks::SearchDue } else { Leaks::None };
+        }
+        Ok(())
+    }
+}
+
+impl LeakSearch {
+    /// Returns whether the page was unread.
+    fn strike_out(&mut self, leaf: &Leaf, entries: &[Entry]) -> bool {
+        entries.iter().for_each(|entry| _ = self.suspects.release(entry.address));
+        self.unread.release(leaf.page)
+    }
+}
+
+impl From<bool> for Leaks {
+    fn from(are_possible: bool) -> Leaks {
+        if are_possible { Leaks::SearchDue } else { Leaks::None }
+    }
+}
+
+impl Serialize for Leaks {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.are_possible().serialize(serializer)
+    }
+}

@@ -1,0 +1,12 @@
+# H21: the blocks that a damaged index page referred to kept their space for good
+
+**How it showed.** A node's index rotted and was repaired from the other site. With the volume deleted, and after a restart, the node still kept its 200 MiB.
+
+**Cause.** A page is the only record of which data blocks it owns. A checkpoint freed a damaged page, and left its blocks marked as used.
+
+**Fix.** Freeing a damaged page sets a flag in the checkpoint, which starts a mark and sweep (`store/leak_search.rs`). It copies the allocation bitmaps, reads 1,024 pages at each checkpoint, and is shown each page that is freed first.
+The blocks to which no page refers are then freed. A restart begins the search again. A damaged page that is still in use ends it with nothing freed, since that page may yet be read. Its repair starts another search.
+
+**Test.** `the_blocks_of_damaged_pages_are_freed_even_if_the_search_is_interrupted` and the property test `the_search_for_leaks_frees_every_leaked_block_and_no_other`, in the storage crate.
+
+**Cost.** During a search the node holds another copy of its bitmaps, which is 32 MiB for each TiB, copies that at each checkpoint, and saves checkpoints even while idle. It reads its whole index once. The checkpoint's format changes.
