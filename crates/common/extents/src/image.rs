@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
 
@@ -15,14 +15,14 @@ use crate::Place;
 pub(crate) const SEGMENT: u64 = 8 << 40;
 
 /// Makes the data among the pieces durable, though not the names of new files.
-pub(crate) fn write(place: &Place, pieces: &[&Piece]) -> io::Result<()> {
+pub(crate) fn write(place: &Place, pieces: &[Piece]) -> io::Result<()> {
     let mut files = BTreeMap::new();
     for piece in pieces {
         let Content::Data(data) = &piece.content else { continue };
         for (offset, part) in parts(piece.extent()) {
             let file = match files.entry(offset / SEGMENT) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(open(path(place, offset))?),
+                Entry::Vacant(entry) => entry.insert(open(&path(place, offset))?),
             };
             file.write_all_at(&data[part], offset % SEGMENT)?;
         }
@@ -38,7 +38,7 @@ pub(crate) fn read(place: &Place, extent: Extent) -> io::Result<Vec<u8>> {
     Ok(data)
 }
 
-pub(crate) fn open(path: PathBuf) -> io::Result<File> {
+pub(crate) fn open(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(false).open(path)
 }
 

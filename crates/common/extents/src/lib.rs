@@ -5,24 +5,31 @@
 //!   above 16 TiB, so the volume goes on in `NAME+8TiB.raw`, `NAME+16TiB.raw` and so forth.
 //! - `NAME.extents` has a line `OFFSET LENGTH data|zero|lost` for each extent, in bytes, in the
 //!   order that they came, until [`Writer::finish`] sorts it. Lines may overlap, and then they agree.
+//! - `NAME.sums` has the same extents, with checksums. This crate relies on it and not on the list,
+//!   which it writes again if the two differ. A finished export has none.
 //!
-//! A line is written only once its data is durable, so the list is true after any crash.
+//! An extent is recorded only once its data is durable, so the record is true after any crash.
 
 mod image;
 mod list;
+mod sums;
 mod writer;
 
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
 
 use self::list::{Entry, Kind};
+use self::sums::Record;
 pub use self::writer::{Totals, Writer};
 
 /// What follows the name of a list.
 pub const LIST_SUFFIX: &str = ".extents";
+
+/// What follows the name of a file of checksums.
+pub const SUMS_SUFFIX: &str = ".sums";
 
 /// The folder and base name of one volume's files.
 #[derive(Clone, Debug)]
@@ -36,16 +43,28 @@ impl Place {
         self.folder.join(format!("{}{LIST_SUFFIX}", self.name))
     }
 
-    /// Reads about `budget` bytes, from a position in the list on. The first position is 0.
-    /// Returns the position to go on from, unless the list has ended.
+    fn sums(&self) -> PathBuf {
+        self.folder.join(format!("{}{SUMS_SUFFIX}", self.name))
+    }
+
+    /// Reads about `budget` bytes, from the extent numbered `from` on. The first is 0. Returns the
+    /// number to go on from, unless the extents have ended. It fails if any of them is damaged.
     pub fn read(&self, from: u64, budget: u64) -> io::Result<(Vec<Piece>, Option<u64>)> {
         /// The bytes that each extent is charged against `budget`, in addition to its data.
         const OVERHEAD: u64 = 64;
         let (mut pieces, mut spent) = (Vec::new(), 0);
-        for line in list::read(File::open(self.list())?, from)? {
-            let (Entry { extent, kind }, next) = line?;
+        for record in sums::read(self, from)? {
+            let (Record { entry: Entry { extent, kind }, sum }, next) = record?;
             let content = match kind {
-                Kind::Data => Content::Data(image::read(self, extent)?.into()),
+                Kind::Data => {
+                    let data = image::read(self, extent)?;
+                    if sums::checksum(&data) != sum {
+                        let Extent { offset, len } = extent;
+                        let message = format!("the {len} bytes at {offset} fail their checksum");
+                        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                    }
+                    Content::Data(data.into())
+                }
                 Kind::Zero => Content::Zero(extent.len),
                 Kind::Lost => Content::Lost(extent.len),
             };

@@ -52,7 +52,7 @@ fn neighbours_of_one_kind_share_a_line() {
     let totals = writer.finish().unwrap();
     let list = fs::read_to_string(place.list()).unwrap();
     assert_eq!(list, "0 1232896 data\n1232896 512 zero\n2097152 512 data\n");
-    assert_eq!(Writer::open(place).unwrap().totals(), totals);
+    assert_eq!(totals, Totals { bytes: 1_232_896 + 2 * 512, extents: 3 });
 }
 
 #[test]
@@ -77,15 +77,56 @@ fn what_comes_twice_counts_once_even_across_a_restart() {
 }
 
 #[test]
-fn a_torn_tail_is_dropped_and_other_damage_is_reported() {
+fn a_torn_tail_is_dropped() {
     let (place, _folder) = place();
-    for tail in ["4096 40", "4096\0\0\0 zero\n8192 512 zero\n"] {
-        fs::write(place.list(), format!("0 512 zero\n{tail}")).unwrap();
-        Writer::open(place.clone()).unwrap().add(&[data(512, 512)]).unwrap();
-        assert_eq!(fs::read_to_string(place.list()).unwrap(), "0 512 zero\n512 512 data\n");
+    Writer::open(place.clone()).unwrap().add(&[data(0, 512)]).unwrap();
+    for (file, tail) in [(place.list(), "4096\0\0\0 zero\n8192 40"), (place.sums(), "torn")] {
+        fs::write(&file, [fs::read(&file).unwrap(), tail.into()].concat()).unwrap();
     }
-    fs::write(place.list(), "0 513 zero\n").unwrap();
-    assert!(Writer::open(place).is_err());
+    Writer::open(place.clone()).unwrap().add(&[data(1024, 512)]).unwrap();
+    assert_eq!(fs::read_to_string(place.list()).unwrap(), "0 512 data\n1024 512 data\n");
+    assert_eq!(read_all(&place), [data(0, 512), data(1024, 512)]);
+}
+
+/// Each file in turn has a bit flipped in each byte that it uses, is cut short there, or is lost.
+#[test]
+fn damage_to_any_file_gives_every_extent_or_an_error() {
+    let (place, folder) = place();
+    let pieces =
+        [data(0, 512), Piece { offset: 512, content: Content::Zero(512) }, data(1024, 512)];
+    Writer::open(place.clone()).unwrap().add(&pieces).unwrap();
+    let list = fs::read(place.list()).unwrap();
+    for file in [place.list(), place.sums(), folder.path().join("v.raw")] {
+        let good = fs::read(&file).unwrap();
+        let flipped = |at: usize| [&good[..at], &[good[at] ^ 0x20], &good[at + 1..]].concat();
+        let used =
+            (0..good.len()).filter(|at| good[*at] != 0 && (good.len() != 1536 || at % 64 == 1));
+        let versions = used.flat_map(|at| [Some(flipped(at)), Some(good[..at].to_vec())]);
+        for version in versions.chain([None]) {
+            match &version {
+                Some(bytes) => fs::write(&file, bytes).unwrap(),
+                None => fs::remove_file(&file).unwrap(),
+            }
+            let opened = Writer::open(place.clone()).is_ok();
+            match place.read(0, u64::MAX) {
+                Ok((found, _)) => assert!(opened && found == pieces),
+                Err(_) => assert!(file != place.list() && fs::read(&file).ok() == version),
+            }
+            assert_eq!(fs::read(place.list()).unwrap(), list);
+        }
+        fs::write(&file, good).unwrap();
+    }
+}
+
+#[test]
+fn data_that_comes_again_with_more_keeps_its_checksum() {
+    let (place, _folder) = place();
+    let mut writer = Writer::open(place.clone()).unwrap();
+    writer.add(&[data(512, 512)]).unwrap();
+    let wider = data(0, 1536);
+    writer.add([&wider]).unwrap();
+    let part = |offset| wider.clip(Extent { offset, len: 512 }).unwrap();
+    assert_eq!(read_all(&place), [data(512, 512), part(0), part(1024)]);
 }
 
 #[test]

@@ -6,9 +6,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use roaring::RoaringTreemap;
-use twinsite_protocol::types::extent::{Extent, Piece, SECTOR};
+use twinsite_protocol::types::extent::{Content, Extent, Piece, SECTOR};
 
-use crate::list::{self, Entry};
+use crate::list::{self, Entry, Kind};
+use crate::sums::{self, Record};
 use crate::{Place, image, sync_folder};
 
 /// [`Place::read`] takes whole lines, so this is how far it may overshoot its budget.
@@ -20,7 +21,7 @@ pub struct Writer {
     place: Place,
     sectors: RoaringTreemap,
     totals: Totals,
-    /// Where the last durable line ends.
+    /// Where the last line of the list ends.
     end: u64,
 }
 
@@ -34,18 +35,22 @@ pub struct Totals {
 
 impl Writer {
     /// Opens a volume's files, and keeps any extents that they hold already. The folder must exist.
+    /// If the file of checksums is damaged or missing, this fails and changes nothing.
     pub fn open(place: Place) -> io::Result<Writer> {
-        let file = image::open(place.list())?;
+        if !place.sums().try_exists()? && !place.list().try_exists()? {
+            sums::create(&place)?;
+        }
         let mut writer =
             Writer { place, sectors: RoaringTreemap::new(), totals: Totals::default(), end: 0 };
-        for line in list::read(File::open(writer.place.list())?, 0)? {
-            let (entry, end) = line?;
-            writer.count(entry.extent);
-            writer.end = end;
-        }
+        let entries = writer.entries()?;
+        entries.iter().for_each(|entry| writer.count(entry.extent));
         // The last writer may have died before its sync, and what it wrote is about to be relied on.
-        file.set_len(writer.end)?;
-        file.sync_data()?;
+        File::open(writer.place.sums())?.sync_data()?;
+        let lines = lines_of(&entries);
+        if !fs::read(writer.place.list()).is_ok_and(|found| found == lines.as_bytes()) {
+            writer.replace_list(&lines)?;
+        }
+        writer.end = lines.len() as u64;
         Ok(writer)
     }
 
@@ -60,43 +65,66 @@ impl Writer {
     /// Makes the pieces durable, leaving out those that it has. After an error it may be called
     /// again, and then writes everything afresh.
     pub fn add<'a>(&mut self, pieces: impl IntoIterator<Item = &'a Piece>) -> io::Result<()> {
-        let mut batch = RoaringTreemap::new();
-        let is_new = |piece: &&Piece| {
-            !self.has(piece.extent()) && batch.insert_range(sectors(piece.extent())) > 0
-        };
-        let new: Vec<_> = pieces.into_iter().filter(is_new).collect();
+        let (mut batch, mut new) = (RoaringTreemap::new(), Vec::new());
+        for piece in pieces {
+            match piece.content {
+                // Data is never overwritten, since that could break an earlier checksum.
+                Content::Data(_) => new.extend(self.new_parts(piece, &mut batch)),
+                _ if self.has(piece.extent()) => {}
+                _ if batch.insert_range(sectors(piece.extent())) == 0 => {}
+                _ => new.push(piece.clone()),
+            }
+        }
         if new.is_empty() {
             return Ok(());
         }
         image::write(&self.place, &new)?;
         sync_folder(&self.place.folder)?;
 
-        let entries = list::merge(new.into_iter().map(Entry::of), LINE_DATA_MAX);
-        let lines: String = entries.iter().map(Entry::to_string).collect();
-        let file = image::open(self.place.list())?;
+        let entries = list::merge(new.iter().map(Entry::of), LINE_DATA_MAX);
+        sums::append(&self.place, self.totals.extents, &records_of(&entries, &new))?;
+        let lines = lines_of(&entries);
+        let file = image::open(&self.place.list())?;
         file.set_len(self.end)?;
         file.write_all_at(lines.as_bytes(), self.end)?;
-        file.sync_data()?;
         self.end += lines.len() as u64;
         entries.iter().for_each(|entry| self.count(entry.extent));
         Ok(())
     }
 
-    /// Rewrites the list in order of offset, and as short as it can be. Positions in it change, so
-    /// nobody must be part of the way through reading it.
+    /// Ends an export. It rewrites the list in order of offset, and as short as it can be, and
+    /// removes the checksums. Only ordinary tools can read the files after that.
     pub fn finish(self) -> io::Result<Totals> {
-        let lines = list::read(File::open(self.place.list())?, 0)?;
-        let mut entries = lines.map(|line| Ok(line?.0)).collect::<io::Result<Vec<_>>>()?;
+        let mut entries = self.entries()?;
         entries.sort_by_key(|entry| entry.extent.offset);
         let entries = list::merge(entries, list::DATA_MAX);
+        self.replace_list(&lines_of(&entries))?;
+        fs::remove_file(self.place.sums())?;
+        Ok(Totals { extents: entries.len() as u64, ..self.totals })
+    }
 
-        let draft = self.place.list().with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(entries.iter().map(Entry::to_string).collect::<String>().as_bytes())?;
+    fn entries(&self) -> io::Result<Vec<Entry>> {
+        sums::read(&self.place, 0)?.map(|record| Ok(record?.0.entry)).collect()
+    }
+
+    fn replace_list(&self, lines: &str) -> io::Result<()> {
+        let draft = self.place.list().with_added_extension("draft");
+        let mut file = image::open(&draft)?;
+        file.set_len(0)?;
+        file.write_all(lines.as_bytes())?;
         file.sync_data()?;
         fs::rename(draft, self.place.list())?;
-        sync_folder(&self.place.folder)?;
-        Ok(Totals { extents: entries.len() as u64, ..self.totals })
+        sync_folder(&self.place.folder)
+    }
+
+    /// The parts of `piece` that are neither stored nor in `batch`. They are added to `batch`.
+    fn new_parts(&self, piece: &Piece, batch: &mut RoaringTreemap) -> Vec<Piece> {
+        let is_new = |sector: &u64| !self.sectors.contains(*sector) && batch.insert(*sector);
+        let new: Vec<u64> = sectors(piece.extent()).filter(is_new).collect();
+        let runs = new.chunk_by(|one, next| one + 1 == *next);
+        let extent =
+            |run: &[u64]| Extent { offset: run[0] * SECTOR, len: run.len() as u64 * SECTOR };
+        runs.filter_map(|run| piece.clip(extent(run))).collect()
     }
 
     fn has(&self, extent: Extent) -> bool {
@@ -111,4 +139,24 @@ impl Writer {
 
 fn sectors(extent: Extent) -> Range<u64> {
     extent.offset / SECTOR..extent.end() / SECTOR
+}
+
+fn lines_of(entries: &[Entry]) -> String {
+    entries.iter().map(Entry::to_string).collect()
+}
+
+/// `entries` are the result of merging `pieces`, whose data does not overlap.
+fn records_of(entries: &[Entry], pieces: &[Piece]) -> Vec<Record> {
+    let mut parts = pieces.iter().filter_map(|piece| match &piece.content {
+        Content::Data(data) => Some(data),
+        _ => None,
+    });
+    let record = |entry: &Entry| {
+        let mut data = Vec::new();
+        while entry.kind == Kind::Data && (data.len() as u64) < entry.extent.len {
+            data.extend_from_slice(parts.next().expect("the entry was made of the pieces"));
+        }
+        Record { entry: *entry, sum: sums::checksum(&data) }
+    };
+    entries.iter().map(record).collect()
 }

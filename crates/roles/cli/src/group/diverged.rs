@@ -52,7 +52,10 @@ pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
         let is_unused = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_unused, "{} is not empty; name a new folder", dir.display());
         let bar = progress::bar(format, BAR, diverged.volumes.iter().map(|it| it.bytes).sum());
-        diverged.volumes.iter_mut().try_for_each(|volume| export(client, volume, dir, &bar))?;
+        // One damaged volume must not keep the others from being exported.
+        let results = diverged.volumes.iter_mut().map(|volume| export(client, volume, dir, &bar));
+        let failures = Vec::from_iter(results.filter_map(Result::err).map(|it| format!("{it:#}")));
+        ensure!(failures.is_empty(), "{}", failures.join("\n"));
     }
     format.print(&diverged, |diverged| describe(name, diverged, args.export.is_some()))
 }
@@ -84,6 +87,8 @@ fn export(
         bar.set_position(before + writer.totals().bytes);
         position = chunk.next;
     }
+    let (got, listed) = (writer.totals().bytes, volume.bytes);
+    ensure!(got >= listed, "{} is incomplete: it has {got} of {listed} bytes", folder.display());
     volume.path = writer.place().list().display().to_string();
     let totals = writer.finish().with_context(cannot_write)?;
     (volume.bytes, volume.extents) = (totals.bytes, totals.extents);

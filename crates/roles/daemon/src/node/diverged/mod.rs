@@ -49,10 +49,10 @@ impl DivergedHandle {
         let root = std::path::absolute(settings.dir.join(FOLDER))?;
         let ((jobs, to_do), (reads, to_read)) = (mpsc::channel(), mpsc::sync_channel(READS_MAX));
         let (publish, status) = watch::channel(Vec::new());
-        let (store, space) = (root.clone(), Space::new(settings));
+        let (store, space) = (DivergedStore::load(root.clone())?, Space::new(settings));
         thread::Builder::new().name("diverged".into()).spawn(move || {
             let saver = Saver {
-                store: DivergedStore::load(store),
+                store,
                 jobs: to_do,
                 status: publish,
                 check_not_full: Box::new(move || space.check_not_full()),

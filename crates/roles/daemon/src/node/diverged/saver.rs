@@ -128,9 +128,11 @@ mod tests {
         let Diverged { group, key, timeline, volume, pieces, .. } = block(0);
         let images = [None, Some(Index(7)), Some(Index(0x1f))];
         let sets = images.map(|salvaged_at| DivergedSetId { group, timeline, salvaged_at, volume });
-        let mut store = DivergedStore::load(root.clone());
+        let mut store = DivergedStore::load(root.clone()).unwrap();
         sets.iter().for_each(|set| store.add(*set, key, &pieces).unwrap());
-        let kept = Vec::from_iter(DivergedStore::load(root).status().map(|it| (it.set, it.bytes)));
+        let kept = Vec::from_iter(
+            DivergedStore::load(root).unwrap().status().map(|it| (it.set, it.bytes)),
+        );
         assert_eq!(kept, sets.map(|set| (set, 4096)));
     }
 
@@ -141,7 +143,7 @@ mod tests {
         let ((send, jobs), (answer, answers)) = (channel(), channel());
         let (status, mut shown) = watch::channel(Vec::new());
         let full = Arc::new(AtomicBool::new(true));
-        let (store, is_full) = (DivergedStore::load(root.clone()), full.clone());
+        let (store, is_full) = (DivergedStore::load(root.clone()).unwrap(), full.clone());
         std::thread::spawn(move || {
             let check_not_full = Box::new(move || match is_full.load(SeqCst) {
                 true => Err(io::ErrorKind::StorageFull.into()),
@@ -161,7 +163,7 @@ mod tests {
         assert_eq!(Vec::from_iter(answers.iter().take(3)), [1, 2, 3].map(GiveUpId));
         let saved = shown.wait_for(|all| all[0].trouble.is_none()).await.unwrap()[0].clone();
         assert_eq!((saved.sets[0].bytes, saved.sets[0].extents), (8192, 2));
-        let reloaded = DivergedStore::load(root.clone());
+        let reloaded = DivergedStore::load(root.clone()).unwrap();
         assert_eq!(Vec::from_iter(reloaded.status()), saved.sets);
         assert_eq!([reloaded.key(saved.group), Some(saved.key)], [Some(block(0).key); 2]);
 

@@ -1,15 +1,15 @@
 //! The folder `diverged`, which holds `GROUP/TIMELINE/VOLUME.extents` and the data beside each list.
 //!
-//! `GROUP/key` holds the group's key. The node may drop its copy of the group, and still has to show
+//! `GROUP/key` and `GROUP/key.copy` hold the group's key. The node may drop its copy of the group, and still has to show
 //! the key when it tells the manager of these extents.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use twinsite_api::sync::{DivergedSetId, DivergedSetStatus};
-use twinsite_extents::{LIST_SUFFIX, Place, Writer, sync_folder};
+use twinsite_extents::{LIST_SUFFIX, Place, SUMS_SUFFIX, Writer, sync_folder};
 use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
@@ -17,28 +17,35 @@ use twinsite_protocol::types::log::Index;
 
 use crate::checksummed::{self, decode};
 
-const KEY_FILE: &str = "key";
+const KEY_FILES: [&str; 2] = ["key", "key.copy"];
 
 /// The diverged data on a node's disk, with a writer for each group, timeline and volume.
 pub(super) struct DivergedStore {
     keys: BTreeMap<GroupId, GroupKey>,
     root: PathBuf,
     sets: BTreeMap<DivergedSetId, Writer>,
+    /// The sets whose files were damaged or unreadable at the start, and have not been opened since.
+    unopened: BTreeSet<DivergedSetId>,
 }
 
 impl DivergedStore {
-    /// Loads the folder. Unreadable files are logged and left alone, so that the node can still
-    /// start.
-    pub(super) fn load(root: PathBuf) -> DivergedStore {
-        let mut store = DivergedStore { root, keys: BTreeMap::new(), sets: BTreeMap::new() };
-        let lists = children(&store.root).flat_map(|it| children(&it)).flat_map(|it| children(&it));
-        for path in lists.collect::<Vec<_>>() {
-            let Some(set) = parcel_at(&path) else { continue };
-            if let Err(error) = store.writer(set).map(drop).and(store.load_key(set.group)) {
+    /// Loads the folder. A set that cannot be opened is left alone and is still listed, so that its
+    /// export fails. An error that would hide a set is returned.
+    pub(super) fn load(root: PathBuf) -> io::Result<DivergedStore> {
+        let (keys, sets, unopened) = Default::default();
+        let mut store = DivergedStore { root, keys, sets, unopened };
+        let files = children(children(children(vec![store.root.clone()])?)?)?;
+        for set in BTreeSet::from_iter(files.iter().filter_map(|path| parcel_at(path))) {
+            if let Err(error) = store.writer(set) {
+                let path = place(&store.root, set).list();
                 tracing::error!(path = %path.display(), %error, "cannot read diverged extents");
+                store.unopened.insert(set);
+            }
+            if store.key(set.group).is_none() {
+                store.load_key(set.group)?;
             }
         }
-        store
+        Ok(store)
     }
 
     pub(super) fn add<'a>(
@@ -56,16 +63,22 @@ impl DivergedStore {
     }
 
     fn load_key(&mut self, group: GroupId) -> io::Result<()> {
-        let bytes = fs::read(group_folder(&self.root, group).join(KEY_FILE))?;
-        self.keys.insert(group, decode(&bytes).map_err(io::Error::other)?);
-        Ok(())
+        let folder = group_folder(&self.root, group);
+        let copies = KEY_FILES.map(|name| fs::read(folder.join(name)));
+        if let Some(key) = copies.iter().flatten().find_map(|bytes| decode(bytes).ok()) {
+            self.keys.insert(group, key);
+            return Ok(());
+        }
+        tracing::error!(folder = %folder.display(), "the key of these diverged extents is lost");
+        let mut errors = copies.into_iter().filter_map(Result::err);
+        errors.find(|error| error.kind() != io::ErrorKind::NotFound).map_or(Ok(()), Err)
     }
 
     fn save_key(&mut self, group: GroupId, key: GroupKey) -> io::Result<()> {
         if self.key(group) != Some(key) {
             let folder = group_folder(&self.root, group);
             fs::create_dir_all(&folder)?;
-            checksummed::save(&folder.join(KEY_FILE), &key)?;
+            KEY_FILES.iter().try_for_each(|name| checksummed::save(&folder.join(name), &key))?;
             self.keys.insert(group, key);
         }
         Ok(())
@@ -75,6 +88,7 @@ impl DivergedStore {
         // Forget the writers first, so that none refers to deleted files if the removal fails
         // halfway.
         self.sets.retain(|set, _| set.group != group);
+        self.unopened.retain(|set| set.group != group);
         self.keys.remove(&group);
         match fs::remove_dir_all(group_folder(&self.root, group)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -84,12 +98,19 @@ impl DivergedStore {
 
     pub(super) fn status(&self) -> impl Iterator<Item = DivergedSetStatus> {
         let filled = self.sets.iter().filter(|(_, writer)| writer.totals().extents > 0);
-        filled.map(|(set, writer)| DivergedSetStatus {
+        let opened = filled.map(|(set, writer)| DivergedSetStatus {
             set: *set,
             bytes: writer.totals().bytes,
             extents: writer.totals().extents,
             path: writer.place().list().display().to_string(),
-        })
+        });
+        // Nothing says how much these hold.
+        opened.chain(self.unopened.iter().map(|set| DivergedSetStatus {
+            set: *set,
+            bytes: 0,
+            extents: 0,
+            path: place(&self.root, *set).list().display().to_string(),
+        }))
     }
 
     fn writer(&mut self, set: DivergedSetId) -> io::Result<&mut Writer> {
@@ -101,7 +122,9 @@ impl DivergedStore {
                 // Sync the group's folder, the root and the node's folder, so that the new names
                 // are durable.
                 place.folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
-                Ok(entry.insert(Writer::open(place)?))
+                let writer = Writer::open(place)?;
+                self.unopened.remove(&set);
+                Ok(entry.insert(writer))
             }
         }
     }
@@ -118,7 +141,9 @@ fn group_folder(root: &Path, group: GroupId) -> PathBuf {
 
 fn parcel_at(list: &Path) -> Option<DivergedSetId> {
     let mut names = list.iter().rev().map(|name| name.to_str());
-    let volume = u64::from_str_radix(names.next()??.strip_suffix(LIST_SUFFIX)?, 16).ok()?;
+    let name = names.next()??;
+    let volume = name.strip_suffix(LIST_SUFFIX).or(name.strip_suffix(SUMS_SUFFIX))?;
+    let volume = u64::from_str_radix(volume, 16).ok()?;
     let mut words = names.next()??.strip_prefix("timeline-")?.split('-');
     let (promotions, counter) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
     let witness = WitnessId(words.next()?.parse().ok()?);
@@ -133,6 +158,49 @@ fn parcel_at(list: &Path) -> Option<DivergedSetId> {
     Some(DivergedSetId { group: GroupId(group), timeline, salvaged_at, volume: VolumeId(volume) })
 }
 
-fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+/// The entries of those of `paths` that are folders.
+fn children(paths: Vec<PathBuf>) -> io::Result<Vec<PathBuf>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    let mut children = Vec::new();
+    for path in paths {
+        match fs::read_dir(path) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => {}
+            entries => {
+                for entry in entries? {
+                    children.push(entry?.path());
+                }
+            }
+        }
+    }
+    Ok(children)
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::types::extent::Content;
+
+    use super::*;
+
+    #[test]
+    fn a_set_is_still_listed_whichever_file_is_damaged_or_lost() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = folder.path().join("diverged");
+        let set = parcel_at(Path::new("ab/timeline-1-2-0-feed/cd.extents")).unwrap();
+        let piece = Piece { offset: 0, content: Content::Data(vec![7; 4096].into()) };
+        DivergedStore::load(root.clone()).unwrap().add(set, GroupKey([9; 16]), [&piece]).unwrap();
+        let group = children(vec![root.clone()]).unwrap();
+        let keys = children(group).unwrap();
+        let files = [children(keys.clone()).unwrap(), keys].concat();
+        for file in files.iter().filter(|it| it.is_file()) {
+            let good = fs::read(file).unwrap();
+            for is_lost in [false, true] {
+                let harmed = if is_lost { fs::remove_file(file) } else { fs::write(file, "rot") };
+                harmed.unwrap();
+                let store = DivergedStore::load(root.clone()).unwrap();
+                assert_eq!(Vec::from_iter(store.status().map(|it| it.set)), [set], "{file:?}");
+                assert_eq!(store.key(set.group), Some(GroupKey([9; 16])), "{file:?}");
+                fs::write(file, &good).unwrap();
+            }
+        }
+    }
 }

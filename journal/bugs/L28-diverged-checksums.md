@@ -1,0 +1,18 @@
+# L28: diverged data had no checksum, and was exported wrong or cut short with exit 0
+
+**How it showed.** With one bit flipped in the saved data, `group diverged --export` exited 0 with a wrong block. With one bit that turned a space of the list into a zero byte,
+the node truncated the list at its next start, and the export had 1 of 20 extents. These files are the only copy of the writes that a promotion gave up.
+
+**Cause.** Neither file had a checksum, and nothing said how much of the list had been durable, so damage passed for a torn end. A set whose list or key could not be read was also left out of the node's report, and so of the export.
+
+**Fix.** `V.sums` has a record for each extent, with a checksum of its data and one of itself, and a header with the number of durable records. The header is written after the records are synced.
+Reads use only this file, and verify everything. The text list is derived from it, and is written again if it differs, so damage to the list costs nothing. Data that has been saved is never overwritten.
+
+A set that cannot be opened is left untouched and is still listed, so its export fails. The key is stored twice. A node that cannot list the folder does not start.
+An export goes on with the other volumes after a failure, and also fails if it received fewer bytes than were listed.
+
+**Test.** `damage_to_any_file_gives_every_extent_or_an_error` and `data_that_comes_again_with_more_keeps_its_checksum` in the `extents` crate, and `a_set_is_still_listed_whichever_file_is_damaged_or_lost` in the daemon.
+
+**Cost.** Each save makes one more sync. A node reads the checksums of its diverged data before it starts to serve. A node's folder has a new format, while an export's is the same.
+
+**What remains.** There is one copy of the data on each node, so damage to it is detected and not repaired. If both copies of the key are damaged, the node logs that and cannot report the set.
