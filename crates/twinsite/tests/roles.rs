@@ -157,6 +157,19 @@ fn each_leaves_a_strange_folder_alone() {
 }
 
 #[test]
+fn each_keeps_its_folder_and_its_files_from_other_users() {
+    use std::os::unix::fs::MetadataExt;
+
+    for setup in ROLES.map(Setup::new) {
+        drop(setup.start().unwrap());
+        let files = std::fs::read_dir(setup.dir()).unwrap().map(|entry| entry.unwrap().path());
+        for path in files.chain([setup.dir()]) {
+            assert_eq!(std::fs::metadata(&path).unwrap().mode() & 0o077, 0, "{path:?}");
+        }
+    }
+}
+
+#[test]
 fn each_refuses_a_folder_of_another_owner_or_format() {
     for setup in ROLES.map(Setup::new) {
         drop(setup.start().unwrap());

@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
@@ -38,8 +38,9 @@ pub(crate) fn read(place: &Place, extent: Extent) -> io::Result<Vec<u8>> {
     Ok(data)
 }
 
+/// A file that this creates can be read only by its owner, since it holds a volume's data.
 pub(crate) fn open(path: &Path) -> io::Result<File> {
-    File::options().write(true).create(true).truncate(false).open(path)
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 fn path(place: &Place, offset: u64) -> PathBuf {

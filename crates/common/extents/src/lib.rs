@@ -15,8 +15,9 @@ mod list;
 mod sums;
 mod writer;
 
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
@@ -77,6 +78,11 @@ impl Place {
         }
         Ok((pieces, None))
     }
+}
+
+/// Creates a folder and any missing parents, which only their owner may enter.
+pub fn create_private_folder(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 
 /// Makes the names in a folder durable.

@@ -1,4 +1,5 @@
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use tempfile::TempDir;
 use twinsite_protocol::types::extent::VOLUME_SIZE_MAX;
@@ -140,4 +141,17 @@ fn pieces_that_could_not_be_written_are_not_taken_for_saved() {
     fs::remove_dir(obstacle).unwrap();
     writer.add(&[data(0, 512)]).unwrap();
     assert_eq!(read_all(&place), [data(0, 512)]);
+}
+
+#[test]
+fn only_the_owner_may_read_what_is_written() {
+    let (_, parent) = place();
+    let place = Place { folder: parent.path().join("new"), name: "v".into() };
+    create_private_folder(&place.folder).unwrap();
+    let mut writer = Writer::open(place.clone()).unwrap();
+    writer.add(&[data(0, 512)]).unwrap();
+    let files = fs::read_dir(&place.folder).unwrap().map(|entry| entry.unwrap().path());
+    for path in files.chain([place.folder.clone()]) {
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o077, 0, "{path:?}");
+    }
 }

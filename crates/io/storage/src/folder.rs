@@ -1,6 +1,7 @@
 //! One process's exclusive hold on its folder.
 
-use std::fs::{File, TryLockError};
+use std::fs::{DirBuilder, File, TryLockError};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use crate::disk::{DiskError, FileDisk};
@@ -59,9 +60,11 @@ impl Folder {
     }
 }
 
+/// Only its owner may enter a folder that this creates, since it will hold data or keys.
 fn create_durably(path: &Path) -> std::io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|folder| !folder.is_dir()).count();
-    std::fs::create_dir_all(&path)?;
+    path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }

@@ -4,8 +4,9 @@
 //! disk, so the node starts empty. The old files are kept, because they may hold the only remaining
 //! copy of some data.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use crate::disk::{DiskError, FileId};
@@ -21,7 +22,7 @@ pub(crate) fn set_aside(folder: &Folder) -> Result<PathBuf, DiskError> {
 fn move_files(dir: &Path) -> io::Result<PathBuf> {
     let mut names = (1..=u32::MAX).map(|number| dir.join(format!("quarantine-{number}")));
     let quarantine = names.find(|path| !path.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
-    fs::create_dir(&quarantine)?;
+    DirBuilder::new().mode(0o700).create(&quarantine)?;
     let marker = dir.join(FileId::Marker.to_string());
     for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
         if entry.file_type()?.is_file() && entry.path() != marker {

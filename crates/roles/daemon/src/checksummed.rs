@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use serde::Serialize;
@@ -41,10 +42,15 @@ pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path) -> T {
         .unwrap_or_default()
 }
 
+/// Creates or empties a file. A new one can be read only by its owner, since it may hold keys.
+pub(crate) fn create_private(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
+}
+
 /// Replaces the file atomically and durably.
 pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
-    let mut file = File::create(&draft)?;
+    let mut file = create_private(&draft)?;
     file.write_all(&encode(value))?;
     file.sync_all()?;
     fs::rename(&draft, path)?;

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::FallocateFlags;
@@ -49,6 +49,12 @@ impl Ballast {
         if stats.f_bavail * stats.f_frsize < 2 * self.len {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        Ok(rustix::fs::fallocate(File::create(self.path())?, FallocateFlags::empty(), 0, self.len)?)
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(self.path())?;
+        Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, self.len)?)
     }
 }

@@ -8,7 +8,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, Diverged, DivergedVolume, ReadDiverged};
-use twinsite_extents::{Place, Writer, sync_folder};
+use twinsite_extents::{Place, Writer, create_private_folder, sync_folder};
 
 use crate::confirm::Confirmation;
 use crate::output::{Format, table};
@@ -71,7 +71,7 @@ fn export(
     let cannot_write = || format!("cannot write to {}", folder.display());
     let place = Place { folder: folder.clone(), name: volume.volume.to_string() };
     let create = || {
-        fs::create_dir_all(&folder)?;
+        create_private_folder(&folder)?;
         // Make the new folders durable, because the operator may discard the originals next.
         folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
         Writer::open(place)

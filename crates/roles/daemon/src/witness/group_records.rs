@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::ids::GroupId;
 
-use crate::checksummed::{decode, encode};
+use crate::checksummed::{create_private, decode, encode};
 
 const FILE: &str = "group-records.redb";
 const DRAFT: &str = "group-records.draft";
@@ -88,7 +88,7 @@ fn is_damage(error: &redb::Error) -> bool {
 /// Creates the database under a temporary name, so that a crash cannot leave a partial one.
 fn create(dir: &Path) -> Result<(), redb::Error> {
     let draft = dir.join(DRAFT);
-    File::create(&draft)?;
+    create_private(&draft)?;
     drop(Database::create(&draft)?);
     std::fs::rename(draft, dir.join(FILE))?;
     Ok(File::open(dir)?.sync_all()?)

@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -97,8 +98,13 @@ impl Embedded {
     /// because after a failed sync it is not known which of its pages are on the disk.
     fn rewrite(&self) -> Result<Database, Failure> {
         let (dir, draft) = (self.folder.path(), self.folder.path().join(DRAFT));
-        let file =
-            File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&draft)?;
         let database = (self.open_database)(file)?;
         let rows = self.records.iter().map(|(key, json)| (key, Some(json)));
         write(&database, rows, self.records.checksum())?;

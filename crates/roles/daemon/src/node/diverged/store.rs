@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use twinsite_api::sync::{DivergedSetId, DivergedSetStatus};
-use twinsite_extents::{LIST_SUFFIX, Place, SUMS_SUFFIX, Writer, sync_folder};
+use twinsite_extents::{
+    LIST_SUFFIX, Place, SUMS_SUFFIX, Writer, create_private_folder, sync_folder,
+};
 use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
@@ -77,7 +79,7 @@ impl DivergedStore {
     fn save_key(&mut self, group: GroupId, key: GroupKey) -> io::Result<()> {
         if self.key(group) != Some(key) {
             let folder = group_folder(&self.root, group);
-            fs::create_dir_all(&folder)?;
+            create_private_folder(&folder)?;
             KEY_FILES.iter().try_for_each(|name| checksummed::save(&folder.join(name), &key))?;
             self.keys.insert(group, key);
         }
@@ -118,7 +120,7 @@ impl DivergedStore {
             Entry::Occupied(entry) => Ok(entry.into_mut()),
             Entry::Vacant(entry) => {
                 let place = place(&self.root, set);
-                fs::create_dir_all(&place.folder)?;
+                create_private_folder(&place.folder)?;
                 // Sync the group's folder, the root and the node's folder, so that the new names
                 // are durable.
                 place.folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
