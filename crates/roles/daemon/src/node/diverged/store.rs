@@ -13,7 +13,7 @@ use twinsite_extents::{
     LIST_SUFFIX, Place, SUMS_SUFFIX, Writer, create_private_folder, sync_folder,
 };
 use twinsite_protocol::types::config::{Term, Timeline};
-use twinsite_protocol::types::extent::Piece;
+use twinsite_protocol::types::extent::{Piece, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
 use twinsite_protocol::types::log::Index;
 
@@ -106,11 +106,11 @@ impl DivergedStore {
             extents: writer.totals().extents,
             path: writer.place().list().display().to_string(),
         });
-        // Nothing says how much these hold.
+        // Nothing says how much these hold, but they must not count as empty.
         opened.chain(self.unopened.iter().map(|set| DivergedSetStatus {
             set: *set,
-            bytes: 0,
-            extents: 0,
+            bytes: SECTOR,
+            extents: 1,
             path: place(&self.root, *set).list().display().to_string(),
         }))
     }
@@ -200,6 +200,7 @@ mod tests {
                 harmed.unwrap();
                 let store = DivergedStore::load(root.clone()).unwrap();
                 assert_eq!(Vec::from_iter(store.status().map(|it| it.set)), [set], "{file:?}");
+                assert!(store.status().all(|it| it.bytes > 0), "{file:?}");
                 assert_eq!(store.key(set.group), Some(GroupKey([9; 16])), "{file:?}");
                 fs::write(file, &good).unwrap();
             }
