@@ -5,7 +5,8 @@
 **Cause.** Every error in opening the database was treated as corruption.
 
 **Fix.** The file is moved aside only if it was read and its contents are wrong. After any other error the witness exits and leaves the file in place.
+The list of removed nodes and the gateway's saved directory had the same flaw, since a failed read made them count as empty. They are now read again for two seconds.
 
-**Test.** `an_error_that_does_not_show_damage_leaves_the_records_in_place`, in `witness/group_records.rs` of the daemon.
+**Test.** `an_error_that_does_not_show_damage_leaves_the_records_in_place`, in `witness/group_records.rs` of the daemon, and `a_read_that_fails_in_passing_is_repeated` in its `checksummed.rs`.
 
 **Cost.** A witness with a bad sector in `group-records.redb` does not start until the operator moves that file away.

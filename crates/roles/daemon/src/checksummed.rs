@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,13 +34,24 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
 
 /// Reads a value that the manager can supply again, so a missing or damaged file counts as empty.
 pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path) -> T {
-    let loaded = match fs::read(path) {
+    let loaded = match with_retries(|| fs::read(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return T::default(),
         read => read.and_then(|bytes| decode(&bytes).map_err(io::Error::other)),
     };
     loaded
         .inspect_err(|error| tracing::warn!(%error, "ignored {}", path.display()))
         .unwrap_or_default()
+}
+
+/// Repeats a read that fails for two seconds, since the error may pass.
+fn with_retries<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for pause in (0..8).map(|retry| Duration::from_millis(8 << retry)) {
+        match read() {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => std::thread::sleep(pause),
+            result => return result,
+        }
+    }
+    read()
 }
 
 /// Creates or empties a file. A new one can be read only by its owner, since it may hold keys.
@@ -55,4 +67,15 @@ pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(&draft, path)?;
     File::open(path.parent().unwrap_or(path))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_fails_in_passing_is_repeated() {
+        let mut results = [Err(io::Error::other("once")), Ok(7)].into_iter();
+        assert_eq!(with_retries(|| results.next().unwrap()).unwrap(), 7);
+    }
 }
