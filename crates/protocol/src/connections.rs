@@ -495,7 +495,8 @@ impl Connections {
             state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
             let verdict = PathVerdict {
                 has_failed: state.pace.has_failed(),
-                holds_out: state.pace.holds_out(now) || state.peer_holds_out,
+                holds_out: state.pace.holds_out(now)
+                    || (state.peer_holds_out && now.since(state.last_heard) < LINGER),
             };
             if std::mem::replace(&mut state.verdict, verdict) != verdict {
                 self.new_verdicts.push(*peer);

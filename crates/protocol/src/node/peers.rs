@@ -24,6 +24,9 @@ const SUSPICION_OF_BLOCKED: Duration = Duration::from_secs(3);
 /// after. No extra time is given when the whole link is lost, since a stampede may follow.
 const BLIP: Duration = Duration::from_millis(400);
 
+/// How long a new copy is given to hear of its placement and to connect.
+const FIRST_CONTACT: Duration = Duration::from_secs(3);
+
 /// What a replica knows of one other copy of its shard.
 pub(super) struct PeerReplica {
     pub(super) placement: Placement,
@@ -43,6 +46,7 @@ pub(super) struct PeerReplica {
     /// count.
     fellow_since: Instant,
     troubled_since: Option<Instant>,
+    known_since: Instant,
     /// Since when the peer has been reporting that its disk is full.
     pub(super) full_since: Option<Instant>,
 }
@@ -60,6 +64,7 @@ impl PeerReplica {
             leased_until: now + with_drift(LEASE),
             fellow_since: now,
             troubled_since: None,
+            known_since: now,
             full_since: None,
         }
     }
@@ -238,6 +243,29 @@ impl PeerReplicas {
     pub(super) fn unreachable(&self, cx: &Cx, config: &Config) -> SmallVec<NodeId> {
         let down = self.members(config).filter(|peer| !cx.shared.connections.is_up(peer.id()));
         down.map(|peer| peer.placement.node).collect()
+    }
+
+    /// The absent copies that are connected, or are too new to be missed.
+    pub(super) fn within_reach(
+        &self,
+        now: Instant,
+        shared: &Shared,
+        config: &Config,
+    ) -> Vec<NodeId> {
+        let absent = self.all.iter().filter(|peer| !config.has(peer.placement.node));
+        let reached = absent.filter(|peer| {
+            shared.connections.is_up(peer.id()) || now < peer.known_since + FIRST_CONTACT
+        });
+        reached.map(|peer| peer.placement.node).collect()
+    }
+
+    /// Has the replica woken when a new copy that has yet to connect begins to be missed.
+    pub(super) fn await_first_contact(&self, cx: &mut Cx) {
+        for peer in &self.all {
+            if !cx.shared.connections.is_up(peer.id()) {
+                cx.has_passed(peer.known_since + FIRST_CONTACT);
+            }
+        }
     }
 
     /// The members that a copy which is out could not work with, if it were admitted now.

@@ -60,6 +60,8 @@ pub struct ReplicaStatus {
     pub scrub: Option<ScrubStatus>,
     /// What is too slow for the copy to stay a member, or to become one.
     pub slowness: Option<Slowness>,
+    /// The absent copies that this member is connected to, or has had too little time to reach.
+    pub within_reach: Vec<NodeId>,
     /// Whether the copy went on alone after a restart, with no watermark at the witness to check
     /// its disk against. If that disk was old, writes have been lost.
     pub unvouched: bool,
@@ -74,7 +76,7 @@ pub struct ReplicaStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Slowness {
     Disk,
-    /// The path between the copy and some member carries heartbeats, but too little data.
+    /// A path carries heartbeats, but too little data.
     Path,
 }
 
@@ -176,6 +178,8 @@ pub struct GroupStatus {
     pub waiting_for: Vec<NodeId>,
     /// The members that are connected to the witness now.
     pub heard: Vec<NodeId>,
+    /// What is too slow for the witness to arbitrate in time: its disk, or the path to a member.
+    pub slowness: Option<Slowness>,
     /// The writes that only one site holds, summed over the shards. The witness still knows this
     /// after that site has failed.
     pub at_risk: Exposure,

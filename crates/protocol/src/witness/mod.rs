@@ -4,6 +4,11 @@
 //! connections, timers and the disk. When a group's active configuration changes, the witness saves
 //! its [`GroupRecord`], and sends no announcement about the group until that save is durable. The
 //! shards' progress is saved periodically, and nothing waits for that.
+//!
+//! Members stop committing when they accept a change, and go on only once the witness has saved it.
+//! So the witness keeps testing its disk, and starts no change for a group in sync while a save is
+//! overdue. If the disk has hung, it tells those groups that it cannot decide, and they go on as if
+//! it were down. A survivor keeps its lease, which needs no disk.
 
 mod group_record;
 mod saves;
@@ -22,8 +27,8 @@ pub use crate::membership::{Promotion, PromotionRefused};
 use crate::mutants::{self, Mutant};
 use crate::types::config::Timeline;
 use crate::types::ids::{GroupId, NodeId, Peer, WitnessId, newtype};
-use crate::types::status::{Arbitration, Changes, GroupStatus, Rule};
-use crate::types::time::{Instant, WallTime};
+use crate::types::status::{Arbitration, Changes, GroupStatus, Rule, Slowness};
+use crate::types::time::{DISK_TIMEOUT, Instant, WallTime};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
@@ -34,6 +39,13 @@ use crate::{Effect, Event, Machine};
 /// A save that takes this long marks the disk as slow. No admission then begins, and the copies
 /// whose announcements wait for the disk are told that this witness cannot decide.
 const SLOW_SAVE: Duration = Duration::from_secs(1);
+
+/// A save that takes this long would make a failover miss its ten seconds, since it waits for up to
+/// two. The manager is told so.
+const TOO_SLOW_SAVE: Duration = Duration::from_secs(3);
+
+/// How long the disk may be idle before a record is saved again, just to test it.
+const PROBE_PERIOD: Duration = Duration::from_secs(1);
 
 /// How often the shards' progress is saved.
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
@@ -81,7 +93,17 @@ pub struct Witness {
     progressed: Set<GroupId>,
     next_progress_save: Instant,
     disk: Saves,
-    disk_is_slow: bool,
+    disk_state: DiskState,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct DiskState {
+    /// Whether the present save has taken [`SLOW_SAVE`].
+    is_slow: bool,
+    /// Whether the present save or the last one has taken [`TOO_SLOW_SAVE`].
+    is_too_slow: bool,
+    /// Whether either has taken [`DISK_TIMEOUT`].
+    has_hung: bool,
 }
 
 impl Witness {
@@ -105,7 +127,7 @@ impl Witness {
             progressed: Set::default(),
             next_progress_save: now,
             disk: Saves::default(),
-            disk_is_slow: false,
+            disk_state: DiskState::default(),
         }
     }
 
@@ -126,7 +148,13 @@ impl Witness {
         let state = self.groups.get(&group)?;
         let group_record = state.shown.as_ref().unwrap_or(&state.group_record).as_ref()?;
         let members = group_record.active_config().members.iter().map(|placement| placement.node);
+        let has_slow_path = |node| self.connections.verdict(Peer::Node(node)).holds_out;
+        let slowness = match self.disk_state.is_too_slow {
+            true => Some(Slowness::Disk),
+            false => members.clone().any(has_slow_path).then_some(Slowness::Path),
+        };
         Some(GroupStatus {
+            slowness,
             group,
             config: group_record.active_config().clone(),
             waiting_for: state.proposer.waiting_for(),
@@ -196,6 +224,10 @@ impl Witness {
         let due = now >= self.next_progress_save && !mutants::active(Mutant::UnsavedProgress);
         if due && self.disk.is_idle() {
             self.next_progress_save = now + SAVE_PERIOD;
+            if self.progressed.is_empty() && now >= self.disk.finished() + PROBE_PERIOD {
+                let recorded = self.groups.iter().find(|(_, it)| it.group_record.is_some());
+                self.progressed.extend(recorded.map(|(group, _)| *group));
+            }
             for group in std::mem::take(&mut self.progressed) {
                 self.disk.save(
                     now,
@@ -205,12 +237,20 @@ impl Witness {
             }
         }
         self.mind_disk(now);
+        if !self.connections.new_verdicts().is_empty() {
+            self.changed.extend(self.groups.keys());
+        }
     }
 
     fn mind_disk(&mut self, now: Instant) {
-        let waited = |since: Instant| now.since(since.max(self.connections.awake_since()));
-        let slow = self.disk.busy_since().is_some_and(|since| waited(since) > SLOW_SAVE);
-        if std::mem::replace(&mut self.disk_is_slow, slow) != slow {
+        let present = self.disk.waited(now, self.connections.awake_since());
+        let longest = present.max(self.disk.last_took());
+        let state = DiskState {
+            is_slow: present > SLOW_SAVE,
+            is_too_slow: longest >= TOO_SLOW_SAVE,
+            has_hung: longest >= DISK_TIMEOUT,
+        };
+        if std::mem::replace(&mut self.disk_state, state) != state {
             self.groups.keys().for_each(|group| self.pending.push(*group));
         }
     }
@@ -218,7 +258,7 @@ impl Witness {
     fn handle_input(&mut self, now: Instant, input: WitnessInput) {
         match input {
             WitnessInput::Saved(saved) => {
-                for group in self.disk.handle_saved(now, saved) {
+                for group in self.disk.handle_saved(now, self.connections.awake_since(), saved) {
                     self.pending.push(group);
                     if let Some(state) = self.groups.get_mut(&group).filter(|it| it.save <= saved) {
                         state.shown = None;
@@ -257,7 +297,16 @@ impl Witness {
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) -> Option<()> {
-        self.groups.get_mut(&group)?.proposer.hold_admissions(self.disk_is_slow);
+        let DiskState { is_slow, has_hung, .. } = self.disk_state;
+        let state = self.groups.get_mut(&group)?;
+        state.proposer.hold_admissions(is_slow || has_hung);
+        let is_mirrored = state.proposer.active_config().is_some_and(|it| it.exposed.is_empty());
+        if is_mirrored && (is_slow || has_hung) {
+            if has_hung || state.shown.is_some() {
+                state.step_aside(group, &mut self.connections);
+            }
+            return Some(());
+        }
         let timeout = self.groups.get(&group)?.timeout(now, self.connections.awake_since());
         if mutants::active(Mutant::JoinerClaims) {
             self.consider(group, timeout, |proposer, context| {
@@ -284,7 +333,7 @@ impl Witness {
         let state = self.groups.get_mut(&group)?;
         match state.shown {
             None => state.announce(group, &mut self.connections),
-            Some(_) if self.disk_is_slow => state.step_aside(group, &mut self.connections),
+            Some(_) if is_slow => state.step_aside(group, &mut self.connections),
             Some(_) => {}
         }
         Some(())
@@ -350,3 +399,6 @@ impl Machine for Witness {
         self.connections.round_trip(peer)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,6 +1,7 @@
 //! The witness's writes that are on their way to its disk.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::{GroupRecord, SaveId, WitnessOutput};
 use crate::types::ids::GroupId;
@@ -19,6 +20,9 @@ pub(super) struct Saves {
     last: SaveId,
     /// When the disk last finished something, if it has more to do.
     busy_since: Option<Instant>,
+    /// When the last batch became durable, and how long it took.
+    finished: Instant,
+    last_took: Duration,
     held: VecDeque<Held>,
     pub(super) outputs: Vec<WitnessOutput>,
 }
@@ -45,7 +49,13 @@ impl Saves {
 
     /// Notes that the saves up to `saved` are durable, and returns the groups whose announcements
     /// were waiting for them.
-    pub(super) fn handle_saved(&mut self, now: Instant, saved: SaveId) -> Vec<GroupId> {
+    pub(super) fn handle_saved(
+        &mut self,
+        now: Instant,
+        awake_since: Instant,
+        saved: SaveId,
+    ) -> Vec<GroupId> {
+        (self.finished, self.last_took) = (now, self.waited(now, awake_since));
         self.busy_since = (saved < self.last).then_some(now);
         let mut groups = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.save <= saved) {
@@ -59,7 +69,16 @@ impl Saves {
         self.busy_since.is_none()
     }
 
-    pub(super) fn busy_since(&self) -> Option<Instant> {
-        self.busy_since
+    /// How long the present batch has taken. Time for which the process was paused does not count.
+    pub(super) fn waited(&self, now: Instant, awake_since: Instant) -> Duration {
+        self.busy_since.map_or(Duration::ZERO, |since| now.since(since.max(awake_since)))
+    }
+
+    pub(super) fn finished(&self) -> Instant {
+        self.finished
+    }
+
+    pub(super) fn last_took(&self) -> Duration {
+        self.last_took
     }
 }

@@ -78,7 +78,7 @@ impl GroupState {
     }
 
     /// Tells the copies that this witness cannot decide, so that they try a standby. It is called
-    /// when the next announcement waits for a slow disk.
+    /// when the next announcement waits for a slow disk, or the disk has hung.
     pub(super) fn step_aside(&mut self, group: GroupId, connections: &mut Connections) {
         for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
             told.decides = false;

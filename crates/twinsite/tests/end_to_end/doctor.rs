@@ -124,3 +124,24 @@ fn a_node_that_is_listed_in_the_wrong_site_is_found_and_given_no_copy() {
     add("a").succeeds();
     expect_failures(&lab, &[]);
 }
+
+/// Nothing else shows this fault either.
+#[test]
+fn a_gateway_that_lacks_its_nodes_addresses_is_reported() {
+    let lab = Lab::up("--nodes-per-site 2");
+    lab.add_volume("v", "g", "a", "1MiB");
+    let (file, copies) =
+        (lab.path("lab/config/a-gateway-0.toml"), lab.group("g")["copies"].clone());
+    let is_needed = |entry: &str| {
+        copies.as_array().unwrap().iter().any(|copy| entry.contains(&copy["node"].to_string()))
+    };
+    let settings = std::fs::read_to_string(&file).unwrap();
+    let kept = Vec::from_iter(settings.split("[[nodes]]").filter(|entry| !is_needed(entry)));
+    lab.control("kill a-gateway-0").succeeds();
+    std::fs::write(file, kept.join("[[nodes]]")).unwrap();
+    lab.control("start a-gateway-0").succeeds();
+
+    assert!(lab.connect("a", "v").write(0, &[1; 512]).is_err());
+    assert!(finding(&expect_failures(&lab, &["hosts"]), "hosts").contains("a-gateway-0"));
+    assert_ne!(lab.report("status")["summary"]["health"], "ok");
+}

@@ -17,8 +17,37 @@ pub struct Status {
     /// The nodes that have only their reserved space left, so that writes to them fail with
     /// `ENOSPC`.
     pub full_nodes: Vec<String>,
+    /// What is wrong with processes that report.
+    #[serde(default)]
+    pub faults: Vec<ProcessFault>,
     #[serde(flatten)]
     pub roles: Roles,
+}
+
+/// One thing that is wrong with one process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ProcessFault {
+    pub name: String,
+    pub kind: FaultKind,
+}
+
+/// What can be wrong with a process, although its groups are well.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// A gateway keeps failing its hosts' requests, while every group serves at both sites.
+    RequestsFail,
+    /// It needs a node that it has never reached, and that its settings did not list at its start.
+    UnknownNode,
+    /// Its certificate has expired, so that it can open no new connection.
+    CertificateExpired,
+}
+
+impl Status {
+    /// The names of the processes that have this fault.
+    pub fn with_fault(&self, kind: FaultKind) -> impl Iterator<Item = &str> {
+        self.faults.iter().filter(move |it| it.kind == kind).map(|it| &*it.name)
+    }
 }
 
 /// Every configured node, and the gateways and witnesses that have reported since this manager
@@ -94,8 +123,12 @@ pub struct GroupView {
     /// For an unavailable group, what a promotion would do, for each site that could be promoted.
     pub promotions: Vec<PromotionPlan>,
     /// Whether a reporting witness could arbitrate for the group now. A new witness must first hear
-    /// from enough members.
+    /// from enough members. It must also hear every copy in service, and be able to save.
     pub witness_ready: bool,
+    /// Whether it could arbitrate at least among the copies that it hears.
+    pub witness_decides: bool,
+    /// Whether the disk of the group's witness has hung, or takes seconds for each save.
+    pub witness_disk_is_slow: bool,
     /// The sites whose hosts are refused until `group resume`.
     pub held_sites: Vec<Site>,
     /// Exclusive volumes that fence a client's new connections until `volume unfence`.
@@ -216,8 +249,19 @@ pub enum Condition {
     CatchingUp,
     /// The copy is behind. It reports to the manager, but the current copy cannot reach it.
     CutOff,
+    /// The copy is kept out, because its disk is too slow or was so lately.
+    SlowDisk,
+    /// The copy is kept out, because its path to a member carries too little data or did so lately.
+    SlowPath,
     /// The copy is behind, and no current copy offers to resync it.
     Behind,
+}
+
+impl Condition {
+    /// Whether the copy is out, and is not about to return.
+    pub fn is_behind(self) -> bool {
+        matches!(self, Self::CutOff | Self::SlowDisk | Self::SlowPath | Self::Behind)
+    }
 }
 
 /// The results of one complete scrub of a shard.

@@ -14,6 +14,8 @@ use crate::words::{self, count, some_of};
 pub(super) enum Problem {
     /// The witness hears a copy that the manager does not, so the group may well be serving.
     Unseen,
+    /// The witness cannot save a decision, so it can neither arbitrate nor promote.
+    WitnessDisk,
     /// The current copies are silent, and the given site has an older image.
     SurvivorLost(Site),
     /// Some shard has no image at either site, and the others could go on at this site.
@@ -35,6 +37,8 @@ pub(super) enum Problem {
     CutLink,
     CutNode,
     Stalled,
+    SlowDisk,
+    SlowPath,
     NoRoom,
     Refilling,
     Paused,
@@ -77,7 +81,12 @@ pub(super) fn problems(
     let needs_link = is_down && group.needs_both_sites;
     let is_cut_off = has(Condition::CutOff) && !needs_link && !(is_down && has(Condition::OldDisk));
     let all = [
-        is_down.then(|| outage(group, context)),
+        is_down
+            .then(|| outage(group, context))
+            .filter(|it| *it != Problem::Arbitrating || !group.witness_disk_is_slow),
+        group.witness_disk_is_slow.then_some(Problem::WitnessDisk),
+        has(Condition::SlowDisk).then_some(Problem::SlowDisk),
+        has(Condition::SlowPath).then_some(Problem::SlowPath),
         (group.needs_both_sites && !is_down).then_some(Problem::Crossed),
         is_cut_off.then_some(cut),
         has(Condition::Stalled).then_some(Problem::Stalled),
@@ -85,7 +94,10 @@ pub(super) fn problems(
         has(Condition::Refilling).then_some(Problem::Refilling),
         group.resync_paused.then_some(Problem::Paused),
         (!group.warnings.is_empty()).then_some(Problem::Warned),
-        (context.a_witness_reports && !group.witness_ready && !is_down)
+        (context.a_witness_reports
+            && !group.witness_ready
+            && !is_down
+            && !group.witness_disk_is_slow)
             .then_some(Problem::NoWitness),
         (group.diverged_bytes > 0).then_some(Problem::Diverged),
     ];
@@ -104,7 +116,7 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
     let is_missed = |copy: &CopyView| is_missed(group, copy);
     let has_old_image = |site: &Site| {
         let mut there = group.copies.iter().filter(|copy| copy.site == *site);
-        there.all(|copy| matches!(copy.condition, Condition::Behind | Condition::CutOff))
+        there.all(|copy| copy.condition.is_behind())
     };
     let lacks_witness = any(&|copy| copy.condition == Condition::Waiting && !copy.heard_by_witness);
     let cost = |plan: &&PromotionPlan| {
@@ -151,6 +163,9 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         Problem::CutLink => Advice::urgent("The link between the sites is down", text),
         Problem::CutNode => Advice::urgent("A node is cut off", text),
         Problem::Stalled => Advice::urgent("A disk is full or has hung", text),
+        Problem::WitnessDisk => Advice::urgent("The witness's disk is slow or has hung", text),
+        Problem::SlowDisk => Advice::urgent("A disk is too slow", text),
+        Problem::SlowPath => Advice::urgent("A path carries too little data", text),
         Problem::NoRoom => Advice::urgent("No room to resync", text),
         Problem::Refilling => Advice::urgent("A copy may lack blocks", text),
         Problem::Paused => Advice::non_urgent("A resync is paused", text),
@@ -238,8 +253,8 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
             awaited()
         ),
         Problem::Arbitrating => format!(
-            "Wait a few seconds: the witness is deciding who serves {them}. If it lasts, see \
-             `twinsite group show {name}`."
+            "Wait a few seconds: the witness is deciding who serves {them}. If it lasts ten, \
+             waiting will not help: see `twinsite doctor` and `twinsite group show {name}`."
         ),
         Problem::CutLink => format!(
             "Mend the link: both sites are up, but cut apart, and hosts at the losing site of \
@@ -253,6 +268,21 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         Problem::Stalled => {
             format!("Check the disk of {}, which does not answer.", nodes(Condition::Stalled))
         }
+        Problem::WitnessDisk => format!(
+            "Mend the witness's disk, or start the witness on another: it cannot save a decision in \
+             time, so a cut or a lost site stops {them}. Restart no node meanwhile."
+        ),
+        Problem::SlowDisk => format!(
+            "Check the disk of {}: its syncs were too slow, so the other copies of {them} go on \
+             without it. It returns by itself, at most six minutes after it is quick again.",
+            nodes(Condition::SlowDisk)
+        ),
+        Problem::SlowPath => format!(
+            "Check the network of {} for dropped large packets (the MTU), resets and lost \
+             bandwidth: heartbeats pass, but too little data, so the other copies of {them} go on \
+             without it. It returns by itself, at most six minutes after the path is sound.",
+            nodes(Condition::SlowPath)
+        ),
         Problem::NoRoom => {
             let short = first.resync.iter().flat_map(|resync| &resync.short_of_space);
             let short: Vec<_> = short.map(words::shortage).collect();
@@ -273,7 +303,8 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         Problem::Warned => format!("Read the warnings of {them}: `twinsite group show {name}`."),
         Problem::NoWitness => format!(
             "Restart nothing until `twinsite wait witness` returns: the witness has yet to hear \
-             from enough members of {them}."
+             from enough members of {them}. If that lasts, see that every node reaches it, also \
+             with large packets."
         ),
         Problem::Diverged => {
             format!("Export or discard what {them} gave up: `twinsite group diverged {name}`.")

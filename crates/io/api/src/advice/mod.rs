@@ -56,6 +56,7 @@ pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
     let advise = |(problem, groups): (_, Vec<_>)| advise(problem, &groups);
     let mut advice: Vec<_> = by_problem.into_iter().map(advise).collect();
     advice.extend(full_nodes(status));
+    advice.extend(processes::faults(status));
     advice.extend(silent_processes(status));
     if status.roles.catalog == CatalogState::Down {
         advice.push(Advice::non_urgent("The catalog is down", CATALOG_DOWN));

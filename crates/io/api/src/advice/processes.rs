@@ -3,7 +3,7 @@
 use twinsite_protocol::types::ids::Site;
 
 use super::Advice;
-use crate::admin::{Condition, CopyView, GroupState, GroupView, RoleView, Status};
+use crate::admin::{Condition, CopyView, FaultKind, GroupState, GroupView, RoleView, Status};
 use crate::words::some_of;
 
 const NO_WITNESS: &str = "Start the witness, or mend the network to it, and restart nothing else: \
@@ -14,9 +14,8 @@ const NO_WITNESS_WITH_SPARE_COPIES: &str = "Start the witness, or mend the netwo
 
 /// A trim reaches only the copies that are members, so it is no remedy for a node that has none.
 pub(super) fn full_nodes(status: &Status) -> impl Iterator<Item = Advice> {
-    let is_out = |copy: &CopyView| {
-        matches!(copy.condition, Condition::CatchingUp | Condition::CutOff | Condition::Behind)
-    };
+    let is_out =
+        |copy: &CopyView| copy.condition == Condition::CatchingUp || copy.condition.is_behind();
     let (out, members): (Vec<_>, Vec<_>) =
         status.full_nodes.iter().map(String::as_str).partition(|name| {
             let copies = status.groups.iter().flat_map(|group| &group.copies);
@@ -38,6 +37,37 @@ pub(super) fn full_nodes(status: &Status) -> impl Iterator<Item = Advice> {
         Advice::urgent("A node is out of space", text)
     });
     members.into_iter().chain(out)
+}
+
+pub(super) fn faults(status: &Status) -> impl Iterator<Item = Advice> {
+    let kinds = [FaultKind::CertificateExpired, FaultKind::UnknownNode, FaultKind::RequestsFail];
+    kinds.into_iter().filter_map(|kind| {
+        let names = Some(some_of(status.with_fault(kind))).filter(|it| !it.is_empty())?;
+        Some(match kind {
+            FaultKind::CertificateExpired => Advice::urgent(
+                "A certificate has expired",
+                format!(
+                    "Run `twinsite certificates --renew` for {names}: with an expired certificate, \
+                     a connection that is lost cannot be made again."
+                ),
+            ),
+            FaultKind::UnknownNode => Advice::urgent(
+                "A node's address is missing",
+                format!(
+                    "See that the settings of {names} list every node: one that is needed there \
+                     has never been reached."
+                ),
+            ),
+            FaultKind::RequestsFail => Advice::urgent(
+                "Hosts get errors",
+                format!(
+                    "Hosts of {names} get errors, although their groups serve. `twinsite doctor` \
+                     shows whether a node is out of reach. If none is, the link or a disk is \
+                     overloaded."
+                ),
+            ),
+        })
+    })
 }
 
 /// Advice about processes that do not report. If a whole site is silent, the advice names the site.

@@ -24,6 +24,11 @@ pub struct ProcessMetrics {
     /// `writes`.
     pub reads: Requests,
     pub writes: Requests,
+    /// Of the requests that failed, those that no copy served in time.
+    pub unserved: u64,
+    /// Whether the process has long been dialling a node whose site it does not know, which
+    /// therefore counts in neither of `nodes`.
+    pub misses_unknown_node: bool,
     /// A node's journal syncs, each timed from handing a batch of records to the journal until it
     /// is durable.
     pub syncs: Histogram,

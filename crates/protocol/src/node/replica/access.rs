@@ -154,6 +154,8 @@ impl Replica {
                 last_pass: scrub.last_pass,
             }),
             slowness: self.slowness(durable, shared),
+            within_reach: (durable.acceptor.membership())
+                .map_or(Vec::new(), |config| self.peers.within_reach(now, shared, config)),
             unvouched: self.self_vouched,
             repaired_bytes: self.repaired_bytes,
             completeness: self.completeness(durable),

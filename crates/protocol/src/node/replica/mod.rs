@@ -190,6 +190,7 @@ impl Replica {
         self.reconciled_completeness = self.completeness(cx.durable);
         self.report(cx);
         self.update_routes(cx);
+        self.peers.await_first_contact(cx);
     }
 
     fn plan_resyncs(&mut self, cx: &mut Cx) {

@@ -1,6 +1,7 @@
 //! `twinsite doctor`. It evaluates measurements that the processes report anyway, so it adds no
 //! load.
 
+mod hosts;
 mod network;
 mod resources;
 mod survival;
@@ -80,6 +81,8 @@ fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
     let checks = [
         ("reporting", network::reporting(&status.roles)),
         ("reachability", network::reachability(latest)),
+        ("hosts", hosts::service(&status)),
+        ("attachments", hosts::attachments(&client.volumes(None)?, &status.roles)),
         ("link", network::link(&samples)),
         ("witness-path", network::witness_path(&samples)),
         ("sync-latency", resources::sync_latency(latest)),

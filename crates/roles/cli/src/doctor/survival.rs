@@ -16,7 +16,7 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
         status.groups.iter().partition(|group| group.is_wholly_served_at(left));
     let could_win = |group: &GroupView| {
         let mut members = group.copies.iter().filter(|copy| copy.site == left && copy.in_sync);
-        group.witness_ready && members.all(|copy| copy.heard_by_witness)
+        group.witness_decides && members.all(|copy| copy.heard_by_witness)
     };
     let without_witness: Vec<_> = current.into_iter().filter(|group| !could_win(group)).collect();
     let lacking = status.groups.iter().filter(|group| group.lacks_blocks_at(left));
@@ -29,7 +29,7 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
         stop(&behind).map(|groups| format!("{groups}, which site {left} does not serve.")),
         (writes > 0).then(|| format!("At least {} would be lost with it.", count(writes, "write"))),
         stop(&without_witness)
-            .map(|groups| format!("{groups}, for want of a witness that hears site {left}.")),
+            .map(|groups| format!("{groups}, for want of a sound witness that hears site {left}.")),
         (!lacking.is_empty()).then(|| {
             format!("Site {left} may lack blocks of {} until it is refilled.", some_of(lacking))
         }),

@@ -109,6 +109,8 @@ fn row(copy: &CopyView) -> [String; 4] {
         Condition::OldDisk => "may lack writes",
         Condition::CatchingUp => "catching up",
         Condition::CutOff => "behind, and cut off",
+        Condition::SlowDisk => "kept out by its slow disk",
+        Condition::SlowPath => "kept out by a slow path",
         Condition::Behind => "behind",
     };
     let mut notes = vec![condition.to_owned()];

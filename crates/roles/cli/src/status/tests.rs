@@ -42,6 +42,8 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
         resync: None,
         reason: (state != InSync).then(|| "a reason that is long ".repeat(9)),
         witness_ready: true,
+        witness_decides: true,
+        witness_disk_is_slow: false,
         held_sites: Vec::new(),
         fenced_volumes: Vec::new(),
         warnings: Vec::new(),
@@ -161,4 +163,17 @@ fn the_promotion_of_a_copy_that_has_lost_its_blocks_is_not_suggested_beside_a_wh
     let advice = deployment([down]).summary.advice;
     assert!(advice[0].contains("promote group-0 --site b"), "{advice:?}");
     assert!(advice.iter().all(|it| !it.contains("Mend the link")), "{advice:?}");
+}
+
+#[test]
+fn a_witness_that_cannot_save_is_named_and_not_waited_for() {
+    for (state, condition) in [(InSync, Serving), (Unavailable, Waiting)] {
+        let mut group = group(0, state, [condition; 2]);
+        (group.witness_ready, group.witness_disk_is_slow) = (false, true);
+        let advice = deployment([group]).summary.advice;
+        assert!(
+            advice.len() == 1 && advice[0].starts_with("Mend the witness's disk"),
+            "{advice:?}"
+        );
+    }
 }

@@ -14,12 +14,16 @@ use twinsite_api::sync::{Connectivity, MetricsCell, ProcessMetrics};
 use twinsite_identity::Role;
 use twinsite_net::Network;
 use twinsite_protocol::Machine;
+use twinsite_protocol::node::Record;
 use twinsite_protocol::types::ids::{Lsn, NodeId, Peer, Site};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeEntry;
 
 const POST_PERIOD: Duration = Duration::from_millis(250);
+
+/// How long a node that was added after this process started may take to be reached.
+const FIRST_CONTACT: Duration = Duration::from_secs(3);
 
 /// The most turns whose journal syncs are being timed. Turns beyond that are not measured.
 const SYNCS_TIMED_MAX: usize = 4096;
@@ -32,6 +36,8 @@ pub(crate) struct Monitor {
     now: Instant,
     /// Each node's site, from the settings or, for nodes added since, from their certificates.
     sites: HashMap<NodeId, Site>,
+    /// Since when a node whose site is unknown has been dialled.
+    unknown_since: Option<Instant>,
     /// For each turn whose records are not yet durable, its last record and its start time.
     unsynced: VecDeque<(Lsn, Instant)>,
 }
@@ -76,7 +82,11 @@ impl Monitor {
         }
     }
 
-    pub(crate) fn journaled(&mut self, lsn: Lsn) {
+    /// Nothing waits for a lazy record, which may lie in the queue for long, so it is not timed.
+    pub(crate) fn journaled(&mut self, lsn: Lsn, record: &Record) {
+        if record.is_lazy() {
+            return;
+        }
         let has_room = self.unsynced.len() < SYNCS_TIMED_MAX;
         match self.unsynced.back_mut() {
             Some((last, turn)) if *turn == self.now => *last = lsn,
@@ -108,10 +118,12 @@ impl Monitor {
             *reach = Connectivity { sent_bytes: reach.sent_bytes, ..Connectivity::default() };
             (reach, Vec::new())
         });
+        let mut dials_unknown = false;
         network.survey(|peer, site, sent_bytes| {
             let place = match peer {
                 Peer::Node(node) => {
                     self.sites.extend(site.map(|site| (node, site)));
+                    dials_unknown |= !self.sites.contains_key(&node);
                     self.sites.get(&node).map(|site| site.index())
                 }
                 Peer::Witness(_) => Some(2),
@@ -129,6 +141,9 @@ impl Monitor {
             reach.up = round_trips.len() as u32;
             reach.round_trip = round_trips.get(round_trips.len() / 2).copied();
         }
+        self.unknown_since = dials_unknown.then(|| self.unknown_since.unwrap_or(self.now));
+        self.vitals.misses_unknown_node =
+            self.unknown_since.is_some_and(|since| self.now.since(since) >= FIRST_CONTACT);
     }
 }
 
@@ -144,10 +159,21 @@ mod tests {
         for (micros, synced, journaled) in [(0, 0, 1..=3), (100, 2, 4..=4), (900, 4, 5..=5)] {
             monitor.now = Instant(micros);
             monitor.synced(Lsn(synced));
-            journaled.for_each(|lsn| monitor.journaled(Lsn(lsn)));
+            journaled.for_each(|lsn| monitor.journaled(Lsn(lsn), &Record::Flush));
         }
         let mut expected = Histogram::default();
         [900, 800].into_iter().for_each(|micros| expected.record(Duration::from_micros(micros)));
         assert_eq!(monitor.vitals.syncs, expected);
+    }
+
+    #[test]
+    fn a_lazy_record_is_not_timed() {
+        use twinsite_protocol::node::Step;
+        use twinsite_protocol::types::ids::GroupId;
+        let mut monitor = Monitor::default();
+        monitor.journaled(Lsn(1), &Record::Step(GroupId(0), Step::Commit(Default::default())));
+        monitor.now = Instant(130_000);
+        monitor.synced(Lsn(1));
+        assert_eq!(monitor.vitals.syncs.count(), 0);
     }
 }

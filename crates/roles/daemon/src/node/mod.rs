@@ -230,7 +230,7 @@ impl Environment<Node> for NodeEnvironment {
     fn output(&mut self, output: NodeOutput) {
         match output {
             NodeOutput::Journal(lsn, record) => {
-                self.monitor.journaled(lsn);
+                self.monitor.journaled(lsn, &record);
                 // Even the smallest write takes a whole block in the store.
                 self.written.add(record.write().map_or(0, |write| write.payload().max(BLOCK)));
                 self.records.push((lsn, record));

@@ -67,6 +67,7 @@ async fn exchange<R: Role>(
         state.reports.removals.insert(R::PEER(id), (now, enforced.clone()));
         if let Some(metrics) = metrics {
             state.metrics.hear(now, R::PEER(id), run, metrics);
+            crate::rules::faults::examine_failures(&mut state, R::PEER(id));
         }
         heard
     };

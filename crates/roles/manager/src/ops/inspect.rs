@@ -47,7 +47,13 @@ pub(crate) fn status(state: &State) -> Status {
     };
     let full = state.fleet.present().filter(|node| is_full(node.id));
     let full_nodes = full.map(|node| node.name.clone()).collect();
-    Status { groups, resync: state.resync_control, full_nodes, roles: roles(state) }
+    Status {
+        groups,
+        resync: state.resync_control,
+        full_nodes,
+        faults: crate::rules::faults::of(state),
+        roles: roles(state),
+    }
 }
 
 pub(crate) fn roles(state: &State) -> Roles {

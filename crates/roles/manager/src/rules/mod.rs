@@ -1,6 +1,7 @@
 //! The manager's decisions, as functions of its state. None of them does I/O.
 
 pub(crate) mod diverged;
+pub(crate) mod faults;
 pub(crate) mod fences;
 pub(crate) mod health;
 pub(crate) mod placement;

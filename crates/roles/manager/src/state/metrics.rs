@@ -15,6 +15,9 @@ use crate::clock;
 const POINT_PERIOD: Duration = Duration::from_secs(1);
 const SYNC_WINDOW: Duration = Duration::from_secs(60);
 
+/// A host whose requests all fail has one fail at least this often.
+const FAILURE_GAP: Duration = Duration::from_secs(12);
+
 #[derive(Default)]
 pub(crate) struct Measurements {
     processes: BTreeMap<Peer, Measured>,
@@ -33,6 +36,10 @@ pub(crate) struct Measured {
     /// current one.
     earlier_syncs: [Histogram; 2],
     window_began: Moment,
+    /// The count of unserved requests when they were last looked into, and when that was.
+    examined: (u64, Moment),
+    /// The last two times at which there were new ones that no group's state explained.
+    unexplained: [Option<Moment>; 2],
 }
 
 impl Measurements {
@@ -49,6 +56,21 @@ impl Measurements {
         }
     }
 
+    /// Whether `peer` has failed more requests, and they are due to be looked into.
+    pub(crate) fn has_new_failures(&self, now: Moment, peer: Peer) -> bool {
+        self.processes.get(&peer).is_some_and(|it| {
+            it.latest.unserved > it.examined.0 && now - it.examined.1 >= POINT_PERIOD
+        })
+    }
+
+    /// Takes note of those failures. They are `explained` if some group does not serve at both sites.
+    pub(crate) fn note_failures(&mut self, now: Moment, peer: Peer, explained: bool) {
+        if let Some(it) = self.processes.get_mut(&peer) {
+            it.examined = (it.latest.unserved, now);
+            it.unexplained = if explained { [None; 2] } else { [it.unexplained[1], Some(now)] };
+        }
+    }
+
     pub(crate) fn processes(&self) -> impl Iterator<Item = (Peer, &Measured)> {
         self.processes.iter().map(|(peer, process)| (*peer, process))
     }
@@ -57,7 +79,17 @@ impl Measurements {
 impl Measured {
     fn new(now: Moment, run: RunId, latest: ProcessMetrics) -> Measured {
         let (plotted, earlier_syncs) = (latest.clone(), Default::default());
-        Measured { latest, plotted, run, heard_at: now, earlier_syncs, window_began: now }
+        let (examined, unexplained) = ((latest.unserved, now), [None; 2]);
+        Measured {
+            latest,
+            plotted,
+            run,
+            heard_at: now,
+            earlier_syncs,
+            window_began: now,
+            examined,
+            unexplained,
+        }
     }
 
     /// Takes a new sample. One that arrives out of order, or that a stuck process repeats, is
@@ -74,6 +106,13 @@ impl Measured {
         (self.latest, self.heard_at) = (metrics, now);
     }
 
+    /// Whether requests keep failing for no reason that the groups show. One batch of failures is
+    /// not enough, since the last ones of an outage may be reported after its end.
+    pub(crate) fn fails_requests(&self, now: Moment) -> bool {
+        matches!(self.unexplained, [Some(before), Some(last)]
+            if last - before <= FAILURE_GAP && now - last <= FAILURE_GAP)
+    }
+
     pub(crate) fn is_fresh(&self, now: Moment) -> bool {
         now - self.heard_at <= REPORT_TTL
     }
@@ -83,5 +122,32 @@ impl Measured {
     pub(crate) fn recent_syncs(&self) -> Histogram {
         let recent = self.latest.syncs.since(&self.earlier_syncs[0]);
         if recent.count() > 0 { recent } else { self.latest.syncs.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::types::ids::GatewayId;
+    use twinsite_protocol::types::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_gateway_is_failing_while_errors_recur_that_no_group_explains() {
+        let (mut all, peer, run) = (Measurements::default(), Peer::Gateway(GatewayId(0)), RunId(0));
+        let mut is_failing = |second: u64, unserved, explained| {
+            let now = Moment::from_secs(second);
+            let metrics =
+                ProcessMetrics { taken_at: Instant(second), unserved, ..Default::default() };
+            all.hear(now, peer, run, metrics);
+            if all.has_new_failures(now, peer) {
+                all.note_failures(now, peer, explained);
+            }
+            all.processes[&peer].fails_requests(now)
+        };
+        let steps = [(0, 0, false), (2, 5, true), (4, 6, false), (13, 7, false), (26, 7, false)];
+        let seen =
+            steps.map(|(second, unserved, explained)| is_failing(second, unserved, explained));
+        assert_eq!(seen, [false, false, false, true, false]);
     }
 }

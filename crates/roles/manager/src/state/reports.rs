@@ -231,7 +231,8 @@ impl Reports {
             heard.map(|(id, report_cache)| (*id, report_cache.groups.get(&group))).collect();
         heard.sort_by_key(|(_, status)| {
             std::cmp::Reverse(status.map(|status| {
-                (status.config.id, status.waiting_for.is_empty(), status.heard.len())
+                let is_ready = status.waiting_for.is_empty() && status.slowness.is_none();
+                (status.config.id, is_ready, status.waiting_for.is_empty(), status.heard.len())
             }))
         });
         heard

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 
-use super::{Action, Demand, Outage, Writer};
+use super::{Action, Demand, Outage, WITNESS, Writer};
 use crate::agenda::{Time, ms};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
@@ -18,13 +18,15 @@ const PROMISED: Duration = ms(10_000);
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 6] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 8] = [
         link_drops_large_packets,
         one_path_drops_large_packets,
         link_trickles,
         distant_link_is_reset,
         one_disk_is_slow,
         all_disks_are_slow,
+        witness_disk_hangs_then_link_blips,
+        witness_disk_hangs_then_node_is_lost,
     ];
     rng.one_of(&scripts)(rng)
 }
@@ -114,5 +116,32 @@ fn all_disks_are_slow(rng: &mut Rng) -> Scenario {
     script.end_each(script.open.clone());
     script.wait(5000..=5000);
     script.script.demands.push(Demand::ChangesAtMost(0, since..script.now));
+    script.finish()
+}
+
+/// The witness must start no change that it cannot save, so the sites go on once they meet again.
+fn witness_disk_hangs_then_link_blips(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_any_shape(rng);
+    script.begin(Outage::BadDisk(WITNESS, DiskHealth::Hung));
+    script.wait(2500..=8000);
+    let cut = script.begin(Outage::LinkCut);
+    script.wait(1500..=3000);
+    script.end(cut);
+    script.wait(2000..=2000);
+    let since = script.now;
+    script.wait(5000..=5000);
+    script.demand_service(since, STALL);
+    script.finish()
+}
+
+/// The witness must step aside in time for three members of four to go on without it.
+fn witness_disk_hangs_then_node_is_lost(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_two_copies(rng);
+    let (since, node) = (script.now, script.any_node());
+    script.begin(Outage::BadDisk(WITNESS, DiskHealth::Hung));
+    script.wait(6000..=8000);
+    script.lose(Peer::Node(node));
+    script.wait(5000..=5000);
+    script.demand_service(since, STALL);
     script.finish()
 }

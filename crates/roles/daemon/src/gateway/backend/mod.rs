@@ -225,6 +225,7 @@ impl Backend for NbdBackend {
     fn refused(&self, info: RequestInfo) {
         let arrived = clock::now().before(info.since.elapsed());
         self.monitor.borrow_mut().answered(info.writes, arrived, None);
+        self.monitor.borrow_mut().vitals.unserved += 1;
     }
 
     fn submit(
@@ -287,6 +288,9 @@ impl Environment<Gateway> for &NbdBackend {
         let Some(running) = self.running.borrow_mut().remove(&tag) else {
             return self.queue.answer_call(tag, result);
         };
+        if matches!(result, Err(twinsite_protocol::gateway::Failure::Unavailable)) {
+            self.monitor.borrow_mut().vitals.unserved += 1;
+        }
         let answer = translate::answer(result);
         let bytes = answer.is_ok().then_some(running.data_bytes);
         self.monitor.borrow_mut().answered(running.writes, running.arrived, bytes);

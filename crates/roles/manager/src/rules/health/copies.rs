@@ -3,7 +3,7 @@
 use twinsite_api::admin::{Condition, CopyView, Scrub, ScrubProgress};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
-use twinsite_protocol::types::status::{ReplicaState, Wait};
+use twinsite_protocol::types::status::{ReplicaState, Slowness, Wait};
 
 use super::GroupHealth;
 
@@ -55,10 +55,12 @@ impl GroupHealth<'_> {
             _ if self.is_in_sync(placement) => Condition::Serving,
             _ if self.is_in_service(placement) => Condition::Refilling,
             ReplicaState::Waiting(Wait::Disk) => Condition::Stalled,
+            _ if !is_member && copy.slowness == Some(Slowness::Disk) => Condition::SlowDisk,
+            _ if !is_member && copy.slowness == Some(Slowness::Path) => Condition::SlowPath,
             _ if self.progress_of(placement.node).is_some() => Condition::CatchingUp,
             ReplicaState::Waiting(Wait::Promotion) if is_member => Condition::OldDisk,
             ReplicaState::Waiting(_) if is_member => Condition::Waiting,
-            _ if self.may_have_begun_to_catch_up(placement.node) => Condition::CutOff,
+            _ if self.is_cut_off(placement.node) => Condition::CutOff,
             _ => Condition::Behind,
         }
     }
@@ -76,6 +78,8 @@ impl GroupHealth<'_> {
             (Condition::OldDisk, _) => "may lack writes, and waits for `group promote`",
             (Condition::CatchingUp, _) => self.progress_of(node).unwrap_or("is catching up"),
             (Condition::CutOff, _) => "is behind, and cut off from the current copy",
+            (Condition::SlowDisk, _) => "is kept out, because its disk is too slow",
+            (Condition::SlowPath, _) => "is kept out, because too little data gets through to it",
             (Condition::Behind, _) => "is not current",
             (Condition::Waiting, Some(ReplicaState::Waiting(Wait::Members(members)))) => {
                 let names: Vec<_> = members.iter().map(|node| self.fleet.name(*node)).collect();

@@ -19,7 +19,9 @@ use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::scrub::Completeness;
-use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaState, ReplicaStatus, Wait};
+use twinsite_protocol::types::status::{
+    Exposure, GroupStatus, ReplicaState, ReplicaStatus, Slowness, Wait,
+};
 
 use super::{diverged, fences, unlisted, warnings};
 use crate::catalog::{Finding, Group, LastKnown};
@@ -141,9 +143,11 @@ impl<'a> GroupHealth<'a> {
                 GroupState::Unavailable => self.promotions(),
                 _ => Vec::new(),
             },
-            witness_ready: self
-                .witness_status
-                .is_some_and(|witness_status| witness_status.waiting_for.is_empty()),
+            witness_ready: self.witness_decides()
+                && self.server_unheard_by(self.witness_status).is_none(),
+            witness_decides: self.witness_decides(),
+            witness_disk_is_slow: (self.witness_status)
+                .is_some_and(|it| it.slowness == Some(Slowness::Disk)),
             held_sites,
             fenced_volumes: fences::with_fenced_clients(group, &self.copies),
             warnings: self.warnings(),
@@ -156,6 +160,10 @@ impl<'a> GroupHealth<'a> {
             volumes: group.volumes.len(),
             size_bytes: sizes.fold(0, u64::saturating_add),
         }
+    }
+
+    fn witness_decides(&self) -> bool {
+        self.witness_status.is_some_and(|it| it.waiting_for.is_empty() && it.slowness.is_none())
     }
 
     pub(crate) fn state(&self) -> GroupState {
@@ -372,7 +380,7 @@ impl<'a> GroupHealth<'a> {
         findings.chain(problems).collect()
     }
 
-    fn held_sites(&self) -> Vec<Site> {
+    pub(super) fn held_sites(&self) -> Vec<Site> {
         let is_held =
             |site: &Site| self.config().is_some_and(|it| it.holds(*site, self.group.resume()));
         Site::BOTH.into_iter().filter(is_held).collect()

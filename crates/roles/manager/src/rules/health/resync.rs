@@ -2,7 +2,7 @@
 
 use twinsite_api::admin::{Resync, ResyncPhase, SpaceShortage};
 use twinsite_protocol::types::ids::NodeId;
-use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
+use twinsite_protocol::types::status::{ReplicaStatus, ResyncState, ResyncStatus};
 
 use super::GroupHealth;
 use crate::state::{is_moving, reading};
@@ -44,6 +44,15 @@ impl<'a> GroupHealth<'a> {
     /// so the resync may have begun all the same.
     pub(crate) fn may_have_begun_to_catch_up(&self, node: NodeId) -> bool {
         self.resyncs().any(|resync| resync.joiner == node && resync.state == ResyncState::Away)
+    }
+
+    /// Whether the source of `node` has had time to reach it, and does not.
+    pub(super) fn is_cut_off(&self, node: NodeId) -> bool {
+        let is_away = |it: &ResyncStatus| it.joiner == node && it.state == ResyncState::Away;
+        let misses = |it: &&ReplicaStatus| {
+            it.resyncs.iter().any(is_away) && !it.within_reach.contains(&node)
+        };
+        self.may_have_begun_to_catch_up(node) && self.copies.iter().any(misses)
     }
 
     /// Describes the resync of the copy on `node`, if its source can reach it.

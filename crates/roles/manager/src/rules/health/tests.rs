@@ -70,6 +70,7 @@ impl Fixture {
                 verify: None,
                 scrub: None,
                 slowness: None,
+                within_reach: Vec::new(),
                 unvouched: false,
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,
@@ -96,6 +97,7 @@ impl Fixture {
             config: self.last_known.config.clone(),
             waiting_for: vec![node(name)],
             heard: Vec::new(),
+            slowness: None,
             promoted_images: Default::default(),
             at_risk: Exposure::default(),
         });
@@ -319,4 +321,30 @@ fn a_backup_is_advised_only_once_every_copy_has_been_asked() {
         let warnings = fixture.view().warnings;
         assert!(warnings.len() == 1 && warnings[0].contains(advice), "{warnings:?}");
     }
+}
+
+#[test]
+fn a_witness_is_ready_only_if_it_hears_every_copy_in_service_and_can_save() {
+    let is_ready = |heard: &[&str], slowness| {
+        let mut fixture = pair("a0 b0").says("a0 b0", Serving).witness_awaits("a0");
+        let status = fixture.witness_status.as_mut().unwrap();
+        status.waiting_for.clear();
+        (status.heard, status.slowness) = (heard.iter().map(|it| node(it)).collect(), slowness);
+        fixture.view().witness_ready
+    };
+    assert!(is_ready(&["a0", "b0"], None));
+    assert!(!is_ready(&["a0"], None));
+    assert!(!is_ready(&["a0", "b0"], Some(Slowness::Disk)));
+    assert!(!is_ready(&["a0", "b0"], Some(Slowness::Path)));
+}
+
+#[test]
+fn a_copy_is_called_cut_off_only_if_its_source_cannot_reach_it() {
+    use twinsite_api::admin::Condition;
+    let mut fixture = pair("a0").says("b0", Out).says("a0", Serving).feeding("b0", Away);
+    assert_eq!(fixture.view().copies[1].condition, Condition::CutOff);
+    fixture.copies[1].within_reach.push(node("b0"));
+    assert_eq!(fixture.view().copies[1].condition, Condition::Behind);
+    fixture.copies[0].slowness = Some(Slowness::Disk);
+    assert_eq!(fixture.view().copies[1].condition, Condition::SlowDisk);
 }

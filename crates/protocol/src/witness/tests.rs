@@ -1,0 +1,68 @@
+use super::*;
+use crate::types::config::Config;
+use crate::types::ids::{ShardIndex, Site};
+use crate::types::layout::{Layout, Placement, Resume, WhenStale};
+use crate::types::time::TICK;
+
+/// An idle witness of one group.
+struct Rig {
+    witness: Witness,
+    now: Instant,
+    saving: Option<(SaveId, Instant)>,
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
+        let layout = Layout {
+            group: GroupId(0),
+            key: Default::default(),
+            revision: 1,
+            prefer: Site::A,
+            when_stale: WhenStale::Forward,
+            resume: Resume::Auto,
+            placements: vec![placement(Site::A, 0), placement(Site::B, 1)],
+            vacating: Vec::new(),
+            founded: true,
+            volumes: Vec::new(),
+            deleted_volumes: Vec::new(),
+            fences: Vec::new(),
+            verify: 0,
+            scrub_period: Duration::MAX,
+            resync: Default::default(),
+        };
+        let record = GroupRecord::updated(None, &Proposer::restored(Config::first(&layout)));
+        let records = vec![(layout.group, record.unwrap())];
+        let now = Instant(0);
+        Rig { witness: Witness::new(WitnessId(0), 0, records, now), now, saving: None }
+    }
+
+    /// Runs for so many seconds, and returns whether the disk was reported as too slow at each tick.
+    fn run(&mut self, seconds: u32, save_time: Duration) -> Vec<bool> {
+        let mut tick = || {
+            self.now = self.now + TICK;
+            if let Some((id, _)) = self.saving.take_if(|(_, at)| self.now.since(*at) >= save_time) {
+                self.witness.handle(self.now, Event::Local(WitnessInput::Saved(id)));
+            }
+            let mut effects = Vec::new();
+            self.witness.handle(self.now, Event::Tick);
+            self.witness.poll(self.now, &mut effects);
+            for effect in effects {
+                if let Effect::Local(WitnessOutput::Save(id, ..)) = effect {
+                    self.saving = Some((id, self.now));
+                }
+            }
+            self.witness.status()[0].slowness == Some(Slowness::Disk)
+        };
+        (0..40 * seconds).map(|_| tick()).collect()
+    }
+}
+
+#[test]
+fn an_idle_witness_reports_its_disk_for_as_long_as_that_is_too_slow() {
+    let mut rig = Rig::new();
+    assert!(!rig.run(10, Duration::from_secs(2)).contains(&true));
+    assert_eq!(rig.run(5, Duration::MAX).last(), Some(&true));
+    assert!(!rig.run(20, Duration::from_millis(3500)).contains(&false));
+    assert_eq!(rig.run(2, Duration::ZERO).last(), Some(&false));
+}

@@ -1,0 +1,15 @@
+# S4: `status` said to mend a link that was sound, or to wait a few seconds for ever
+
+**How it showed.** With a link that dropped large packets, or a witness whose disk had hung, the advice was "Wait a few seconds: the witness is deciding" for as long as the fault lasted.
+A copy that its source was not resyncing, for any reason, was called cut off, with the advice to mend the link.
+
+**Cause.** Both were what remained when nothing else matched. Nodes reported neither whether they reached an absent copy, nor why it was kept out.
+
+**Fix.** The first two causes are gone ([H1](H1-link-passes-only-heartbeats.md), [H6](H6-witness-with-a-hung-disk.md)). A copy is called cut off only if its source has no connection to it. A copy that is kept out by a slow disk or path has a condition
+and advice of its own, and so has a witness that cannot save. The advice to wait says for how long, and what to do after that.
+
+**Test.** `a_copy_is_called_cut_off_only_if_its_source_cannot_reach_it` and `a_witness_that_cannot_save_is_named_and_not_waited_for`.
+
+**Cost.** A copy's status has one more field, and the API has the conditions `slow-disk` and `slow-path`.
+
+**What remains.** The manager does not time an arbitration, so one that is stuck for an unknown reason still begins with the advice to wait.
