@@ -75,7 +75,8 @@ enum Command {
     },
     /// Stop a host from using a volume, even on connections that it has open.
     ///
-    /// Once it has returned, no write made under that attachment lands, wherever it was held up.
+    /// Once it has returned, no write of that host lands, wherever it was held up. If it is a
+    /// gateway, that holds for all its clients but those that have an attachment of their own.
     Detach {
         name: Name,
         #[arg(long)]
@@ -154,7 +155,9 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 Ok(format!("Whatever uses volume {name} on {host} will get I/O errors at once."))
             })?;
             format.print(&client.detach(&name, &host)?, |_| {
-                format!("Detached volume {name} from {host}. No write made under that attachment can land now.")
+                format!(
+                    "Detached volume {name} from {host}. No write made in that name can land now."
+                )
             })
         }
         Command::Delete { name, confirmation } => {

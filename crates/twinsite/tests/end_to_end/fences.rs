@@ -74,6 +74,22 @@ fn a_write_held_back_in_a_detached_gateway_does_not_land() {
 }
 
 #[test]
+fn a_detached_host_cannot_write_without_an_attachment_and_other_hosts_still_can() {
+    let lab = Lab::with_volume("8MiB");
+    let (old, mut other) = (writer(&lab, "a", 0), writer(&lab, "b", 0));
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    hold_a_write_back(&lab, old, || {
+        lab.admin("volume detach v --host a-gateway-0").succeeds();
+        writer(&lab, "b", 2)
+    });
+    assert_eq!(write(&mut connect(&lab, "a"), 4), REFUSED);
+    write(&mut other, 5).unwrap();
+
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    eventually("a new connection writes", || write(&mut connect(&lab, "a"), 6).is_ok());
+}
+
+#[test]
 fn a_host_is_detached_although_its_site_orders_the_writes_and_cannot_hear_the_manager() {
     let lab = Lab::with_volume("8MiB");
     lab.admin("volume attach v --host a-gateway-0").succeeds();

@@ -18,7 +18,9 @@ mod wanted;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::policy::{Access, AccessEpoch, AttachmentEpoch, FencePolicy, Revocations, Takeover};
+pub use self::policy::{
+    Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, NameHash, Revocations, Takeover,
+};
 pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
 use self::sessions::{Rank, SessionTable};
@@ -32,8 +34,9 @@ use crate::wire::validate::{Validate, Validity};
 /// Says on what authority a write is made. It is fixed when the host connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencingToken {
-    /// None if the gateway serves volumes that are not attached.
-    pub attachment: Option<AttachmentEpoch>,
+    pub attachment: Attachment,
+    /// The name in the client's certificate, if it has one.
+    pub host: Option<NameHash>,
     pub connection: Connection,
 }
 
@@ -119,7 +122,7 @@ impl Fences {
 
     /// The verdict on a write.
     pub(crate) fn check(&self, origin: Origin, token: FencingToken) -> Result<(), Fenced> {
-        if token.attachment.is_some_and(|epoch| self.policy.revoked.contains(epoch))
+        if self.policy.revoked.revokes(token.attachment, token.host)
             && !mutants::active(Mutant::IgnoreRevocation)
         {
             return Err(Fenced::Detached);

@@ -51,18 +51,68 @@ impl AccessEpoch {
     }
 }
 
-/// A set of revoked attachments. It is stored as a bound and the exceptions below it, so its size
-/// follows the number of live attachments, and it covers those that an old catalog has forgotten.
+newtype! {
+    /// A hash of the name of a host or a gateway, which keeps the token of each write small.
+    NameHash(u32)
+}
+
+impl NameHash {
+    /// This is FNV-1a. Logs and catalogs store its results, so it must not change.
+    pub fn of(name: &str) -> NameHash {
+        let step = |hash: u32, byte: u8| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
+        NameHash(name.bytes().fold(0x811c_9dc5, step))
+    }
+}
+
+/// What entitled a connection to its volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attachment {
+    /// The volume is attached to the name in the client's certificate.
+    Host(AttachmentEpoch),
+    /// The volume is attached to the gateway, which admits all its clients.
+    Gateway(AttachmentEpoch),
+    /// The gateway with this name serves volumes that are not attached.
+    Unattached(NameHash),
+}
+
+impl Attachment {
+    pub fn epoch(self) -> Option<AttachmentEpoch> {
+        match self {
+            Attachment::Host(epoch) | Attachment::Gateway(epoch) => Some(epoch),
+            Attachment::Unattached(_) => None,
+        }
+    }
+}
+
+impl Default for Attachment {
+    fn default() -> Attachment {
+        Attachment::Unattached(NameHash::default())
+    }
+}
+
+/// A set of revoked attachments. Their epochs are stored as a bound and the exceptions below it,
+/// which stays small, and covers those that an old catalog has forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocations {
     below: AttachmentEpoch,
     except: BTreeSet<AttachmentEpoch>,
+    /// The hosts and gateways that have ever been detached. Each may write only under an attachment
+    /// of its own.
+    #[serde(default)]
+    names: BTreeSet<NameHash>,
 }
 
 impl Revocations {
     /// Revokes every epoch below `bound` but the `live` ones.
     pub fn below(bound: AttachmentEpoch, live: impl Iterator<Item = AttachmentEpoch>) -> Self {
-        Revocations { below: bound, except: live.filter(|epoch| *epoch < bound).collect() }
+        let except = live.filter(|epoch| *epoch < bound).collect();
+        Revocations { below: bound, except, names: BTreeSet::new() }
+    }
+
+    /// Also shuts out the connections of `name` that have no attachment of its own, for good.
+    pub fn and_name(mut self, name: NameHash) -> Self {
+        self.names.insert(name);
+        self
     }
 
     /// No epoch from this one on has been revoked.
@@ -74,10 +124,21 @@ impl Revocations {
         epoch < self.below && !self.except.contains(&epoch)
     }
 
+    /// Whether the connection is shut out. `host` is the name in its client's certificate.
+    pub fn revokes(&self, attachment: Attachment, host: Option<NameHash>) -> bool {
+        let is_host_detached = host.is_some_and(|host| self.names.contains(&host));
+        match attachment {
+            Attachment::Host(epoch) => self.contains(epoch),
+            Attachment::Gateway(epoch) => is_host_detached || self.contains(epoch),
+            Attachment::Unattached(gateway) => is_host_detached || self.names.contains(&gateway),
+        }
+    }
+
     pub fn merge(&mut self, other: &Revocations) {
         let candidates = self.except.union(&other.except).copied();
         let live = candidates.filter(|epoch| !self.contains(*epoch) && !other.contains(*epoch));
-        *self = Revocations::below(self.below.max(other.below), live);
+        let names = &self.names | &other.names;
+        *self = Revocations { names, ..Revocations::below(self.below.max(other.below), live) };
     }
 }
 
@@ -161,7 +222,7 @@ impl FencePolicy {
 
 impl Validate for Revocations {
     fn validate(&self) -> Validity {
-        let Revocations { below: _, except } = self;
-        at_most(except.len(), FENCE_ITEMS_MAX)
+        let Revocations { below: _, except, names } = self;
+        at_most(except.len().max(names.len()), FENCE_ITEMS_MAX)
     }
 }

@@ -70,7 +70,7 @@ impl Scene {
     }
 
     fn host(&self, gateway: usize, connection: Connection) -> Host {
-        let token = FencingToken { attachment: None, connection };
+        let token = FencingToken { connection, ..FencingToken::default() };
         Host {
             gateway: GatewayId(gateway as u32),
             incarnation: Incarnation(self.boots[gateway]),
@@ -123,7 +123,10 @@ fn a_revoked_epoch_stays_so_and_others_go_on() {
     let mut scene = Scene::new(Access::Shared);
     let shared = scene.sessionless(A);
     let under = |epoch| {
-        let token = FencingToken { attachment: Some(AttachmentEpoch(epoch)), ..shared.token };
+        let token = FencingToken {
+            attachment: Attachment::Gateway(AttachmentEpoch(epoch)),
+            ..shared.token
+        };
         Host { token, ..shared }
     };
     let revoke = |bound, live: &[u64]| FencePolicy {
@@ -138,6 +141,35 @@ fn a_revoked_epoch_stays_so_and_others_go_on() {
     // From an old catalog, in which epoch 1 is still attached.
     scene.order(revoke(20, &[1, 2, 10]));
     assert_eq!([1, 2, 11].map(|epoch| scene.write(under(epoch))), [DETACHED, Ok(()), DETACHED]);
+}
+
+#[test]
+fn a_name_that_was_detached_writes_only_under_an_attachment_of_its_own() {
+    let mut scene = Scene::new(Access::Shared);
+    let [vm, other, gateway] = ["vm", "other", "gateway"].map(NameHash::of);
+    let detach = |name| FencePolicy {
+        revoked: Revocations::default().and_name(name),
+        ..FencePolicy::default()
+    };
+    let verdicts = |scene: &mut Scene, host| {
+        let (epoch, base) = (AttachmentEpoch(1), scene.sessionless(A));
+        [Attachment::Host(epoch), Attachment::Gateway(epoch), Attachment::Unattached(gateway)].map(
+            |attachment| {
+                scene.write(Host { token: FencingToken { attachment, host, ..base.token }, ..base })
+            },
+        )
+    };
+    scene.order(detach(vm));
+    assert_eq!(verdicts(&mut scene, Some(vm)), [Ok(()), DETACHED, DETACHED]);
+    assert_eq!(verdicts(&mut scene, Some(other)), [Ok(()); 3]);
+    scene.order(detach(gateway));
+    assert_eq!(verdicts(&mut scene, Some(vm)), [Ok(()), DETACHED, DETACHED]);
+    assert_eq!(verdicts(&mut scene, None), [Ok(()), Ok(()), DETACHED]);
+}
+
+#[test]
+fn the_hash_of_a_name_is_pinned() {
+    assert_eq!(NameHash::of("foobar"), NameHash(0xbf9c_f968));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use tokio::net::UnixListener;
 use twinsite_api::sync::Listing;
 use twinsite_identity::Credential;
 use twinsite_nbd::{Listener, Tls};
-use twinsite_protocol::types::fence::AttachmentEpoch;
+use twinsite_protocol::types::fence::{Attachment, NameHash};
 use twinsite_settings::{GatewaySettings, NbdAddress, NbdTls};
 
 use crate::process;
@@ -31,17 +31,15 @@ impl ExportAcl {
 
     /// Whether a client may use the volume. `host` is the name in the client's certificate.
     pub(super) fn allows(&self, listing: &Listing, host: Option<&str>) -> bool {
-        self.serve_unattached || self.attachment(listing, host).is_some()
+        self.serve_unattached || self.attachment(listing, host).epoch().is_some()
     }
 
     /// The attachment that a new connection writes under: its host's own, or else the gateway's.
-    pub(super) fn attachment(
-        &self,
-        listing: &Listing,
-        host: Option<&str>,
-    ) -> Option<AttachmentEpoch> {
-        let own = host.and_then(|host| listing.hosts.get(host));
-        own.or_else(|| listing.hosts.get(self.gateway.as_str())).copied()
+    pub(super) fn attachment(&self, listing: &Listing, host: Option<&str>) -> Attachment {
+        let epoch_of = |name: &str| listing.hosts.get(name).copied();
+        let own = host.and_then(epoch_of).map(Attachment::Host);
+        own.or_else(|| epoch_of(&self.gateway).map(Attachment::Gateway))
+            .unwrap_or_else(|| Attachment::Unattached(NameHash::of(&self.gateway)))
     }
 }
 

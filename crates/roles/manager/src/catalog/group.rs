@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_identity::group_id_of;
-use twinsite_protocol::types::fence::{Access, AttachmentEpoch, FencePolicy, Revocations};
+use twinsite_protocol::types::fence::{
+    Access, AttachmentEpoch, FencePolicy, NameHash, Revocations,
+};
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
 
@@ -264,12 +266,14 @@ impl Volume {
     }
 
     /// Detaches `host` by revoking every epoch so far except those of the other hosts. This also
-    /// revokes any epoch that a lost catalog gave to `host`. Returns false if `host` is neither
+    /// revokes any epoch that a lost catalog gave to `host`. Its name is revoked too, because it may
+    /// be writing under its gateway's attachment or under none. Returns false if `host` is neither
     /// attached nor being detached.
     pub(crate) fn detach(&mut self, host: &Name) -> bool {
         let bound = self.next_epoch();
         if self.hosts.remove(host).is_some() {
-            self.fence.revoked.merge(&Revocations::below(bound, self.hosts.values().copied()));
+            let epochs = Revocations::below(bound, self.hosts.values().copied());
+            self.fence.revoked.merge(&epochs.and_name(NameHash::of(host.as_str())));
             self.fence_pending = true;
             self.detaching.insert(host.clone());
         }

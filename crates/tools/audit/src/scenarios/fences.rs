@@ -155,7 +155,7 @@ impl Guests {
     }
 }
 
-/// A lab's gateways serve volumes that are not attached, so a detached guest must not reconnect.
+/// A gateway is attached again when the guests return to it, so a detached guest must not reconnect.
 const RECONNECTS: [Reconnects; 2] = [Reconnects::Yes, Reconnects::No];
 
 fn start_pair(

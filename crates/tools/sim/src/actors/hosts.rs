@@ -164,7 +164,8 @@ impl Hosts {
             }
             _ => fence::Connection::default(),
         };
-        let token = FencingToken { attachment: Some(epoch), connection };
+        let attachment = fence::Attachment::Gateway(epoch);
+        let token = FencingToken { attachment, connection, ..FencingToken::default() };
         trace!(world, "fence", "connection {index} through {gateway:?} with {token:?}");
         let mut connection = Connection::new(gateway, token, world.now);
         let has_session = connection.has_session();

@@ -27,7 +27,7 @@ pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &Replica
         *since = world.now.min(*since);
     }
     for index in 0..evidence.connections.all.len() {
-        let epoch = evidence.connections.all[index].token.attachment;
+        let epoch = evidence.connections.all[index].token.attachment.epoch();
         if let Some(epoch) = epoch.filter(|epoch| policy.revoked.contains(*epoch)) {
             fence(world, evidence, index, Cause::Detachment(epoch));
         }
@@ -175,7 +175,11 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
     let possible = connections.writes.get(&write.tag).is_some_and(|&index| {
         let connection = &connections.all[index];
         if fenced == Fenced::Detached {
-            return connection.token.attachment.is_some_and(|it| connections.revoked.contains(it));
+            return connection
+                .token
+                .attachment
+                .epoch()
+                .is_some_and(|it| connections.revoked.contains(it));
         }
         let promoted = !evidence.membership(write.address.group).timeline_began().is_zero();
         let is_fresh =

@@ -8,7 +8,7 @@ use tokio::sync::Mutex;
 use twinsite_api::sync::Listing;
 use twinsite_protocol::gateway::{Failure, VolumeAddress};
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, AttachmentEpoch, Connection, Ending, FencingToken, SessionNumber,
+    Access, AccessEpoch, Attachment, Connection, Ending, FencingToken, NameHash, SessionNumber,
 };
 
 use super::queue::InputQueue;
@@ -58,14 +58,19 @@ impl OpenVolume {
     pub(super) fn handle(
         self: Rc<Self>,
         host: Option<&str>,
-        attachment: Option<AttachmentEpoch>,
+        attachment: Attachment,
         access: AccessEpoch,
     ) -> Rc<ExportHandle> {
         let handle = Rc::new(ExportHandle {
             volume: self.clone(),
             host: host.map(Into::into),
             detached: Cell::new(false),
-            token: FencingToken { attachment, connection: Connection::Sessionless(access) }.into(),
+            token: FencingToken {
+                attachment,
+                host: host.map(NameHash::of),
+                connection: Connection::Sessionless(access),
+            }
+            .into(),
             has_written: Cell::new(false),
             last_admitted: Cell::new(None),
             number: SessionNumber(self.queue.new_tag().0),

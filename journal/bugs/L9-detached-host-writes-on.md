@@ -1,0 +1,16 @@
+# L9: `volume detach` succeeds, and the host goes on writing
+
+**How it showed.** After `volume detach`, a guest was restarted at the other site and rewrote a block, and a write of the old QEMU then landed on it. That happened whenever the old connection
+was not made under the host's own attachment: it was older than the attachment, or QEMU had reconnected after the detachment, and the gateway was itself attached or had `serve_unattached`.
+
+**Cause.** A detachment revoked only an epoch. A token that carried the gateway's epoch, or none, said nothing of the host.
+
+**Fix.** Each token carries a hash of the name in the client's certificate, and says whose attachment it was made under. One without an attachment names its gateway. The fence policy lists the names that have ever been detached,
+and such a name writes only under an attachment of its own. Making the command fail instead would have made it useless wherever a gateway serves unattached hosts.
+`64be1f4` had this fix for connections without an attachment, but not for those under a gateway's.
+
+**Test.** `a_name_that_was_detached_writes_only_under_an_attachment_of_its_own` in `crates/protocol/src/types/fence/tests.rs`, and
+`a_detached_host_cannot_write_without_an_attachment_and_other_hosts_still_can` in `crates/twinsite/tests/end_to_end/fences.rs`.
+
+**Cost.** A token grows by up to 11 bytes, on the wire and in the journal. The list grows by 4 bytes for each name, and never shrinks, because a refusal must be permanent. The hash has 32 bits. A collision
+shuts out one host too many, and attaching that host cures it.
