@@ -77,8 +77,7 @@ that the survivor gave to another. It then ignored the survivor's takeover in it
 | Always repeat the layout's takeover at a promotion | The tail may hold a later takeover that was acknowledged, which this would undo. |
 | **Number them by view, and then by count** | A survivor goes on in a later view than any in the tail that it left behind. |
 
-A promoted log may repeat a takeover from a view that it has not reached itself. It then adds the difference to its own views, so that the order still
-holds at the next promotion.
+That was [not yet enough](bugs/new-late-takeover.md), so takeovers are now ordered by the number of promotions first.
 
 ### For NVMe
 A controller is a session whose host is its NQN, and a reservation is one more field of the policy that `Fences::check` consults. Paths

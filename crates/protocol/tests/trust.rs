@@ -26,7 +26,7 @@ fn disk(node: NodeId, entries: u64) -> DurableState {
     let mut durable_state = DurableState::default();
     durable_state.apply(&Record::Layout(node, Box::new(layout)), &mut Vec::new());
     let entry = |volume| Step::Append(Entry::Resize { volume: VolumeId(volume), size: 4096 });
-    let view = Step::Enter(View { number: 1, nonce: 0 }, Box::default());
+    let view = Step::Enter(View { number: 1, ..View::default() }, Box::default());
     for step in [view].into_iter().chain((0..entries).map(entry)) {
         durable_state.apply(&Record::Step(GROUP, step), &mut Vec::new());
     }

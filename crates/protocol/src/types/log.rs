@@ -36,6 +36,9 @@ impl Index {
 pub struct View {
     pub number: u32,
     pub nonce: u32,
+    /// How many promotions the group had had, as its timeline counts them. Only the order of
+    /// takeovers depends on it.
+    pub promotions: u32,
 }
 
 /// An index with a view. Two logs that have an entry at the same position are equal up to there,
@@ -373,7 +376,7 @@ impl Log {
                 None
             }
             Entry::Fence { volume, policy } => {
-                self.fences.entry(volume).or_default().follow(view, &policy);
+                self.fences.entry(volume).or_default().follow(&policy);
                 None
             }
             Entry::Resize { volume, size } => {

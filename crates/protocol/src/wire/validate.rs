@@ -509,7 +509,7 @@ impl Validate for Position {
 
 impl Validate for View {
     fn validate(&self) -> Validity {
-        let View { number, nonce: _ } = *self;
+        let View { number, nonce: _, promotions: _ } = *self;
         small_counter(number)
     }
 }

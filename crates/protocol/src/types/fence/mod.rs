@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::policy::{
     Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, NameHash, Revocations, Takeover,
+    TakeoverNumber,
 };
 pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
@@ -81,9 +82,6 @@ pub struct FenceStatus {
 pub(crate) struct Fences {
     policy: FencePolicy,
     sessions: SessionTable,
-    /// Added to a view's number in the numbers of takeovers. A promoted log raises it if it takes
-    /// over a takeover from a history that had gone through more views than it has.
-    view_offset: u32,
 }
 
 impl Fences {
@@ -100,7 +98,7 @@ impl Fences {
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
-    pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
+    pub(crate) fn follow(&mut self, wanted: &FencePolicy) {
         if wanted.unfence_requests > self.policy.unfence_requests {
             self.sessions.forget_fenced_and_lost();
         }
@@ -112,7 +110,6 @@ impl Fences {
             && !mutants::active(Mutant::ForgetLostTakeover)
         {
             self.sessions.fence_all_but(&takeover.spared);
-            self.view_offset = self.view_offset.max(takeover.view().saturating_sub(view.number));
         }
         self.policy.merge(wanted);
         if mutants::active(Mutant::ReviveAttachment) {
@@ -155,7 +152,6 @@ impl Fences {
         {
             return;
         }
-        let view = view.number.saturating_add(self.view_offset);
         let takeover = Takeover {
             number: Takeover::next_number(self.policy.takeover.as_ref(), view),
             gateway,
@@ -190,7 +186,7 @@ impl Fences {
 
 impl Validate for Fences {
     fn validate(&self) -> Validity {
-        let Fences { policy, sessions, view_offset: _ } = self;
+        let Fences { policy, sessions } = self;
         policy.validate().and(sessions.validate())
     }
 }

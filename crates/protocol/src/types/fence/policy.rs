@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SessionId;
 use crate::types::ids::{GatewayId, newtype};
+use crate::types::log::View;
 use crate::wire::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
 
 newtype! {
@@ -142,13 +143,23 @@ impl Revocations {
     }
 }
 
+/// Orders a volume's takeovers, across promotions too, by the view in which each write was made.
+///
+/// A survivor goes on in a later view than the uncommitted tail of a copy that it left behind,
+/// which that copy commits if it is promoted. What is written after the promotion comes later than
+/// both, however many views the survivor went through.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TakeoverNumber {
+    promotions: u32,
+    view: u32,
+    /// Counts the takeovers within that view.
+    pub count: u64,
+}
+
 /// The latest write that fenced others. It says enough to repeat that in a log that missed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takeover {
-    /// Orders the volume's takeovers. The upper half is the view of the write, and the lower half
-    /// counts within that view. So a survivor's takeover comes after those in the uncommitted tail of a
-    /// copy that it left behind, which that copy commits if it is promoted.
-    pub number: u64,
+    pub number: TakeoverNumber,
     pub gateway: GatewayId,
     /// When it happened. Other gateways' sessionless connections from earlier epochs are fenced.
     pub access: AccessEpoch,
@@ -160,12 +171,10 @@ pub struct Takeover {
 
 impl Takeover {
     /// The number of the takeover that follows `last`, by a write in `view`.
-    pub(super) fn next_number(last: Option<&Takeover>, view: u32) -> u64 {
-        last.map_or(0, |last| last.number).max(u64::from(view) << u32::BITS).saturating_add(1)
-    }
-
-    pub(super) fn view(&self) -> u32 {
-        (self.number >> u32::BITS) as u32
+    pub(super) fn next_number(last: Option<&Takeover>, view: View) -> TakeoverNumber {
+        let start = TakeoverNumber { promotions: view.promotions, view: view.number, count: 0 };
+        let latest = last.map_or(start, |last| last.number.max(start));
+        TakeoverNumber { count: latest.count.saturating_add(1), ..latest }
     }
 }
 

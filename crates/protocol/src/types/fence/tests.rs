@@ -47,7 +47,13 @@ impl Scene {
     }
 
     fn change_views(&mut self, count: u32) {
-        let view = View { number: self.log.end().view.number + count, nonce: 0 };
+        let view = self.log.end().view;
+        self.log.enter(View { number: view.number + count, ..view }, &self.log.tail().clone());
+    }
+
+    fn promote(&mut self) {
+        let View { number, nonce, promotions } = self.log.end().view;
+        let view = View { number: number + 1, nonce, promotions: promotions + 1 };
         self.log.enter(view, &self.log.tail().clone());
     }
 
@@ -309,10 +315,26 @@ fn a_takeover_in_a_promoted_tail_does_not_hide_the_survivors() {
         survivor.change_views(views);
         survivor.write(new).unwrap();
         promoted.requests = survivor.requests;
-        promoted.change_views(1);
+        promoted.promote();
         promoted.order(survivor.policy());
         assert_eq!([old, new].map(|host| promoted.write(host)), [REPLACED, Ok(())]);
     }
+}
+
+/// The survivor has gone through more views, and its takeover reaches the promoted log late.
+#[test]
+fn a_takeover_from_before_a_promotion_does_not_undo_a_later_one() {
+    let mut promoted = Scene::new(Access::Shared);
+    let old = promoted.sessionless(A);
+    promoted.set(Access::Exclusive);
+    let mut survivor = promoted.clone();
+    survivor.change_views(5);
+    survivor.write(old).unwrap();
+    promoted.promote();
+    let new = promoted.writer(B);
+    assert_eq!(promoted.write(old), REPLACED);
+    promoted.order(survivor.policy());
+    assert_eq!([old, new].map(|host| promoted.write(host)), [REPLACED, Ok(())]);
 }
 
 #[test]

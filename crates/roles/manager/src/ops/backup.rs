@@ -150,7 +150,8 @@ fn can_rise(counter: u64) -> bool {
 
 fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
     let FencePolicy { revoked, access, unfence_requests, takeover } = &volume.fence;
-    let takeover = takeover.iter().flat_map(|it| [it.number, it.access.0, it.sessionless_floor.0]);
+    let takeover =
+        takeover.iter().flat_map(|it| [it.number.count, it.access.0, it.sessionless_floor.0]);
     let attachments = volume.hosts.values().map(|epoch| epoch.0);
     [revoked.bound().0, access.0, *unfence_requests].into_iter().chain(takeover).chain(attachments)
 }

@@ -52,7 +52,7 @@ pub(crate) struct Fence {
 pub(crate) enum Cause {
     Detachment(AttachmentEpoch),
     /// With the number of a takeover that includes it, if the manager is known to have heard.
-    Takeover(Option<u64>),
+    Takeover(Option<fence::TakeoverNumber>),
     Reconnection,
 }
 
