@@ -34,7 +34,13 @@ fn write(request: u64) -> Step {
 
 fn part_of_write(request: u64, first: bool) -> Step {
     let (id, low_water) = (RequestId(request), RequestId(0));
-    let origin = Origin { gateway: GatewayId(0), incarnation: Incarnation(1), id, low_water };
+    let origin = Origin {
+        gateway: GatewayId(0),
+        incarnation: Incarnation(1),
+        id,
+        low_water,
+        fingerprint: Default::default(),
+    };
     let piece = Piece { offset: 0, content: Content::Data(vec![1; 512].into()) };
     Step::Append(Entry::Write(Write {
         origin,

@@ -120,6 +120,8 @@ pub enum Failure {
     Fenced(Fenced),
     #[error("the exclusive volume has too many connections")]
     TooManySessions,
+    #[error("the gateway has used this request's id before, so its memory has gone back")]
+    IdReused,
 }
 
 /// What the driver tells the gateway.

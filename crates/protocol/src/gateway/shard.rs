@@ -4,13 +4,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use twox_hash::XxHash3_64;
+
 use super::job::{Jobs, Part};
 use super::{Command, Failure};
 use crate::connections::Connections;
 use crate::types::class::Class;
+use crate::types::extent::Content;
 use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, Site, VolumeId};
 use crate::types::layout::Placement;
-use crate::types::log::{Origin, RequestId, SessionUpdate, Write};
+use crate::types::log::{Fingerprint, Origin, RequestId, SessionUpdate, Write};
 use crate::types::time::{Instant, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
 use crate::wire::message::{GroupMessage, PART_MAX, Reply, Request, Route};
@@ -35,6 +38,10 @@ const SILENCE_TIMEOUT: Duration = REQUEST_LIFE;
 /// How long requests wait after the last open route has closed, if every replica is connected. A
 /// brief silence between two nodes can remove a replica, which then returns at once.
 const CLOSED_GRACE: Duration = Duration::from_secs(2);
+
+/// How many ids a gateway skips when it finds that it has used some that it does not remember. That
+/// is as many as a year of the heaviest load takes.
+const IDS_SKIPPED: u64 = 1 << 44;
 
 /// The state that all of a gateway's shards share.
 pub(super) struct Context {
@@ -92,6 +99,8 @@ struct Pending {
     live_until: Instant,
     /// The error to report once `live_until` has passed.
     failure: Option<Failure>,
+    /// It is fixed when the part is first sent.
+    fingerprint: Option<Fingerprint>,
 }
 
 impl Pending {
@@ -110,6 +119,21 @@ impl Pending {
     fn class(&self) -> Class {
         Class::of(self.payload())
     }
+}
+
+/// The node's `clock` goes on when the gateway's memory goes back. The contents count too, because
+/// the gateway may send a request before it has had a new reading.
+fn fingerprint(volume: VolumeId, command: &Command, clock: Instant) -> Fingerprint {
+    let (at, contents) = match command {
+        Command::Write(piece, _) => match &piece.content {
+            Content::Data(data) => (piece.offset, XxHash3_64::oneshot(data)),
+            Content::Zero(len) | Content::Lost(len) => (piece.offset, *len),
+        },
+        Command::Session(number, _) => (u64::MAX, number.0),
+        _ => return Fingerprint::default(),
+    };
+    let words = [clock.0, volume.0, at, contents].map(u64::to_le_bytes);
+    Fingerprint(XxHash3_64::oneshot(words.as_flattened()) as u32)
 }
 
 /// The routes to one shard's replicas, and the requests that are outstanding for the shard.
@@ -214,8 +238,9 @@ impl Shard {
 
     pub(super) fn enqueue(&mut self, arrived: Instant, volume: VolumeId, part: Part) {
         self.last_id.0 += 1;
-        let (in_flight, failure) = (None, None);
-        let pending = Pending { part, volume, arrived, in_flight, live_until: arrived, failure };
+        let (in_flight, failure, fingerprint, live_until) = (None, None, None, arrived);
+        let pending =
+            Pending { part, volume, arrived, in_flight, live_until, failure, fingerprint };
         self.unsent[pending.class()].insert(self.last_id);
         self.pending.insert(self.last_id, pending);
     }
@@ -300,8 +325,12 @@ impl Shard {
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
         self.unsent[pending.class()].remove(&id);
         let volume = pending.volume;
-        let origin =
-            Origin { gateway: context.id, incarnation: context.incarnation, id, low_water };
+        let fingerprint = *pending.fingerprint.get_or_insert_with(|| {
+            let clock = context.connections.peer_clock(Peer::Node(to));
+            fingerprint(volume, &pending.part.command, clock)
+        });
+        let (gateway, incarnation) = (context.id, context.incarnation);
+        let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
         let mut expiry = || {
             // The write must expire by its deadline, or its error would be late.
             let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
@@ -359,6 +388,12 @@ impl Shard {
             Reply::Failed(failure @ Failure::Fenced(_)) => {
                 pending.live_until = now;
                 self.fail(now, jobs, id, failure);
+            }
+            Reply::Failed(Failure::IdReused) => {
+                if id.0 / IDS_SKIPPED == self.last_id.0 / IDS_SKIPPED {
+                    self.last_id.0 = self.last_id.0.wrapping_add(IDS_SKIPPED) % (1 << 63);
+                }
+                self.fail(now, jobs, id, Failure::IdReused);
             }
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
             Reply::Retry => _ = self.unsent[pending.class()].insert(id),

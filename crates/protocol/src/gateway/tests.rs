@@ -1,9 +1,10 @@
-//! When a read fails, at a gateway whose two nodes are scripted by the test.
+//! A gateway whose two nodes are scripted by the test.
 
 use super::*;
 use crate::types::extent::Content;
+use crate::types::log::{Applied, Entry, Log};
 use crate::types::time::TICK;
-use crate::wire::message::{Preference, Reply, Route};
+use crate::wire::message::{Preference, Reply, Request, Route};
 
 const GROUP: GroupId = GroupId(0);
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
@@ -25,6 +26,9 @@ struct Fixture {
     /// Whether the nodes answer requests, and not only heartbeats.
     replies: bool,
     answer: Option<Result<Outcome, Failure>>,
+    /// The log that both nodes apply writes to, and the offsets of the writes that it has applied.
+    log: Log,
+    applied: Vec<u64>,
 }
 
 impl Fixture {
@@ -44,7 +48,10 @@ impl Fixture {
             routes,
             replies: true,
             answer: None,
+            log: Log::default(),
+            applied: Vec::new(),
         };
+        fixture.apply(Entry::Resize { volume: VolumeId(0), size: 1 << 20 });
         fixture.read();
         fixture.run(routes, 500);
         fixture
@@ -52,6 +59,11 @@ impl Fixture {
 
     fn read(&mut self) {
         self.request(Command::Read(Extent { offset: 0, len: 512 }), Duration::ZERO);
+    }
+
+    fn write(&mut self, fill: u8, len: usize) {
+        let piece = Piece { offset: 0, content: Content::Data(vec![fill; len].into()) };
+        self.request(Command::Write(piece, FencingToken::default()), Duration::ZERO);
     }
 
     fn request(&mut self, command: Command, waited: Duration) {
@@ -63,7 +75,7 @@ impl Fixture {
         );
     }
 
-    /// Returns whether the read has succeeded, once it is answered.
+    /// Returns whether the request has succeeded, once it is answered.
     fn run(&mut self, routes: Routes, millis: u64) -> Option<bool> {
         self.routes = routes;
         let end = self.now + Duration::from_millis(millis);
@@ -111,14 +123,29 @@ impl Fixture {
 
     fn deliver(&mut self, node: usize, event: Event<()>) {
         if self.routes[node].is_some()
-            && let Some(Heard::Group(.., GroupMessage::Request(id, _))) =
+            && let Some(Heard::Group(.., GroupMessage::Request(id, request))) =
                 self.nodes[node].handle(self.now, event)
             && self.replies
         {
-            let reply =
-                Reply::Done(Outcome::Read(vec![Piece { offset: 0, content: Content::Zero(512) }]));
+            let reply = match request {
+                Request::Write { write, .. } => self.apply(Entry::Write(write)),
+                _ => Reply::Done(Outcome::Read(vec![Piece {
+                    offset: 0,
+                    content: Content::Zero(512),
+                }])),
+            };
             self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply));
         }
+    }
+
+    fn apply(&mut self, entry: Entry) -> Reply {
+        self.log.append(entry);
+        match self.log.apply_next() {
+            Some(Applied::Refused(failure)) => return Reply::Failed(failure),
+            Some(Applied::Write(_, write)) => self.applied.push(write.piece.offset),
+            _ => {}
+        }
+        Reply::Done(Outcome::Written)
     }
 }
 
@@ -170,5 +197,31 @@ fn a_request_that_no_node_answers_fails_within_ten_seconds_of_its_arrival() {
             let answer = fixture.run(IN_SYNC, 10_000 - waited_millis);
             assert_eq!(answer, Some(false), "after a wait of {waited_millis} ms");
         }
+    }
+}
+
+/// A fixture whose gateway has run for long enough to send writes.
+fn writable() -> Fixture {
+    let mut fixture = Fixture::new(IN_SYNC);
+    fixture.run(IN_SYNC, 2000);
+    fixture
+}
+
+/// Two fixtures have the same gateway, so the second stands for a snapshot of the first.
+#[test]
+fn a_gateway_whose_memory_has_gone_back_acknowledges_no_write_that_is_not_applied() {
+    for (writes_since, fill, delay) in [(3, 2, 0), (1, 2, 0), (1, 1, 500)] {
+        let (mut original, mut snapshot) = (writable(), writable());
+        for _ in 0..writes_since {
+            original.write(1, 512);
+            assert_eq!(original.run(IN_SYNC, 100), Some(true));
+        }
+        snapshot.log = original.log;
+        snapshot.run(IN_SYNC, delay);
+        snapshot.write(fill, 512);
+        snapshot.run(IN_SYNC, 2000);
+        assert!(matches!(snapshot.answer, Some(Err(Failure::IdReused))), "{:?}", snapshot.answer);
+        snapshot.write(fill, 512);
+        assert_eq!((snapshot.run(IN_SYNC, 100), snapshot.applied.len()), (Some(true), 1));
     }
 }

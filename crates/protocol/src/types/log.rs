@@ -24,6 +24,12 @@ newtype! {
     RequestId(u64)
 }
 
+newtype! {
+    /// A hash of a request and of a node's clock when it was first sent. A gateway whose memory has
+    /// gone back uses its ids again, and this tells such a request from a repeat.
+    Fingerprint(u32)
+}
+
 impl Index {
     pub fn next(self) -> Index {
         Index(self.0 + 1)
@@ -115,6 +121,7 @@ pub struct Origin {
     pub id: RequestId,
     /// The gateway has answered every request with a lower id than this.
     pub low_water: RequestId,
+    pub fingerprint: Fingerprint,
 }
 
 impl Entry {
@@ -156,22 +163,31 @@ pub(crate) enum Applied {
 struct RequestHistory {
     incarnation: Incarnation,
     low_water: RequestId,
-    ids: BTreeSet<RequestId>,
+    ids: BTreeMap<RequestId, Fingerprint>,
 }
 
 impl RequestHistory {
-    /// Notes a write, and says whether it is new.
-    fn admit(&mut self, origin: Origin) -> bool {
+    /// Says whether a request is new, and not a repeat. It fails if it can be shown to be neither.
+    /// A gateway that has not gone back waits for no answer below its low-water mark.
+    fn is_new(&mut self, origin: Origin) -> Result<bool, Failure> {
         // A gateway waits until its last incarnation's writes have expired, so incarnations never
         // interleave in a log.
         if self.incarnation != origin.incarnation {
             *self = RequestHistory { incarnation: origin.incarnation, ..RequestHistory::default() };
         }
         self.low_water = self.low_water.max(origin.low_water);
-        while self.ids.first().is_some_and(|id| *id < self.low_water) {
+        while self.ids.first_key_value().is_some_and(|(id, _)| *id < self.low_water) {
             self.ids.pop_first();
         }
-        origin.id >= self.low_water && self.ids.insert(origin.id)
+        match self.ids.get(&origin.id) {
+            None if origin.id >= self.low_water => Ok(true),
+            Some(known) if *known == origin.fingerprint => Ok(false),
+            _ => Err(Failure::IdReused),
+        }
+    }
+
+    fn note(&mut self, origin: Origin) {
+        self.ids.insert(origin.id, origin.fingerprint);
     }
 }
 
@@ -415,8 +431,13 @@ impl Log {
         if let Some(Err(fenced)) = fences.as_ref().map(|fences| fences.check(origin, token)) {
             return Some(Applied::Refused(Failure::Fenced(fenced)));
         }
-        let new = self.request_histories.entry(origin.gateway).or_default().admit(origin)
-            || mutants::active(Mutant::ApplyRetryTwice);
+        let history = self.request_histories.entry(origin.gateway).or_default();
+        let new = match history.is_new(origin) {
+            _ if mutants::active(Mutant::ApplyRetryTwice) => true,
+            Ok(new) => new,
+            Err(failure) => return Some(Applied::Refused(failure)),
+        };
+        history.note(origin);
         if !(new && fits) {
             return fits.then_some(Applied::Repeat(view, write));
         }
@@ -433,7 +454,9 @@ impl Log {
         }
         let (fences, id) =
             (self.fences.entry(*volume).or_default(), SessionId::of(*origin, *number));
-        if self.request_histories.entry(origin.gateway).or_default().admit(*origin) {
+        let history = self.request_histories.entry(origin.gateway).or_default();
+        if history.is_new(*origin)? {
+            history.note(*origin);
             fences.change_session(id, change);
         }
         fences.outcome_of(id, change)

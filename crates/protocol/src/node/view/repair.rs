@@ -226,6 +226,7 @@ mod tests {
             incarnation: Incarnation(0),
             id: RequestId(1),
             low_water: RequestId(0),
+            fingerprint: Default::default(),
         };
         let piece = Piece { offset: SECTOR, content: Content::Zero(SECTOR) };
         let write = Write { origin, volume, token: Default::default(), piece, first: true };

@@ -72,7 +72,13 @@ impl Scene {
     fn origin(&mut self, host: Host) -> Origin {
         self.requests += 1;
         let (id, low_water) = (RequestId(self.requests), RequestId(0));
-        Origin { gateway: host.gateway, incarnation: host.incarnation, id, low_water }
+        Origin {
+            gateway: host.gateway,
+            incarnation: host.incarnation,
+            id,
+            low_water,
+            fingerprint: Default::default(),
+        }
     }
 
     fn host(&self, gateway: usize, connection: Connection) -> Host {

@@ -67,6 +67,7 @@ pub(super) fn reason(failure: Failure) -> &'static str {
             "this host lost a connection that was fenced; stop the old client, run `twinsite \
              volume unfence` and connect again"
         }
+        Failure::IdReused => "the gateway has been restored from a snapshot; try again",
         Failure::TooManySessions => {
             "this exclusive volume has too many connections; close some, or drop the dead ones \
              with `twinsite volume unfence`"
