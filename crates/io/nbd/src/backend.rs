@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::Reply;
+use crate::{ClientProbe, Reply};
 
 /// The store behind the server. It lives on the server's thread, so it need not be `Send`.
 pub trait Backend {
@@ -28,6 +28,9 @@ pub trait Backend {
     fn open(&self, _: &Self::Volume) -> impl Future<Output = Result<(), &'static str>> {
         std::future::ready(Ok(()))
     }
+
+    /// Called when the handshake is complete, before the first request is read.
+    fn connected(&self, _: &Self::Volume, _: ClientProbe) {}
 
     /// Called when the connection ends without the client having disconnected or closed it. The
     /// client may reconnect automatically and send its unanswered writes again.

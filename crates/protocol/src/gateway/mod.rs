@@ -39,7 +39,7 @@ use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::wire::message::GroupMessage;
-use crate::wire::validate::Validity;
+use crate::wire::validate::{Validity, require};
 use crate::{Effect, Event, Machine};
 
 /// How long writes are held after a pause. It is long enough for the driver to read what the kernel
@@ -73,6 +73,8 @@ pub enum Command {
     Write(Piece, FencingToken),
     /// Asks which ranges of the extent hold data.
     Map(Extent),
+    /// Asks for what a new connection must know of the volume. It is as fresh as a read.
+    Describe,
     /// Opens, registers or closes a host's session on a volume. The answer is [`Outcome::Written`],
     /// or [`Failure::Fenced`] if the command opens a session that may not write. The driver sends a
     /// volume's session changes one at a time, to keep their order.
@@ -85,6 +87,9 @@ impl Command {
         match self {
             Command::Read(extent) => outcome.validate_read(*extent),
             Command::Map(extent) => outcome.validate_map(*extent),
+            Command::Describe => {
+                require(matches!(outcome, Outcome::Described(_)), "it is not a description")
+            }
             Command::Write(..) | Command::Session(..) => outcome.validate_written(),
         }
     }
@@ -103,6 +108,14 @@ pub enum Outcome {
     Written,
     /// Runs that cover a prefix of the extent.
     Map(Vec<Run>),
+    Described(Description),
+}
+
+/// A volume as its shard has committed it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Description {
+    /// In bytes.
+    pub size: u64,
 }
 
 /// Why a request failed.

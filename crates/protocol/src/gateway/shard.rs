@@ -108,7 +108,7 @@ impl Pending {
         match &self.part.command {
             Command::Read(extent) => extent.len,
             Command::Write(piece, _) => piece.payload(),
-            Command::Map(_) | Command::Session(..) => 0,
+            Command::Map(_) | Command::Describe | Command::Session(..) => 0,
         }
     }
 
@@ -339,6 +339,7 @@ impl Shard {
         };
         let request = match pending.part.command.clone() {
             Command::Read(extent) => Request::Read(volume, extent),
+            Command::Describe => Request::Describe(volume),
             Command::Map(extent) => Request::Map(volume, extent),
             Command::Write(piece, token) => Request::Write {
                 write: Write { origin, volume, token, piece, first: pending.part.first },

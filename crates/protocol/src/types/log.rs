@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::gateway::Failure;
+use crate::gateway::{Description, Failure};
 use crate::mutants::{self, Mutant};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{
@@ -297,6 +297,10 @@ impl Log {
     /// The committed volumes and their sizes.
     pub(crate) fn volumes(&self) -> &BTreeMap<VolumeId, u64> {
         &self.volumes
+    }
+
+    pub(crate) fn describe(&self, volume: VolumeId) -> Option<Description> {
+        Some(Description { size: *self.volumes.get(&volume)? })
     }
 
     /// The sum of the committed volumes' sizes.

@@ -150,6 +150,7 @@ pub enum Preference {
 pub enum Request {
     Read(VolumeId, Extent),
     Map(VolumeId, Extent),
+    Describe(VolumeId),
     /// It must be numbered before `expires` on the receiver's clock, or not at all.
     Write {
         write: Write,

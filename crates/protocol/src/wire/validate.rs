@@ -129,7 +129,9 @@ impl GroupMessage {
         let may_send = match self {
             GroupMessage::Watch { .. } => matches!(sender, Peer::Gateway(_)),
             GroupMessage::Request(_, request) => match request {
-                Request::Read(..) | Request::Map(..) => matches!(sender, Peer::Gateway(_)),
+                Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
+                    matches!(sender, Peer::Gateway(_))
+                }
                 Request::Write { write, .. } => sender == Peer::Gateway(write.origin.gateway),
                 Request::Session { update, .. } => sender == Peer::Gateway(update.origin.gateway),
             },
@@ -163,6 +165,7 @@ impl Validate for GroupMessage {
             GroupMessage::Request(_, request) => match request {
                 Request::Read(_, _)
                 | Request::Map(_, _)
+                | Request::Describe(_)
                 | Request::Write { write: _, expires: _ }
                 | Request::Session { update: _, expires: _ } => Ok(()),
             },
@@ -187,6 +190,7 @@ impl Validate for Reply {
         match self {
             Reply::Done(Outcome::Read(read)) => pieces(read, PART_MAX),
             Reply::Done(Outcome::Map(runs)) => at_most(runs.len(), ITEMS_MAX),
+            Reply::Done(Outcome::Described(description)) => volume_size(description.size),
             Reply::Done(Outcome::Written) | Reply::Failed(_) | Reply::Retry => Ok(()),
         }
     }

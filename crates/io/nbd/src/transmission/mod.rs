@@ -51,6 +51,7 @@ pub(crate) async fn run<B: Backend>(
     let weak_socket = socket.map(Rc::downgrade).unwrap_or_default();
     let outbox =
         Outbox::new(client.id, weak_socket, structured, limits, client.slow_buffer.clone());
+    backend.connected(&session.volume, ClientProbe(outbox.clone()));
     let mut receiver = Receiver::new(reader, backend, session, client, &outbox);
     let ended = tokio::select! {
         // Replies go first, because a client is waiting for them and they free room for requests.

@@ -105,6 +105,8 @@ struct State {
     send_blocked: bool,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
+    /// Why the backend wants the connection closed, if it does.
+    refusal: Option<&'static str>,
     closed: bool,
 }
 
@@ -218,12 +220,15 @@ impl Outbox {
         }
     }
 
-    /// Writes replies as they are posted. Returns when the socket fails, or when a slow client has
+    /// Writes replies as they are posted. Returns when the socket fails, or when the client has
     /// to be disconnected.
     pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> ConnectionError {
         let mut frames = Frames::default();
         loop {
             self.posted.notified().await;
+            if let Some(reason) = self.state.borrow().refusal {
+                return ConnectionError::Refused(reason);
+            }
             mem::swap(&mut frames, &mut self.state.borrow_mut().frames);
             let batch = mem::take(&mut self.state.borrow_mut().posted);
             let buffered = mem::take(&mut self.state.borrow_mut().buffered);
@@ -242,6 +247,11 @@ impl Outbox {
             state.unsent_bytes -= batch.bytes;
             self.delivered.notify_waiters();
         }
+    }
+
+    pub(super) fn disconnect(&self, reason: &'static str) {
+        self.state.borrow_mut().refusal = Some(reason);
+        self.posted.notify_one();
     }
 
     pub(super) fn has_unanswered(&self) -> bool {

@@ -46,6 +46,11 @@ impl ClientProbe {
         timeout(PROBE_TIMEOUT, acknowledged).await.unwrap_or(false)
     }
 
+    /// Closes the connection, and sends no further reply.
+    pub fn disconnect(&self, reason: &'static str) {
+        self.0.disconnect(reason);
+    }
+
     /// Waits until the client is known to have closed its socket. This sends nothing.
     pub(super) async fn gone(&self) {
         while !self.is_gone() {

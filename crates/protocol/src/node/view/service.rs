@@ -66,6 +66,7 @@ impl Admitted {
 enum Read {
     Data(Caller, VolumeId, Extent),
     Map(Caller, VolumeId, Extent),
+    Describe(Caller, VolumeId),
     Fetch(NodeId, VolumeId, Vec<Extent>),
 }
 
@@ -116,7 +117,8 @@ impl Service {
         }
         for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(_, read)| read))
         {
-            if let Read::Data(caller, ..) | Read::Map(caller, ..) = read {
+            if let Read::Data(caller, ..) | Read::Map(caller, ..) | Read::Describe(caller, _) = read
+            {
                 cx.reply(caller, Reply::Retry);
             }
         }
@@ -165,6 +167,9 @@ impl Service {
                 Read::Data(_, volume, extent) | Read::Map(_, volume, extent) => {
                     cx.durable.log.barrier(volume, &[extent])
                 }
+                Read::Describe(_, volume) => {
+                    cx.durable.log.barrier(volume, &[Extent { offset: 0, len: 0 }])
+                }
                 Read::Fetch(..) => unreachable!("a fetch is parked when it arrives"),
             };
             self.parked.push((barrier, read));
@@ -199,6 +204,7 @@ impl OpenView {
                 new_reads.push(Read::Data(caller, volume, extent));
             }
             Request::Map(volume, extent) => new_reads.push(Read::Map(caller, volume, extent)),
+            Request::Describe(volume) => new_reads.push(Read::Describe(caller, volume)),
             Request::Read(..) => cx.reply(caller, Reply::Failed(Failure::OutOfRange)),
         }
     }
@@ -238,6 +244,13 @@ impl OpenView {
                 }
                 Read::Map(caller, volume, extent) => {
                     cx.query(Query::Map { volume, extent }, Purpose::Client(caller, volume));
+                }
+                Read::Describe(caller, volume) => {
+                    let outcome = cx.durable.log.describe(volume).map(Outcome::Described);
+                    cx.reply(
+                        caller,
+                        outcome.map_or(Reply::Failed(Failure::OutOfRange), Reply::Done),
+                    );
                 }
                 Read::Fetch(node, volume, extents) => {
                     let purpose = Purpose::View(self.id, ViewQuery::Fetch(node, volume));

@@ -27,6 +27,7 @@ pub(super) fn work(command: &nbd::Command) -> (bool, u64) {
 
 pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nbd::Failure> {
     Ok(match result.map_err(failure)? {
+        Outcome::Described(_) => unreachable!("no request of a host asks for that"),
         Outcome::Written => nbd::Answer::Written,
         Outcome::Read(pieces) => {
             nbd::Answer::Read(pieces.into_iter().map(chunk).collect::<Result<_, _>>()?)

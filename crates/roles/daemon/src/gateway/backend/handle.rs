@@ -1,17 +1,18 @@
 //! The state of each open volume and of each connection to it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use twinsite_api::sync::Listing;
+use twinsite_nbd::ClientProbe;
 use twinsite_protocol::gateway::{Failure, VolumeAddress};
 use twinsite_protocol::types::fence::{
     Access, AccessEpoch, Attachment, Connection, Ending, FencingToken, NameHash, SessionNumber,
 };
 
-use super::queue::InputQueue;
+use super::queue::{InputQueue, SingleCall};
 use super::sessions::Session;
 
 /// How long opening a session may take. With the volume lookup before it, this fits in the NBD
@@ -38,6 +39,13 @@ pub(in crate::gateway) struct ExportHandle {
     /// shard's log makes the final decision on each write.
     pub(super) detached: Cell<bool>,
     pub(super) token: Cell<FencingToken>,
+    /// It is set when the handshake is complete.
+    pub(super) client: OnceCell<ClientProbe>,
+    /// The size that the client was told, until the shard has confirmed it.
+    pub(super) unconfirmed_size: Cell<Option<u64>>,
+    pub(super) describing: SingleCall,
+    /// Why the request that has last got a permit must fail instead of being submitted.
+    pub(super) unready: Cell<Option<Failure>>,
     pub(super) has_written: Cell<bool>,
     pub(super) last_admitted: Cell<Option<std::time::Instant>>,
     /// The number of the connection's session, should it need one.
@@ -71,6 +79,10 @@ impl OpenVolume {
                 connection: Connection::Sessionless(access),
             }
             .into(),
+            client: OnceCell::new(),
+            unconfirmed_size: Cell::new(None),
+            describing: SingleCall::default(),
+            unready: Cell::new(None),
             has_written: Cell::new(false),
             last_admitted: Cell::new(None),
             number: SessionNumber(self.queue.new_tag().0),
@@ -84,6 +96,10 @@ impl OpenVolume {
 }
 
 impl ExportHandle {
+    pub(super) fn client(&self) -> &ClientProbe {
+        self.client.get().expect("the handshake is complete")
+    }
+
     fn sessionless_since(&self) -> Option<AccessEpoch> {
         let Connection::Sessionless(since) = self.token.get().connection else { return None };
         Some(since)

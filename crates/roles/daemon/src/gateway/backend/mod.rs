@@ -8,6 +8,7 @@
 mod handle;
 mod queue;
 mod sessions;
+mod size;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
@@ -15,9 +16,10 @@ use std::convert::Infallible;
 use std::rc::{Rc, Weak};
 use std::task::Context;
 
+use tokio::task::spawn_local;
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_busy_poll::BusyPoll;
-use twinsite_nbd::{self as nbd, Backend, ConnectionId, Export, Reply, RequestInfo};
+use twinsite_nbd::{self as nbd, Backend, ClientProbe, ConnectionId, Export, Reply, RequestInfo};
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
@@ -191,7 +193,7 @@ impl Backend for NbdBackend {
         let attachment = self.acl.attachment(&listing, host);
         let volume =
             self.open_volume(name, listing.address).handle(host, attachment, listing.access);
-        Some(Export { size: listing.size, volume })
+        Some(Export { size: volume.choose_size(listing.size).await, volume })
     }
 
     async fn open(&self, handle: &Rc<ExportHandle>) -> Result<(), &'static str> {
@@ -203,6 +205,13 @@ impl Backend for NbdBackend {
         })
     }
 
+    fn connected(&self, handle: &Rc<ExportHandle>, client: ClientProbe) {
+        handle.client.get_or_init(|| client);
+        if handle.unconfirmed_size.get().is_some() {
+            spawn_local(ExportHandle::keep_confirming_size(Rc::downgrade(handle)));
+        }
+    }
+
     fn lost(&self, handle: &Rc<ExportHandle>) {
         handle.end(Ending::Lost);
     }
@@ -211,11 +220,12 @@ impl Backend for NbdBackend {
         handle.end(Ending::ByClient);
     }
 
-    fn permit(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> impl Future<Output = Permit> {
+    async fn permit(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> Permit {
+        handle.unready.set(handle.confirm_size().await.err());
         if info.writes && !handle.has_written.replace(true) {
             self.finish_earlier_writes(handle);
         }
-        self.admission_queue.admit(handle.volume.address, info, &handle.last_admitted)
+        self.admission_queue.admit(handle.volume.address, info, &handle.last_admitted).await
     }
 
     fn is_overdue(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> bool {
@@ -241,6 +251,14 @@ impl Backend for NbdBackend {
         }
         if handle.detached.get() {
             return reply.send(translate::answer(Err(Failure::Fenced(Fenced::Detached))));
+        }
+        if let Some(failure) = handle.unready.take() {
+            self.monitor.borrow_mut().answered(
+                translate::work(&command).0,
+                clock::now().before(reply.waited()),
+                None,
+            );
+            return reply.send(translate::answer(Err(failure)));
         }
         let tag = self.queue.new_tag();
         let arrived = self.arrived.get().unwrap_or_else(clock::now);

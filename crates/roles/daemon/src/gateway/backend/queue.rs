@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::task::Waker;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag, VolumeAddress};
 
 type Answer = Result<Outcome, Failure>;
@@ -39,15 +39,40 @@ impl InputQueue {
     }
 
     pub(super) async fn call(&self, address: VolumeAddress, command: Command) -> Answer {
+        self.start(address, command).await.expect("every request is answered")
+    }
+
+    fn start(&self, address: VolumeAddress, command: Command) -> oneshot::Receiver<Answer> {
         let (tag, (sender, answer)) = (self.new_tag(), oneshot::channel());
         self.calls.borrow_mut().insert(tag, sender);
         self.push(GatewayInput::Request(tag, address, command, Duration::ZERO));
-        answer.await.expect("every request is answered")
+        answer
     }
 
     pub(super) fn answer_call(&self, tag: Tag, answer: Answer) {
         let caller = self.calls.borrow_mut().remove(&tag).expect("a request is answered once");
-        // The caller is gone only if the process is stopping.
+        // The caller may have given up.
         let _ = caller.send(answer);
+    }
+}
+
+/// A call that is under way at most once, however often its callers give up and try again.
+#[derive(Default)]
+pub(super) struct SingleCall(Mutex<Option<oneshot::Receiver<Answer>>>);
+
+impl SingleCall {
+    /// Waits for the call that is under way, or else makes one. An answer that came while nobody
+    /// waited may be old, and is not used.
+    pub(super) async fn call(
+        &self,
+        queue: &InputQueue,
+        address: VolumeAddress,
+        command: impl FnOnce() -> Command,
+    ) -> Answer {
+        let mut call = self.0.lock().await;
+        call.take_if(|answer| answer.try_recv().is_ok());
+        let answer = call.get_or_insert_with(|| queue.start(address, command())).await;
+        *call = None;
+        answer.expect("every request is answered")
     }
 }

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_api::sync::Directory;
 use twinsite_net::clock;
-use twinsite_protocol::gateway::Outcome;
+use twinsite_protocol::gateway::{Command, Description, Outcome};
 use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{GatewayId, Site};
 
@@ -58,7 +58,7 @@ impl Client {
     }
 }
 
-async fn next_inputs(mut backend: &NbdBackend) -> Vec<GatewayInput> {
+async fn take_inputs(mut backend: &NbdBackend) -> Vec<GatewayInput> {
     let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now());
     poll_fn(|cx| {
         let mut inputs = Vec::new();
@@ -66,6 +66,28 @@ async fn next_inputs(mut backend: &NbdBackend) -> Vec<GatewayInput> {
         if inputs.is_empty() { Poll::Pending } else { Poll::Ready(inputs) }
     })
     .await
+}
+
+/// Answers the gateway's own questions as a shard would whose volume has `size` bytes, and returns
+/// the next other inputs.
+async fn serve_shard(backend: &NbdBackend, size: u64) -> Vec<GatewayInput> {
+    loop {
+        let mut inputs = take_inputs(backend).await;
+        inputs.retain(|input| match input {
+            GatewayInput::Request(tag, _, Command::Describe, _) => {
+                answer(backend, *tag, Ok(Outcome::Described(Description { size })));
+                false
+            }
+            _ => true,
+        });
+        if !inputs.is_empty() {
+            return inputs;
+        }
+    }
+}
+
+async fn next_inputs(backend: &NbdBackend) -> Vec<GatewayInput> {
+    serve_shard(backend, 512).await
 }
 
 async fn next_request(backend: &NbdBackend) -> Tag {
@@ -182,6 +204,29 @@ async fn growth_shows_on_new_connections_and_deletion_on_old_ones() {
         assert!(
             matches!(inputs[..], [GatewayInput::Request(_, to, ..)] if to.volume == VolumeId(2))
         );
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_connection_is_told_of_a_growth_that_the_directory_has_missed() {
+    with_backend(async |backend, _manager, _old| {
+        tokio::select! {
+            inputs = serve_shard(&backend, 8192) => panic!("{inputs:?}"),
+            new = Client::connect(&backend, 2) => assert_eq!(new.size, 8192),
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_unserved() {
+    with_backend(async |backend, _manager, mut client| {
+        client.send(READ).await;
+        tokio::select! {
+            inputs = serve_shard(&backend, 8192) => panic!("{inputs:?}"),
+            reply = client.stream.read_u8() => assert!(reply.is_err()),
+        }
     })
     .await;
 }

@@ -1,0 +1,60 @@
+//! Checks the size that a connection is told against the volume's shard.
+//!
+//! The directory may have missed a growth, and a host that is told too small a size silently leaves
+//! data out. So the handshake asks the shard. It cannot insist on an answer, since hosts must be
+//! able to reconnect during an outage. A connection that got none is served only once the shard
+//! has confirmed its size, and is closed if that was too small.
+
+use std::rc::Weak;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use twinsite_protocol::gateway::{Command, Description, Failure, Outcome};
+
+use super::handle::ExportHandle;
+
+/// How long a handshake waits for the shard.
+const HANDSHAKE_WAIT: Duration = Duration::from_millis(500);
+
+/// The pause between an idle connection's attempts to have its size confirmed.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+impl ExportHandle {
+    /// The size to tell the client, given that the directory says `listed`.
+    pub(super) async fn choose_size(&self, listed: u64) -> u64 {
+        if let Ok(Ok(description)) = timeout(HANDSHAKE_WAIT, self.describe()).await {
+            return listed.max(description.size);
+        }
+        self.unconfirmed_size.set(Some(listed));
+        listed
+    }
+
+    pub(super) async fn confirm_size(&self) -> Result<(), Failure> {
+        let Some(size) = self.unconfirmed_size.get() else { return Ok(()) };
+        if self.describe().await?.size > size {
+            self.client().disconnect("the volume has grown since the gateway last heard of it");
+            return Err(Failure::Unavailable);
+        }
+        self.unconfirmed_size.set(None);
+        Ok(())
+    }
+
+    /// Confirms the size as soon as that is possible, so that a later growth closes nothing.
+    pub(super) async fn keep_confirming_size(handle: Weak<ExportHandle>) {
+        loop {
+            sleep(RETRY_PAUSE).await;
+            let Some(handle) = handle.upgrade() else { return };
+            if handle.confirm_size().await != Err(Failure::Unavailable) {
+                return;
+            }
+        }
+    }
+
+    async fn describe(&self) -> Result<Description, Failure> {
+        let (queue, address) = (&self.volume.queue, self.volume.address);
+        match self.describing.call(queue, address, || Command::Describe).await? {
+            Outcome::Described(description) => Ok(description),
+            other => unreachable!("the state machine has let {other:?} pass for a description"),
+        }
+    }
+}
