@@ -23,6 +23,7 @@ mod memory_budget;
 mod queue_timeout;
 mod translate;
 
+use std::cell::OnceCell;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -43,10 +44,21 @@ use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    process::run(serve(twinsite_settings::load(&args.config)?, args.config.clone()))
+    let backend = Rc::new(OnceCell::new());
+    let role = serve(twinsite_settings::load(&args.config)?, args.config.clone(), backend.clone());
+    process::run_with_handover(role, async {
+        if let Some(backend) = backend.get() {
+            backend.stop().await;
+        }
+    })
 }
 
-async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infallible> {
+/// Puts the backend in `started` before it serves any host.
+async fn serve(
+    settings: GatewaySettings,
+    file: PathBuf,
+    started: Rc<OnceCell<Rc<NbdBackend>>>,
+) -> anyhow::Result<Infallible> {
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
@@ -72,6 +84,7 @@ async fn serve(settings: GatewaySettings, file: PathBuf) -> anyhow::Result<Infal
 
     let backend =
         Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
+    started.get_or_init(|| backend.clone());
     spawn_local(backend.clone().follow_directory());
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());

@@ -15,8 +15,10 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::rc::{Rc, Weak};
 use std::task::Context;
+use std::time::Duration;
 
 use tokio::task::spawn_local;
+use tokio::time::sleep;
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_busy_poll::BusyPoll;
 use twinsite_nbd::{self as nbd, Backend, ClientProbe, ConnectionId, Export, Reply, RequestInfo};
@@ -41,6 +43,13 @@ use crate::monitor::Monitor;
 /// Busy polling stops at this many running requests, because queueing then dominates their latency.
 const BUSY_POLL_DEPTH_MAX: usize = 256;
 
+/// How often a gateway that is stopping looks whether its writes have been answered.
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How long it then leaves its hosts to take the replies. A host that finds its connection closed
+/// may throw away those that it has not read.
+const STOP_DELAY: Duration = Duration::from_millis(100);
+
 /// The state that the NBD connections and the gateway's event loop share.
 pub(super) struct NbdBackend {
     volumes: Volumes,
@@ -57,6 +66,9 @@ pub(super) struct NbdBackend {
     /// When the first request since the last turn of the event loop was submitted. Later requests
     /// reuse this time, which saves reading the clock.
     arrived: Cell<Option<Instant>>,
+    /// Once the gateway is stopping, the requests that it has neither submitted nor answered. Their
+    /// hosts will send them again.
+    held_for_stop: RefCell<Option<Vec<(Reply, Permit)>>>,
 }
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -91,7 +103,18 @@ impl NbdBackend {
             monitor: monitor.into(),
             busy_poll: busy_poll.into(),
             arrived: Cell::new(None),
+            held_for_stop: RefCell::new(None),
         }
+    }
+
+    /// Submits no more requests, and returns when the writes under way have been answered. A host
+    /// would otherwise send them again after the restart, and they would take effect twice.
+    pub(super) async fn stop(&self) {
+        self.held_for_stop.replace(Some(Vec::new()));
+        while self.running.borrow().values().any(|running| running.writes) {
+            sleep(STOP_POLL_INTERVAL).await;
+        }
+        sleep(STOP_DELAY).await;
     }
 
     /// Applies each change of the directory to the volumes that have connections.
@@ -229,7 +252,8 @@ impl Backend for NbdBackend {
     }
 
     fn is_overdue(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> bool {
-        self.admission_queue.is_overdue(handle.volume.address, info)
+        self.held_for_stop.borrow().is_none()
+            && self.admission_queue.is_overdue(handle.volume.address, info)
     }
 
     fn refused(&self, info: RequestInfo) {
@@ -245,6 +269,9 @@ impl Backend for NbdBackend {
         reply: Reply,
         permit: Permit,
     ) {
+        if let Some(held) = &mut *self.held_for_stop.borrow_mut() {
+            return held.push((reply, permit));
+        }
         let volume = &handle.volume;
         if volume.deleted.get() {
             return reply.send(translate::answer(Err(Failure::OutOfRange)));

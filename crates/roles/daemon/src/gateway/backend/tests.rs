@@ -230,3 +230,27 @@ async fn a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_clean_stop_answers_the_writes_under_way_and_starts_no_others() {
+    with_backend(async |backend, _manager, mut client| {
+        client.send(WRITE).await;
+        let under_way = next_request(&backend).await;
+        let stopping = backend.clone();
+        let stop = spawn_local(async move { stopping.stop().await });
+        settle().await;
+        client.send(WRITE).await;
+        tokio::select! {
+            inputs = next_inputs(&backend) => panic!("{inputs:?} began after the stop"),
+            () = settle() => assert!(!stop.is_finished()),
+        }
+        answer(&backend, under_way, Ok(Outcome::Written));
+        stop.await.unwrap();
+        assert_eq!(client.errno().await, 0);
+        tokio::select! {
+            errno = client.errno() => panic!("the second write was answered with {errno}"),
+            () = settle() => {}
+        }
+    })
+    .await;
+}
