@@ -85,6 +85,8 @@ need one further rule, that a write through another controller of the *same* hos
 volumes too. The table has what that needs. None of it is built.
 
 ## The waits that stay
+Since this was written, [stamps](bugs/L7-closed-connection.md) have come to protect shared volumes too, and [the writer is a client](bugs/L8-same-gateway.md) and not a gateway.
+
 None could go, because shared volumes keep all their protection, and so do connections through one gateway, which share the writer's role.
 
 | Wait | What still needs it |

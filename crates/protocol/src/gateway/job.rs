@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{Command, Failure, GatewayOutput, Outcome, Tag};
+use super::{Command, Failure, GatewayOutput, Outcome, ShardId, Tag};
 use crate::types::class::BULK_PART;
 use crate::types::extent::{Content, Extent, Piece};
+use crate::types::fence::WriterStamp;
+use crate::types::log::RequestId;
 use crate::wire::message::PART_MAX;
 use crate::wire::validate::SPAN_MAX;
 
@@ -21,6 +23,11 @@ struct Job {
     parts_left: usize,
     result: Option<Result<Outcome, Failure>>,
     abandoned: bool,
+    shard: ShardId,
+    /// The stamp that the driver has confirmed the write for, if it has had to.
+    stamp: Option<WriterStamp>,
+    /// The parts that wait for the driver to do so.
+    unconfirmed: Vec<RequestId>,
 }
 
 /// The requests that are not yet answered, and the answers that the driver has yet to take.
@@ -34,10 +41,18 @@ impl Jobs {
     pub(super) fn start(
         &mut self,
         tag: Tag,
+        shard: ShardId,
         command: Command,
     ) -> impl Iterator<Item = Part> + use<> {
         let commands = split(command);
-        let job = Job { parts_left: commands.len(), result: None, abandoned: false };
+        let job = Job {
+            parts_left: commands.len(),
+            result: None,
+            abandoned: false,
+            shard,
+            stamp: None,
+            unconfirmed: Vec::new(),
+        };
         assert!(self.open.insert(tag, job).is_none(), "a tag is in use twice");
         let part = move |(n, command)| Part { tag, command, first: n == 0 };
         commands.into_iter().enumerate().map(part)
@@ -45,6 +60,32 @@ impl Jobs {
 
     pub(super) fn abandon(&mut self, tag: Tag) {
         self.open.entry(tag).and_modify(|job| job.abandoned = true);
+    }
+
+    /// Holds a part that the log has refused because the volume has `stamp`, and asks the driver.
+    pub(super) fn await_confirmation(&mut self, tag: Tag, part: RequestId, stamp: WriterStamp) {
+        let job = self.open.get_mut(&tag).expect("a part without a job");
+        if job.unconfirmed.is_empty() {
+            self.answers.push(GatewayOutput::Confirm(tag, stamp));
+        }
+        job.unconfirmed.push(part);
+    }
+
+    pub(super) fn confirm(&mut self, tag: Tag, stamp: WriterStamp) {
+        self.open.entry(tag).and_modify(|job| job.stamp = Some(stamp));
+    }
+
+    pub(super) fn take_unconfirmed(&mut self, tag: Tag) -> Option<(ShardId, Vec<RequestId>)> {
+        self.open.get_mut(&tag).map(|job| (job.shard, std::mem::take(&mut job.unconfirmed)))
+    }
+
+    /// Gives a part of a write the stamp that the write was last confirmed for.
+    pub(super) fn restamp(&self, part: &mut Part) {
+        if let Command::Write(_, token) = &mut part.command
+            && let Some(stamp) = self.open.get(&part.tag).and_then(|job| job.stamp)
+        {
+            token.stamp = stamp;
+        }
     }
 
     /// Whether parts of the request should still be sent: it has neither failed nor been abandoned.

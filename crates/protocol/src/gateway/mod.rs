@@ -29,7 +29,7 @@ use self::timeout_scan::TimeoutScan;
 use crate::connections::{Change, Connections, Heard, Rejection};
 use crate::types::class::Class;
 use crate::types::extent::{Extent, Piece, Run};
-use crate::types::fence::{Fenced, FencingToken, SessionChange, SessionNumber};
+use crate::types::fence::{Fenced, FencingToken, SessionChange, SessionNumber, WriterStamp};
 use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
 };
@@ -116,6 +116,7 @@ pub enum Outcome {
 pub struct Description {
     /// In bytes.
     pub size: u64,
+    pub stamp: WriterStamp,
 }
 
 /// Why a request failed.
@@ -135,6 +136,9 @@ pub enum Failure {
     TooManySessions,
     #[error("the gateway has used this request's id before, so its memory has gone back")]
     IdReused,
+    /// It names the current stamp. A host's write never fails so: see [`GatewayOutput::Confirm`].
+    #[error("another connection has begun to write to the volume")]
+    OldStamp(WriterStamp),
 }
 
 /// What the driver tells the gateway.
@@ -150,12 +154,17 @@ pub enum GatewayInput {
     /// The host has disconnected, so the request is not sent again. It is still answered, once it
     /// can no longer be ordered after a later write.
     Abandon(Tag),
+    /// The host was still waiting for this write after the driver had heard of this stamp.
+    Confirmed(Tag, WriterStamp),
 }
 
 /// What the gateway tells the driver.
 #[derive(Debug)]
 pub enum GatewayOutput {
     Done(Tag, Result<Outcome, Failure>),
+    /// The log has refused a part of this write because the volume has this stamp. The write waits
+    /// for [`GatewayInput::Confirmed`] or [`GatewayInput::Abandon`], or else fails in time.
+    Confirm(Tag, WriterStamp),
 }
 
 type ShardId = (GroupId, ShardIndex);
@@ -280,14 +289,29 @@ impl Gateway {
                     );
                     shard
                 });
-                for part in self.jobs.start(tag, command) {
+                for part in self.jobs.start(tag, id, command) {
                     shard.enqueue(now.before(waited), address.volume, part);
                 }
                 self.busy.insert(id);
                 self.ready.extend(queues_of(id, shard));
             }
-            GatewayInput::Abandon(tag) => self.jobs.abandon(tag),
+            GatewayInput::Abandon(tag) => {
+                self.jobs.abandon(tag);
+                self.release(tag);
+            }
+            GatewayInput::Confirmed(tag, stamp) => {
+                self.jobs.confirm(tag, stamp);
+                self.release(tag);
+            }
         }
+    }
+
+    /// Queues the parts of a write that have waited for the driver to confirm it.
+    fn release(&mut self, tag: Tag) {
+        let Some((id, parts)) = self.jobs.take_unconfirmed(tag) else { return };
+        let shard = self.shards.get_mut(id).expect("a request's shard is in use");
+        parts.into_iter().for_each(|part| shard.requeue(part));
+        self.ready.extend(queues_of(id, shard));
     }
 
     fn handle_tick(&mut self, now: Instant) {

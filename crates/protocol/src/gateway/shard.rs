@@ -245,6 +245,13 @@ impl Shard {
         self.pending.insert(self.last_id, pending);
     }
 
+    /// Queues a part that has waited for a confirmation, unless it has failed meanwhile.
+    pub(super) fn requeue(&mut self, id: RequestId) {
+        if let Some(pending) = self.pending.get(&id).filter(|it| it.failure.is_none()) {
+            self.unsent[pending.class()].insert(id);
+        }
+    }
+
     /// The most preferred open replica in the gateway's own site, or else in the other site.
     fn target(&self) -> Option<NodeId> {
         let ranked = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
@@ -309,7 +316,7 @@ impl Shard {
             } else if sent >= PART_MAX {
                 return SendOutcome::More;
             } else {
-                sent += self.send(now, context, id, target);
+                sent += self.send(now, context, jobs, id, target);
             }
         }
         SendOutcome::Done
@@ -320,10 +327,18 @@ impl Shard {
         self.unsent[class].iter().find(|id| now >= context.writes_from || !is_write(id)).copied()
     }
 
-    fn send(&mut self, now: Instant, context: &mut Context, id: RequestId, to: NodeId) -> u64 {
+    fn send(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        jobs: &Jobs,
+        id: RequestId,
+        to: NodeId,
+    ) -> u64 {
         let low_water = self.pending.first_key_value().map_or(id, |(oldest, _)| *oldest);
         let pending = self.pending.get_mut(&id).expect("an unsent request is pending");
         self.unsent[pending.class()].remove(&id);
+        jobs.restamp(&mut pending.part);
         let volume = pending.volume;
         let fingerprint = *pending.fingerprint.get_or_insert_with(|| {
             let clock = context.connections.peer_clock(Peer::Node(to));
@@ -390,6 +405,17 @@ impl Shard {
                 pending.live_until = now;
                 self.fail(now, jobs, id, failure);
             }
+            Reply::Failed(Failure::OldStamp(stamp)) => match pending.part.command {
+                Command::Write(..) if jobs.is_wanted(pending.part.tag) => {
+                    jobs.await_confirmation(pending.part.tag, id, stamp);
+                }
+                // The change has been applied, so a duplicate would do nothing.
+                Command::Session(..) => {
+                    pending.live_until = now;
+                    self.fail(now, jobs, id, Failure::OldStamp(stamp));
+                }
+                _ => self.fail(now, jobs, id, Failure::Unavailable),
+            },
             Reply::Failed(Failure::IdReused) => {
                 if id.0 / IDS_SKIPPED == self.last_id.0 / IDS_SKIPPED {
                     self.last_id.0 = self.last_id.0.wrapping_add(IDS_SKIPPED) % (1 << 63);

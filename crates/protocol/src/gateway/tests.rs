@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::types::extent::Content;
-use crate::types::log::{Applied, Entry, Log};
+use crate::types::log::{Applied, Entry, Log, Origin, RequestId, SessionUpdate};
 use crate::types::time::TICK;
 use crate::wire::message::{Preference, Reply, Request, Route};
 
@@ -29,6 +29,8 @@ struct Fixture {
     /// The log that both nodes apply writes to, and the offsets of the writes that it has applied.
     log: Log,
     applied: Vec<u64>,
+    /// The stamp that the gateway has last asked to have a write confirmed for.
+    to_confirm: Option<WriterStamp>,
 }
 
 impl Fixture {
@@ -50,6 +52,7 @@ impl Fixture {
             answer: None,
             log: Log::default(),
             applied: Vec::new(),
+            to_confirm: None,
         };
         fixture.apply(Entry::Resize { volume: VolumeId(0), size: 1 << 20 });
         fixture.read();
@@ -112,6 +115,7 @@ impl Fixture {
         for effect in effects {
             match effect {
                 Effect::Local(GatewayOutput::Done(_, answer)) => self.answer = Some(answer),
+                Effect::Local(GatewayOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
                 Effect::Send(Peer::Node(NodeId(node)), message) => {
                     self.deliver(node as usize, Event::Message(GATEWAY, message));
                 }
@@ -136,6 +140,25 @@ impl Fixture {
             };
             self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply));
         }
+    }
+
+    /// A connection through another gateway begins to write.
+    fn start_another_writer(&mut self, stamp: u32) {
+        let origin = Origin {
+            gateway: GatewayId(1),
+            incarnation: Incarnation(0),
+            id: RequestId(stamp.into()),
+            low_water: RequestId(0),
+            fingerprint: Default::default(),
+        };
+        let change = SessionChange::StartWriting { known: None, stamp: WriterStamp(stamp) };
+        let update =
+            SessionUpdate { origin, volume: VolumeId(0), number: SessionNumber(0), change };
+        self.apply(Entry::Session(update.into()));
+    }
+
+    fn tell(&mut self, input: GatewayInput) {
+        self.gateway.handle(self.now, Event::Local(input));
     }
 
     fn apply(&mut self, entry: Entry) -> Reply {
@@ -224,4 +247,36 @@ fn a_gateway_whose_memory_has_gone_back_acknowledges_no_write_that_is_not_applie
         snapshot.write(fill, 512);
         assert_eq!((snapshot.run(IN_SYNC, 100), snapshot.applied.len()), (Some(true), 1));
     }
+}
+
+#[test]
+fn a_write_that_a_new_writer_has_overtaken_lands_only_if_its_host_is_confirmed() {
+    for (input, lands) in [
+        (Some(GatewayInput::Confirmed(Tag(0), WriterStamp(7))), true),
+        (Some(GatewayInput::Abandon(Tag(0))), false),
+        (None, false),
+    ] {
+        let mut fixture = writable();
+        fixture.write(1, 64 << 10);
+        fixture.start_another_writer(7);
+        assert_eq!(fixture.run(IN_SYNC, 500), None);
+        assert_eq!((fixture.to_confirm, fixture.applied.len()), (Some(WriterStamp(7)), 0));
+        input.into_iter().for_each(|input| fixture.tell(input));
+        assert_eq!(fixture.run(IN_SYNC, 9500), Some(lands));
+        assert_eq!(fixture.applied, if lands { vec![0, 32 << 10] } else { vec![] });
+    }
+}
+
+#[test]
+fn the_repeat_of_a_write_that_was_applied_before_a_new_writer_needs_no_confirmation() {
+    let mut fixture = writable();
+    fixture.write(1, 512);
+    fixture.run(IN_SYNC, 25);
+    assert_eq!(fixture.applied, [0]);
+    fixture.start_another_writer(7);
+    // The reply is lost with the connection.
+    fixture.gateway.handle(fixture.now, Event::Disconnected(Peer::Node(NodeId(0))));
+    fixture.connected[0] = false;
+    assert_eq!(fixture.run(IN_SYNC, 1000), Some(true));
+    assert_eq!((fixture.to_confirm, fixture.applied.len()), (None, 1));
 }

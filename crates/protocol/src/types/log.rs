@@ -300,7 +300,8 @@ impl Log {
     }
 
     pub(crate) fn describe(&self, volume: VolumeId) -> Option<Description> {
-        Some(Description { size: *self.volumes.get(&volume)? })
+        let stamp = self.fences.get(&volume).map(Fences::stamp).unwrap_or_default();
+        Some(Description { size: *self.volumes.get(&volume)?, stamp })
     }
 
     /// The sum of the committed volumes' sizes.
@@ -427,7 +428,8 @@ impl Log {
     }
 
     /// The token is checked before repeats are dropped, or the repeat of a refused write would be
-    /// reported as a success.
+    /// reported as a success. The stamp is checked afterwards, and a write that it refuses keeps its
+    /// id free, so a write is applied once however often it is sent with a newer stamp.
     fn apply_write(&mut self, view: View, write: Write) -> Option<Applied> {
         let Write { origin, volume, token, .. } = write;
         let fits = self.holds(volume, write.piece.extent());
@@ -441,6 +443,12 @@ impl Log {
             Ok(new) => new,
             Err(failure) => return Some(Applied::Refused(failure)),
         };
+        if let Some(stamp) = fences.as_ref().map(|fences| fences.stamp())
+            && new
+            && token.stamp != stamp
+        {
+            return Some(Applied::Refused(Failure::OldStamp(stamp)));
+        }
         history.note(origin);
         if !(new && fits) {
             return fits.then_some(Applied::Repeat(view, write));
@@ -459,11 +467,12 @@ impl Log {
         let (fences, id) =
             (self.fences.entry(*volume).or_default(), SessionId::of(*origin, *number));
         let history = self.request_histories.entry(origin.gateway).or_default();
+        let stamp_before = fences.stamp();
         if history.is_new(*origin)? {
             history.note(*origin);
             fences.change_session(id, change);
         }
-        fences.outcome_of(id, change)
+        fences.outcome_of(id, change, stamp_before)
     }
 }
 

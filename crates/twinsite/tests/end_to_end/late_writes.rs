@@ -53,3 +53,38 @@ fn so_is_one_before_a_goodbye() {
         host.send(DISCONNECT, 0, 0, &[]).unwrap();
     });
 }
+
+/// The write lives for 1.5 s once it is sent, so the rewrite usually comes while it can still land.
+#[test]
+fn a_write_that_was_on_its_way_to_the_nodes_does_not_land_on_a_rewrite() {
+    let lab = Lab::with_volume("8MiB");
+    let (mut old, mut new) = (lab.connect("a", "v"), lab.connect("b", "v"));
+    old.write(0, &noise(0, PART)).unwrap();
+    lab.control("cut a-gateway-0 a-node-0").succeeds();
+    send_write(&mut old, 0).unwrap();
+    lab.control("pause a-gateway-0").succeeds();
+    drop(old);
+    new.write(0, &noise(1, PART)).unwrap();
+    lab.control("heal").succeeds();
+    lab.control("resume a-gateway-0").succeeds();
+    let mut next = lab.connect("a", "v");
+    eventually("the gateway works again", || next.write(SPAN, &noise(2, PART)).is_ok());
+    assert!(new.read(0, PART).unwrap() == noise(1, PART), "the old write landed");
+}
+
+#[test]
+fn hosts_that_share_a_volume_get_no_error_while_others_begin_to_write() {
+    let lab = Lab::with_volume("8MiB");
+    std::thread::scope(|scope| {
+        for number in 0..16 {
+            let mut host = lab.connect(["a", "b"][number as usize % 2], "v");
+            scope.spawn(move || {
+                for round in 0..20 {
+                    let data = noise(number + round, PART);
+                    host.write(number * PART, &data).unwrap();
+                    assert!(host.read(number * PART, PART).unwrap() == data);
+                }
+            });
+        }
+    });
+}

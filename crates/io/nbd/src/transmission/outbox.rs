@@ -254,6 +254,10 @@ impl Outbox {
         self.posted.notify_one();
     }
 
+    pub(super) fn sent_ahead(&self) -> usize {
+        self.state.borrow().sent_ahead
+    }
+
     pub(super) fn has_unanswered(&self) -> bool {
         self.state.borrow().unanswered > 0
     }

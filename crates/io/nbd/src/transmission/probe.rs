@@ -46,6 +46,12 @@ impl ClientProbe {
         timeout(PROBE_TIMEOUT, acknowledged).await.unwrap_or(false)
     }
 
+    /// How many checks have used up a byte of the next reply. There are five or seven such bytes, and
+    /// after those a check succeeds only if a reply is sent meanwhile.
+    pub fn checks_since_reply(&self) -> usize {
+        self.0.sent_ahead()
+    }
+
     /// Closes the connection, and sends no further reply.
     pub fn disconnect(&self, reason: &'static str) {
         self.0.disconnect(reason);

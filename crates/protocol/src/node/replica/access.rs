@@ -141,7 +141,7 @@ impl Replica {
                 .log
                 .fences()
                 .iter()
-                .map(|(id, fences)| (*id, fences.status()))
+                .filter_map(|(id, fences)| Some((*id, fences.status()?)))
                 .collect(),
             omitted: durable.omitted.to_vec(),
             at_risk: self.at_risk(durable),

@@ -3,15 +3,17 @@
 //! Every write carries a [`FencingToken`], and each member checks it when it applies the write.
 //! The state that it is checked against is part of the shard's log and is changed only by log
 //! entries, so all members reach the same verdict, and no clock is involved. A token that has been
-//! refused once is refused for good.
+//! fenced once is fenced for good.
 //!
 //! - `policy` is the part that the manager also keeps: revoked attachments and the access mode.
 //! - `sessions` is the table of connections to an exclusive volume.
+//! - `stamp` is the check on hosts that have gone without being fenced.
 //! - `wanted` is what a copy has been told to put into its log.
 //! - This module holds the rule for takeovers, which joins the policy and the sessions.
 
 mod policy;
 mod sessions;
+mod stamp;
 #[cfg(test)]
 mod tests;
 mod wanted;
@@ -25,6 +27,7 @@ pub use self::policy::{
 pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
 use self::sessions::{Rank, SessionTable};
+pub use self::stamp::WriterStamp;
 pub(crate) use self::wanted::WantedFences;
 use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
@@ -32,13 +35,14 @@ use crate::types::ids::GatewayId;
 use crate::types::log::{Origin, View};
 use crate::wire::validate::{Validate, Validity};
 
-/// Says on what authority a write is made. It is fixed when the host connects.
+/// Says on what authority a write is made. All but the stamp is fixed when the host connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencingToken {
     pub attachment: Attachment,
     /// The name in the client's certificate, if it has one.
     pub host: Option<NameHash>,
     pub connection: Connection,
+    pub stamp: WriterStamp,
 }
 
 /// How the log knows the connection that a write came by.
@@ -77,11 +81,12 @@ pub struct FenceStatus {
     pub bars_a_client: bool,
 }
 
-/// The fence state of one volume. A shared volume that was never detached has none.
+/// The fence state of one volume. A volume that is shared, and was never detached or written, has none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Fences {
     policy: FencePolicy,
     sessions: SessionTable,
+    stamp: WriterStamp,
 }
 
 impl Fences {
@@ -89,12 +94,17 @@ impl Fences {
         &self.policy
     }
 
-    pub(crate) fn status(&self) -> FenceStatus {
-        FenceStatus {
+    pub(crate) fn stamp(&self) -> WriterStamp {
+        self.stamp
+    }
+
+    /// There is none for a volume that has always been shared, and was never detached.
+    pub(crate) fn status(&self) -> Option<FenceStatus> {
+        (!self.policy.is_default()).then(|| FenceStatus {
             policy: self.policy.clone(),
             fenced: self.sessions.fenced_clients(),
             bars_a_client: self.sessions.bars_a_client(),
-        }
+        })
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
@@ -170,13 +180,24 @@ impl Fences {
             SessionChange::Register { host, since } => {
                 self.sessions.register(id, host, self.check_sessionless(id.gateway, *since).err());
             }
+            SessionChange::StartWriting { stamp, .. } => self.stamp = *stamp,
             SessionChange::Close(ending) => self.sessions.close(id, *ending),
         }
     }
 
-    /// The verdict on a change that has been applied, now or when it was first sent.
-    pub(crate) fn outcome_of(&self, id: SessionId, change: &SessionChange) -> Result<(), Failure> {
+    /// The verdict on a change that has been applied, now or when it was first sent. The volume's
+    /// stamp was `before` just before this entry.
+    pub(crate) fn outcome_of(
+        &self,
+        id: SessionId,
+        change: &SessionChange,
+        before: WriterStamp,
+    ) -> Result<(), Failure> {
         match change {
+            SessionChange::StartWriting { known, stamp } => {
+                let is_unopposed = *known == Some(before) && *stamp == self.stamp;
+                if is_unopposed { Ok(()) } else { Err(Failure::OldStamp(self.stamp)) }
+            }
             SessionChange::Close(_) => Ok(()),
             _ if !self.sessions.contains(id) => Err(Failure::TooManySessions),
             _ => self.sessions.check(id).map_err(Failure::Fenced),
@@ -186,7 +207,7 @@ impl Fences {
 
 impl Validate for Fences {
     fn validate(&self) -> Validity {
-        let Fences { policy, sessions } = self;
+        let Fences { policy, sessions, stamp: _ } = self;
         policy.validate().and(sessions.validate())
     }
 }

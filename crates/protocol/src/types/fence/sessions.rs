@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessEpoch, Fenced};
+use super::{AccessEpoch, Fenced, WriterStamp};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation, newtype};
 use crate::types::log::Origin;
@@ -57,6 +57,13 @@ pub enum SessionChange {
         host: Option<String>,
         since: AccessEpoch,
     },
+    /// Gives the volume a new stamp, before a connection's first write. It needs no session. The
+    /// connection may use `stamp` at once only if the one that it replaces is `known`, which is the
+    /// one that the connection could use so far. Otherwise the answer is `OldStamp`.
+    StartWriting {
+        known: Option<WriterStamp>,
+        stamp: WriterStamp,
+    },
     Close(Ending),
 }
 
@@ -66,7 +73,7 @@ impl SessionChange {
             SessionChange::Open { host } | SessionChange::Register { host, .. } => {
                 host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX)
             }
-            SessionChange::Close(_) => true,
+            SessionChange::StartWriting { .. } | SessionChange::Close(_) => true,
         }
     }
 }

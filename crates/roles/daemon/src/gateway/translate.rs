@@ -68,6 +68,9 @@ pub(super) fn reason(failure: Failure) -> &'static str {
             "this host lost a connection that was fenced; stop the old client, run `twinsite \
              volume unfence` and connect again"
         }
+        Failure::OldStamp(_) => {
+            "another connection has begun to write, and this host could not be shown to be waiting"
+        }
         Failure::IdReused => "the gateway has been restored from a snapshot; try again",
         Failure::TooManySessions => {
             "this exclusive volume has too many connections; close some, or drop the dead ones \

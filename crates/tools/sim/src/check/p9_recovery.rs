@@ -113,7 +113,7 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let possible = match failure {
         Failure::Unavailable => true,
         Failure::NoSpace => request.has_payload && met_a_full_member(evidence, request),
-        Failure::TooManySessions | Failure::IdReused => false,
+        Failure::TooManySessions | Failure::IdReused | Failure::OldStamp(_) => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
         Failure::Lost => !evidence.rot.is_empty(),
         // A promotion may have lost a volume's creation or growth, until the manager repeats it.

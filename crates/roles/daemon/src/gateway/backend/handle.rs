@@ -10,10 +10,12 @@ use twinsite_nbd::ClientProbe;
 use twinsite_protocol::gateway::{Failure, VolumeAddress};
 use twinsite_protocol::types::fence::{
     Access, AccessEpoch, Attachment, Connection, Ending, FencingToken, NameHash, SessionNumber,
+    WriterStamp,
 };
 
 use super::queue::{InputQueue, SingleCall};
 use super::sessions::Session;
+use super::stamps::Stamps;
 
 /// How long opening a session may take. With the volume lookup before it, this fits in the NBD
 /// server's timeout for one handshake step.
@@ -25,6 +27,8 @@ pub(super) struct OpenVolume {
     pub(super) address: VolumeAddress,
     pub(super) deleted: Cell<bool>,
     pub(super) queue: Rc<InputQueue>,
+    /// The stamp that the gateway has last heard of.
+    pub(super) stamp: Cell<WriterStamp>,
     /// Held by the session whose change is being sent.
     pub(super) session_lock: Mutex<()>,
     handles: RefCell<Vec<Weak<ExportHandle>>>,
@@ -38,7 +42,9 @@ pub(in crate::gateway) struct ExportHandle {
     /// Whether the directory no longer allows this host. This is only an early check, and the
     /// shard's log makes the final decision on each write.
     pub(super) detached: Cell<bool>,
+    /// Its stamp is left out. That is in `stamps`.
     pub(super) token: Cell<FencingToken>,
+    pub(super) stamps: Stamps,
     /// It is set when the handshake is complete.
     pub(super) client: OnceCell<ClientProbe>,
     /// The size that the client was told, until the shard has confirmed it.
@@ -49,14 +55,14 @@ pub(in crate::gateway) struct ExportHandle {
     pub(super) has_written: Cell<bool>,
     pub(super) last_admitted: Cell<Option<std::time::Instant>>,
     /// The number of the connection's session, should it need one.
-    number: SessionNumber,
+    pub(super) number: SessionNumber,
     session: RefCell<Option<Session>>,
 }
 
 impl OpenVolume {
     pub(super) fn new(name: &str, address: VolumeAddress, queue: Rc<InputQueue>) -> Self {
-        let (deleted, session_lock, handles) = Default::default();
-        OpenVolume { name: name.into(), address, deleted, queue, session_lock, handles }
+        let (deleted, stamp, session_lock, handles) = Default::default();
+        OpenVolume { name: name.into(), address, deleted, queue, stamp, session_lock, handles }
     }
 
     pub(super) fn handles(&self) -> Vec<Rc<ExportHandle>> {
@@ -77,8 +83,10 @@ impl OpenVolume {
                 attachment,
                 host: host.map(NameHash::of),
                 connection: Connection::Sessionless(access),
+                stamp: WriterStamp::default(),
             }
             .into(),
+            stamps: Stamps::default(),
             client: OnceCell::new(),
             unconfirmed_size: Cell::new(None),
             describing: SingleCall::default(),

@@ -9,6 +9,7 @@ mod handle;
 mod queue;
 mod sessions;
 mod size;
+mod stamps;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
@@ -26,7 +27,7 @@ use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
-use twinsite_protocol::types::fence::{Ending, Fenced};
+use twinsite_protocol::types::fence::{Ending, Fenced, FencingToken, WriterStamp};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::Instant;
@@ -77,6 +78,7 @@ type KnownPlacements = (u64, Vec<Placement>);
 /// A request that has been submitted to the state machine. Only the state machine knows when a
 /// write can no longer be applied, so the entry is removed only when it answers.
 struct Running {
+    handle: Weak<ExportHandle>,
     reply: Reply,
     permit: Permit,
     arrived: Instant,
@@ -185,6 +187,34 @@ impl NbdBackend {
         }
     }
 
+    /// Does what a request needs before its admission. For most requests that is nothing.
+    async fn prepare(&self, handle: &ExportHandle, info: RequestInfo) -> Result<(), Failure> {
+        handle.confirm_size().await?;
+        if !info.writes {
+            return Ok(());
+        }
+        if !handle.has_written.replace(true) {
+            self.finish_earlier_writes(handle);
+        }
+        handle.start_writing().await?;
+        handle.renew_stamp(info.since).await
+    }
+
+    /// Has a write that the log has refused for its stamp sent again, if its client still waits.
+    fn confirm(&self, tag: Tag, stamp: WriterStamp) {
+        let Some(handle) = self.running.borrow().get(&tag).and_then(|it| it.handle.upgrade())
+        else {
+            return self.queue.push(GatewayInput::Abandon(tag));
+        };
+        handle.volume.stamp.set(stamp);
+        spawn_local(async move {
+            handle.volume.queue.push(match handle.renew_stamp(tokio::time::Instant::now()).await {
+                Ok(()) => GatewayInput::Confirmed(tag, handle.stamp()),
+                Err(_) => GatewayInput::Abandon(tag),
+            });
+        });
+    }
+
     /// Makes a connection's first write wait for the volume's running writes, if the same host has
     /// another connection to it. The host may have reconnected while its old connection still looks
     /// alive here, and an old write must not be applied after a new one.
@@ -244,11 +274,15 @@ impl Backend for NbdBackend {
     }
 
     async fn permit(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> Permit {
-        handle.unready.set(handle.confirm_size().await.err());
-        if info.writes && !handle.has_written.replace(true) {
-            self.finish_earlier_writes(handle);
+        let mut ready = self.prepare(handle, info).await;
+        let permit =
+            self.admission_queue.admit(handle.volume.address, info, &handle.last_admitted).await;
+        // This saves sending data that the log would refuse.
+        if info.writes && ready.is_ok() {
+            ready = handle.renew_stamp(info.since).await;
         }
-        self.admission_queue.admit(handle.volume.address, info, &handle.last_admitted).await
+        handle.unready.set(ready.err());
+        permit
     }
 
     fn is_overdue(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> bool {
@@ -291,9 +325,17 @@ impl Backend for NbdBackend {
         let arrived = self.arrived.get().unwrap_or_else(clock::now);
         self.arrived.set(Some(arrived));
         let (writes, data_bytes) = translate::work(&command);
-        let (command, waited) = (translate::command(command, handle.token.get()), reply.waited());
-        let running =
-            Running { reply, permit, arrived: arrived.before(waited), writes, data_bytes };
+        let stamp = if writes { handle.stamp() } else { WriterStamp::default() };
+        let token = FencingToken { stamp, ..handle.token.get() };
+        let (command, waited) = (translate::command(command, token), reply.waited());
+        let running = Running {
+            handle: Rc::downgrade(handle),
+            reply,
+            permit,
+            arrived: arrived.before(waited),
+            writes,
+            data_bytes,
+        };
         self.running.borrow_mut().insert(tag, running);
         self.queue.push(GatewayInput::Request(tag, volume.address, command, waited));
     }
@@ -329,7 +371,11 @@ impl Environment<Gateway> for &NbdBackend {
         self.monitor.borrow_mut().begin_turn(now, gateway, network);
     }
 
-    fn output(&mut self, GatewayOutput::Done(tag, result): GatewayOutput) {
+    fn output(&mut self, output: GatewayOutput) {
+        let (tag, result) = match output {
+            GatewayOutput::Done(tag, result) => (tag, result),
+            GatewayOutput::Confirm(tag, stamp) => return self.confirm(tag, stamp),
+        };
         let Some(running) = self.running.borrow_mut().remove(&tag) else {
             return self.queue.answer_call(tag, result);
         };

@@ -23,6 +23,7 @@ impl ExportHandle {
     /// The size to tell the client, given that the directory says `listed`.
     pub(super) async fn choose_size(&self, listed: u64) -> u64 {
         if let Ok(Ok(description)) = timeout(HANDSHAKE_WAIT, self.describe()).await {
+            self.set_first_stamp(description.stamp);
             return listed.max(description.size);
         }
         self.unconfirmed_size.set(Some(listed));
@@ -50,7 +51,7 @@ impl ExportHandle {
         }
     }
 
-    async fn describe(&self) -> Result<Description, Failure> {
+    pub(super) async fn describe(&self) -> Result<Description, Failure> {
         let (queue, address) = (&self.volume.queue, self.volume.address);
         match self.describing.call(queue, address, || Command::Describe).await? {
             Outcome::Described(description) => Ok(description),

@@ -75,7 +75,15 @@ async fn serve_shard(backend: &NbdBackend, size: u64) -> Vec<GatewayInput> {
         let mut inputs = take_inputs(backend).await;
         inputs.retain(|input| match input {
             GatewayInput::Request(tag, _, Command::Describe, _) => {
-                answer(backend, *tag, Ok(Outcome::Described(Description { size })));
+                answer(
+                    backend,
+                    *tag,
+                    Ok(Outcome::Described(Description { size, stamp: WriterStamp(0) })),
+                );
+                false
+            }
+            GatewayInput::Request(tag, _, Command::Session(..), _) => {
+                answer(backend, *tag, Err(Failure::OldStamp(WriterStamp(0))));
                 false
             }
             _ => true,
@@ -251,6 +259,23 @@ async fn a_clean_stop_answers_the_writes_under_way_and_starts_no_others() {
             errno = client.errno() => panic!("the second write was answered with {errno}"),
             () = settle() => {}
         }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_with_an_old_stamp_is_sent_again_only_while_its_client_is_there() {
+    with_backend(async |backend, _manager, mut client| {
+        client.send(WRITE).await;
+        let tag = next_request(&backend).await;
+        (&*backend).output(GatewayOutput::Confirm(tag, WriterStamp(7)));
+        let inputs = next_inputs(&backend).await;
+        assert!(matches!(inputs[..], [GatewayInput::Confirmed(_, WriterStamp(7))]), "{inputs:?}");
+
+        drop(client);
+        assert!(matches!(next_inputs(&backend).await[..], [GatewayInput::Abandon(_)]));
+        (&*backend).output(GatewayOutput::Confirm(tag, WriterStamp(8)));
+        assert!(matches!(next_inputs(&backend).await[..], [GatewayInput::Abandon(_)]));
     })
     .await;
 }

@@ -1,0 +1,18 @@
+//! Keeps the write of a host that has gone from landing on those of the connection that replaced it.
+//!
+//! Before a connection's first write, its gateway gives the volume a new [`WriterStamp`] in the log.
+//! Every write carries a stamp that was current before its client was last known to be there, and
+//! the log refuses it unless that stamp is still current. The gateway then checks that the client
+//! still waits for the write, and only if so sends it again with the current stamp.
+//!
+//! So a write that lands after a new connection's first write was still awaited after that
+//! connection had begun to write, and the two are concurrent. Unlike a fence, this shuts no live
+//! host out, and so it applies to shared volumes too.
+
+use crate::types::ids::newtype;
+
+newtype! {
+    /// A random number. Stamps are only compared for equality, so a log that has gone back in a
+    /// promotion does not take a later one for current.
+    WriterStamp(u32)
+}
