@@ -1,12 +1,9 @@
-//! Detects whether a client is still alive, without reading from its socket.
+//! What can be learnt about a client from its socket, without reading from it.
 //!
-//! A client that dies leaves unread writes in its socket, and writes those blocks again after it
-//! reconnects. The old writes must not be applied after the new ones.
-//!
-//! The kernel usually reports a hang-up at once. But if the socket's buffer is full, the FIN is
-//! queued behind the unread data, and the hang-up shows only when our next reply causes an RST. A
-//! new connection therefore does not write until every [`PriorConnection`] to the same export has
-//! ended or is known to be alive.
+//! A host that gives up on a connection leaves unread writes in its socket, and writes those blocks
+//! again after it reconnects. Its close may be hidden behind those writes, or lost. A new connection
+//! therefore does not write until the requests of every [`PriorConnection`] to the same export that
+//! had reached this machine have been taken.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
@@ -16,14 +13,18 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncWrite, Interest};
 use tokio::time::sleep;
 
 use crate::ConnectionError;
 use crate::socket::{WriteHalf, unacknowledged};
 
-/// How long to wait for an RST, which is ample for a client on this machine or in this site.
-const RESET_TIME: Duration = Duration::from_millis(5);
+/// How often a connection looks at the earlier ones that it waits for.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// More bytes than TLS can hold between a socket and the reader of its requests.
+const TLS_BUFFERS: u64 = 128 << 10;
 
 const HUNG_UP: PollFlags = PollFlags::RDHUP.union(PollFlags::HUP).union(PollFlags::ERR);
 
@@ -32,16 +33,19 @@ pub(crate) struct ClientSocket {
     socket: WriteHalf,
     /// How many bytes have been written to the socket.
     sent: Cell<u64>,
-    sends: Cell<u64>,
-    /// Whether requests have been read ahead. They are treated as still unread in the socket.
-    read_ahead: Cell<bool>,
+    /// How many bytes of requests have been read, and how many of those belong to requests that have
+    /// been submitted or refused.
+    received: Cell<u64>,
+    taken: Cell<u64>,
+    /// Whether the connection has taken every complete request that it has read, and waits for more.
+    is_starved: Cell<bool>,
     failed: Cell<bool>,
 }
 
 impl ClientSocket {
     pub(crate) fn new(socket: WriteHalf) -> Rc<ClientSocket> {
-        let (sent, sends, read_ahead, failed) = Default::default();
-        Rc::new(ClientSocket { socket, sent, sends, read_ahead, failed })
+        let (sent, received, taken, is_starved, failed) = Default::default();
+        Rc::new(ClientSocket { socket, sent, received, taken, is_starved, failed })
     }
 
     /// Remembers a socket error that the client did not cause. The kernel reports a timeout only
@@ -58,8 +62,25 @@ impl ClientSocket {
         self.failed.get()
     }
 
-    pub(crate) fn set_read_ahead(&self, any: bool) {
-        self.read_ahead.set(any);
+    pub(crate) fn note_received(&self, bytes: usize) {
+        self.received.update(|total| total + bytes as u64);
+    }
+
+    pub(crate) fn note_taken_but(&self, bytes: usize) {
+        self.taken.set(self.received.get() - bytes as u64);
+    }
+
+    pub(crate) fn set_starved(&self, is_starved: bool) {
+        self.is_starved.set(is_starved);
+    }
+
+    /// How many bytes wait in the socket. If the kernel does not say, it counts as full.
+    fn unread(&self) -> u64 {
+        ioctl_fionread(&self.socket).unwrap_or(u32::MAX.into())
+    }
+
+    fn has_no_backlog(&self) -> bool {
+        self.is_starved.get() && self.unread() == 0
     }
 
     /// Waits until the runtime reports that the client has closed its side. This makes no system
@@ -100,42 +121,45 @@ impl ClientSocket {
         let wanted = PollFlags::IN | PollFlags::OUT | PollFlags::RDHUP;
         let mut socket = [PollFd::new(&self.socket, wanted)];
         let polled = poll(&mut socket, Some(&Timespec::default()));
-        let state = polled.map_or(PollFlags::IN | PollFlags::OUT, |_| socket[0].revents());
-        if self.read_ahead.get() { state | PollFlags::IN } else { state }
+        polled.map_or(PollFlags::IN | PollFlags::OUT, |_| socket[0].revents())
     }
 }
 
-/// An earlier connection to the same export, with its count of sends at the time that a new
-/// connection opened.
+/// An earlier connection to the same export, which had a backlog when a new connection opened.
 pub(crate) struct PriorConnection {
     socket: Weak<ClientSocket>,
-    sends: u64,
+    /// A position in its stream of requests that is beyond all that had reached this machine.
+    end_of_backlog: u64,
 }
 
 impl PriorConnection {
-    pub(crate) fn new(socket: &Rc<ClientSocket>) -> PriorConnection {
-        PriorConnection { socket: Rc::downgrade(socket), sends: socket.sends.get() }
+    pub(crate) fn new(socket: &Rc<ClientSocket>) -> Option<PriorConnection> {
+        (!socket.has_no_backlog()).then(|| PriorConnection {
+            socket: Rc::downgrade(socket),
+            end_of_backlog: socket.received.get() + socket.unread() + TLS_BUFFERS,
+        })
     }
 
-    /// Waits until this connection has ended, or is known to have been alive after the new one
-    /// opened.
-    pub(crate) async fn ended_or_alive(&self) {
-        let mut has_sent = false;
-        while let Some((state, sends)) = self.look() {
-            // A FIN queued behind unread requests is invisible to `poll`. Sending a reply makes a
-            // dead peer answer with RST, so check again after the next send. A socket that is not
-            // writable has unread replies, and closing it would already have caused an RST.
-            let seems_alive = !state.contains(PollFlags::IN) || has_sent;
-            if seems_alive && !state.intersects(HUNG_UP) || !state.contains(PollFlags::OUT) {
+    /// Waits until each of `connections` has ended or has had its backlog taken, and removes it.
+    pub(crate) async fn wait_for_all(connections: &mut Vec<PriorConnection>) {
+        loop {
+            connections.retain(|prior| prior.socket.upgrade().is_some_and(|it| prior.remains(&it)));
+            // A client that takes no replies would hold the others up for ever. Only the last is
+            // asked, because that takes a system call.
+            while connections.pop_if(|prior| prior.takes_no_replies()).is_some() {}
+            if connections.is_empty() {
                 return;
             }
-            has_sent = sends != self.sends;
-            sleep(RESET_TIME).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 
-    fn look(&self) -> Option<(PollFlags, u64)> {
-        self.socket.upgrade().map(|socket| (socket.state(), socket.sends.get()))
+    fn remains(&self, socket: &ClientSocket) -> bool {
+        socket.taken.get() < self.end_of_backlog && !socket.has_no_backlog()
+    }
+
+    fn takes_no_replies(&self) -> bool {
+        self.socket.upgrade().is_some_and(|socket| !socket.state().contains(PollFlags::OUT))
     }
 }
 
@@ -150,7 +174,6 @@ impl AsyncWrite for &ClientSocket {
             match self.socket.try_write_vectored(slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 sent => {
-                    self.sends.update(|sends| sends + 1);
                     self.sent.update(|total| total + *sent.as_ref().unwrap_or(&0) as u64);
                     return Poll::Ready(sent.inspect_err(|error| self.note_error(error)));
                 }

@@ -183,7 +183,7 @@ impl<B: Backend> Server<B> {
         transmission::run(reader, writer, &*self.backend, session, client, self.limits).await
     }
 
-    /// Records a new connection to `export`, and returns the earlier ones that are still open.
+    /// Records a new connection to `export`, and returns the earlier ones that have a backlog.
     fn register_connection(&self, export: &str, socket: &Rc<ClientSocket>) -> Vec<PriorConnection> {
         let mut exports = self.sockets.borrow_mut();
         let sockets = exports.entry(export.into()).or_default();
@@ -191,7 +191,7 @@ impl<B: Backend> Server<B> {
         let prior_connections = sockets
             .iter()
             .filter_map(Weak::upgrade)
-            .map(|socket| PriorConnection::new(&socket))
+            .filter_map(|socket| PriorConnection::new(&socket))
             .collect();
         sockets.push(Rc::downgrade(socket));
         prior_connections

@@ -126,6 +126,11 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         Ok(true)
     }
 
+    /// Records that every request before those in the buffer has been submitted or refused.
+    pub(super) fn note_taken(&self) {
+        self.reader.note_taken_but(self.buffer.len());
+    }
+
     pub(super) fn holds(&self, len: usize) -> bool {
         self.buffer.len() >= len
     }

@@ -4,7 +4,7 @@
 //!
 //! 1. `inbox` buffers the socket's bytes, and `request` validates the header.
 //! 2. `receiver` waits for room under the connection's limits. Before the first write, it also
-//!    waits until earlier connections to the export have ended or are known to be alive.
+//!    waits until earlier connections to the export have had their backlogs taken.
 //! 3. `request_reader` waits for the backend's permit, reads the payload and submits the command.
 //! 4. The backend answers through a [`Reply`], and `outbox` encodes and writes the answer.
 //!

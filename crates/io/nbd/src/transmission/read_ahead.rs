@@ -61,6 +61,12 @@ impl<'a, R: AsyncRead + Unpin> ReadAhead<'a, R> {
         self.arrived
     }
 
+    /// Records that all the bytes which have been returned are dealt with, but the last `buffered`.
+    pub(super) fn note_taken_but(&self, buffered: usize) {
+        let read_ahead = self.borrowed - self.pieces.len() * OVERHEAD;
+        self.socket.inspect(|socket| socket.note_taken_but(buffered + read_ahead));
+    }
+
     pub(super) fn borrowed(&self) -> usize {
         self.borrowed
     }
@@ -98,6 +104,7 @@ impl<'a, R: AsyncRead + Unpin> ReadAhead<'a, R> {
     }
 
     fn keep(&mut self, piece: Bytes) {
+        self.socket.inspect(|socket| socket.note_received(piece.len()));
         self.set_borrowed(self.borrowed + piece.len() + OVERHEAD);
         self.pieces.push_back((Instant::now(), piece));
     }
@@ -111,7 +118,6 @@ impl<R> ReadAhead<'_, R> {
     fn set_borrowed(&mut self, borrowed: usize) {
         self.read_ahead_budget.update(|left| left + self.borrowed - borrowed);
         self.borrowed = borrowed;
-        self.socket.inspect(|socket| socket.set_read_ahead(borrowed > 0));
     }
 }
 
@@ -126,7 +132,13 @@ impl<R: AsyncRead + Unpin> AsyncRead for ReadAhead<'_, R> {
             if let Some(end) = &mut this.end {
                 return Poll::Ready(std::mem::replace(end, Ok(())));
             }
-            let read = ready!(Pin::new(&mut this.reader).poll_read(cx, out));
+            let before = out.filled().len();
+            let read = Pin::new(&mut this.reader).poll_read(cx, out);
+            if let Some(socket) = this.socket {
+                socket.set_starved(read.is_pending());
+                socket.note_received(out.filled().len() - before);
+            }
+            let read = ready!(read);
             this.arrived = Instant::now();
             return Poll::Ready(read.inspect_err(|error| this.note_error(error)));
         };

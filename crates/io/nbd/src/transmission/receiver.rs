@@ -77,6 +77,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
                 }
                 Err(Stop::Closed(error)) => return Err(error),
             }
+            self.requests.inbox.note_taken();
         }
     }
 
@@ -90,11 +91,9 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
             // A flush covers only acknowledged writes, and those are durable already.
             Ok(Action::Flush) => Ok(Answer::Written),
             Ok(action) => {
-                while info.writes
-                    && let Some(prior) = self.prior_connections.last()
-                {
-                    self.requests.wait_for(pending, prior.ended_or_alive()).await?;
-                    self.prior_connections.pop();
+                if info.writes && !self.prior_connections.is_empty() {
+                    let taken = PriorConnection::wait_for_all(&mut self.prior_connections);
+                    self.requests.wait_for(pending, taken).await?;
                 }
                 return self.requests.submit(pending, action, context).await;
             }

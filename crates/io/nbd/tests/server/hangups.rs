@@ -175,6 +175,31 @@ fn writes_that_were_read_ahead_hold_the_next_connection_up_too() {
     });
 }
 
+/// Its machine answers no reply with a reset, as if the close and the reset were lost.
+#[test]
+fn the_whole_backlog_of_a_connection_that_seems_alive_precedes_the_next_connection() {
+    with_server(async |recorder, address| {
+        let mut old = connect(address).await;
+        old.write_all(&request(WRITE, OLD).repeat(12)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        let mut new = connect(address).await;
+        new.write_all(&request(WRITE, NEW)).await.unwrap();
+        recorder.answer_until(|writes| writes.len() == 13).await;
+        assert!(recorder.writes.borrow().is_sorted(), "{:?}", recorder.writes);
+    });
+}
+
+#[test]
+fn a_connection_that_was_idle_when_the_next_one_opened_does_not_hold_it_up() {
+    with_server(async |recorder, address| {
+        let (mut old, mut new) = (connect(address).await, connect(address).await);
+        old.write_all(&request(WRITE, OLD).repeat(12)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        new.write_all(&request(WRITE, NEW)).await.unwrap();
+        recorder.until(|writes| writes == [OLD, NEW]).await;
+    });
+}
+
 #[test]
 fn a_busy_client_does_not_keep_a_second_from_writing() {
     with_server(async |recorder, address| {
