@@ -438,7 +438,7 @@ impl Validate for FencePolicy {
     fn validate(&self) -> Validity {
         let FencePolicy { revoked, access: _, unfence_requests: _, takeover } = self;
         revoked.validate()?;
-        let Some(Takeover { number: _, gateway: _, access: _, sessionless_floor: _, spared }) =
+        let Some(Takeover { number: _, writer: _, access: _, sessionless_floor: _, spared }) =
             takeover
         else {
             return Ok(());

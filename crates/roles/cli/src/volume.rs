@@ -104,7 +104,7 @@ enum Command {
 enum AccessArg {
     /// Every connection may write, through any gateway.
     Shared,
-    /// One gateway writes at a time. A newer connection's first write fences the older ones.
+    /// One host writes at a time. A newer connection's first write fences the older ones.
     Exclusive,
 }
 

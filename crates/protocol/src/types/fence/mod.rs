@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::policy::{
     Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, NameHash, Revocations, Takeover,
-    TakeoverNumber,
+    TakeoverNumber, Writer,
 };
 pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
@@ -31,7 +31,6 @@ pub use self::stamp::WriterStamp;
 pub(crate) use self::wanted::WantedFences;
 use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
-use crate::types::ids::GatewayId;
 use crate::types::log::{Origin, View};
 use crate::wire::validate::{Validate, Validity};
 
@@ -137,37 +136,43 @@ impl Fences {
         match token.connection {
             Connection::Session(number) => self.sessions.check(SessionId::of(origin, number)),
             Connection::Sessionless(_) if mutants::active(Mutant::SessionlessBypass) => Ok(()),
-            Connection::Sessionless(epoch) => self.check_sessionless(origin.gateway, epoch),
+            Connection::Sessionless(epoch) => {
+                self.check_sessionless(Writer { gateway: origin.gateway, host: token.host }, epoch)
+            }
         }
     }
 
-    fn check_sessionless(&self, gateway: GatewayId, epoch: AccessEpoch) -> Result<(), Fenced> {
-        if epoch < self.policy.sessionless_floor(gateway) { Err(Fenced::Replaced) } else { Ok(()) }
+    fn check_sessionless(&self, writer: Writer, epoch: AccessEpoch) -> Result<(), Fenced> {
+        if epoch < self.policy.sessionless_floor(writer) { Err(Fenced::Replaced) } else { Ok(()) }
     }
 
-    /// Makes the gateway of an accepted write the volume's writer, and fences the connections
-    /// through other gateways that are no newer. Those include every earlier writer.
+    /// Makes the client of an accepted write the volume's writer, and fences the connections of
+    /// other clients that are no newer. Those include every earlier writer.
     pub(crate) fn note_write(&mut self, view: View, origin: Origin, token: FencingToken) {
-        let (gateway, access) = (origin.gateway, self.policy.access);
-        let rank = match token.connection {
+        let access = self.policy.access;
+        let (writer, rank) = match token.connection {
             _ if access.access() == Access::Shared => return,
             // Its gateway has heard before the log that the volume is shared again.
             Connection::Sessionless(epoch) if epoch > access => return,
-            Connection::Sessionless(_) => Rank::OLDEST,
-            Connection::Session(number) => self.sessions.rank(SessionId::of(origin, number)),
+            Connection::Sessionless(_) => {
+                (Writer { gateway: origin.gateway, host: token.host }, Rank::OLDEST)
+            }
+            Connection::Session(number) => {
+                self.sessions.writer_and_rank(SessionId::of(origin, number))
+            }
         };
-        if self.policy.writer() == Some(gateway)
-            && (!self.sessions.has_any_replaced_by(gateway, rank)
+        if self.policy.writer() == Some(writer)
+            && (!self.sessions.has_any_replaced_by(writer, rank)
                 || mutants::active(Mutant::SpareOlderSessions))
         {
             return;
         }
         let takeover = Takeover {
             number: Takeover::next_number(self.policy.takeover.as_ref(), view),
-            gateway,
+            writer,
             access,
-            sessionless_floor: self.policy.sessionless_floor(gateway),
-            spared: self.sessions.not_replaced_by(gateway, rank),
+            sessionless_floor: self.policy.sessionless_floor(writer),
+            spared: self.sessions.not_replaced_by(writer, rank),
         };
         self.sessions.fence_all_but(&takeover.spared);
         self.policy.takeover = Some(takeover);
@@ -178,7 +183,9 @@ impl Fences {
         match change {
             SessionChange::Open { host } => self.sessions.open(id, host),
             SessionChange::Register { host, since } => {
-                self.sessions.register(id, host, self.check_sessionless(id.gateway, *since).err());
+                let writer =
+                    Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
+                self.sessions.register(id, host, self.check_sessionless(writer, *since).err());
             }
             SessionChange::StartWriting { stamp, .. } => self.stamp = *stamp,
             SessionChange::Close(ending) => self.sessions.close(id, *ending),

@@ -156,14 +156,22 @@ pub struct TakeoverNumber {
     pub count: u64,
 }
 
+/// What may write to an exclusive volume at one time, by any number of connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writer {
+    pub gateway: GatewayId,
+    /// The name in the client's certificate. A gateway's clients without one are one writer.
+    pub host: Option<NameHash>,
+}
+
 /// The latest write that fenced others. It says enough to repeat that in a log that missed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takeover {
     pub number: TakeoverNumber,
-    pub gateway: GatewayId,
-    /// When it happened. Other gateways' sessionless connections from earlier epochs are fenced.
+    pub writer: Writer,
+    /// When it happened. Other writers' sessionless connections from earlier epochs are fenced.
     pub access: AccessEpoch,
-    /// The sessionless connections of `gateway` itself from before this epoch are fenced.
+    /// The sessionless connections of `writer` itself from before this epoch are fenced.
     pub sessionless_floor: AccessEpoch,
     /// The sessions that it left able to write, each with the name in its client's certificate.
     pub spared: Vec<(SessionId, Option<String>)>,
@@ -208,9 +216,9 @@ impl FencePolicy {
         merged == *self
     }
 
-    /// The gateway that has written last, if any has since the volume became exclusive.
-    pub fn writer(&self) -> Option<GatewayId> {
-        self.takeover.as_ref().filter(|last| last.access == self.access).map(|last| last.gateway)
+    /// Who has written last, if any has since the volume became exclusive.
+    pub fn writer(&self) -> Option<Writer> {
+        self.takeover.as_ref().filter(|last| last.access == self.access).map(|last| last.writer)
     }
 
     /// Our takeover, if `other` has not got that far.
@@ -219,11 +227,11 @@ impl FencePolicy {
         self.takeover.as_ref().filter(|ours| Some(ours.number) > theirs)
     }
 
-    /// The gateway's sessionless connections from before this epoch are fenced.
-    pub(super) fn sessionless_floor(&self, gateway: GatewayId) -> AccessEpoch {
+    /// The writer's sessionless connections from before this epoch are fenced.
+    pub(super) fn sessionless_floor(&self, writer: Writer) -> AccessEpoch {
         match &self.takeover {
             None => AccessEpoch::default(),
-            Some(last) if last.gateway == gateway => last.sessionless_floor,
+            Some(last) if last.writer == writer => last.sessionless_floor,
             Some(last) => last.access,
         }
     }

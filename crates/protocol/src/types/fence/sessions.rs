@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessEpoch, Fenced, WriterStamp};
+use super::{AccessEpoch, Fenced, NameHash, Writer, WriterStamp};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation, newtype};
 use crate::types::log::Origin;
@@ -118,9 +118,13 @@ impl Session {
         self.lost && self.id.gateway == gateway && self.host == *host
     }
 
-    /// Whether a write of this `rank` through `gateway` fences it.
-    fn is_replaced_by(&self, gateway: GatewayId, rank: Rank) -> bool {
-        self.id.gateway != gateway
+    fn writer(&self) -> Writer {
+        Writer { gateway: self.id.gateway, host: self.host.as_deref().map(NameHash::of) }
+    }
+
+    /// Whether a write of this `rank` by `writer` fences it.
+    fn is_replaced_by(&self, writer: Writer, rank: Rank) -> bool {
+        self.writer() != writer
             && (self.rank <= rank || mutants::active(Mutant::FenceNewerSessions))
             && !mutants::active(Mutant::SpareFormerWriter)
     }
@@ -146,8 +150,9 @@ impl SessionTable {
         session.fenced.map_or(Ok(()), Err)
     }
 
-    pub(super) fn rank(&self, id: SessionId) -> Rank {
-        self.get(id).expect("the session has passed its check").rank
+    pub(super) fn writer_and_rank(&self, id: SessionId) -> (Writer, Rank) {
+        let session = self.get(id).expect("the session has passed its check");
+        (session.writer(), session.rank)
     }
 
     /// A client that has lost a session is presumed to be reconnecting, so it gets no newer rank
@@ -222,16 +227,16 @@ impl SessionTable {
         self.sessions.iter().filter(|session| session.fenced.is_none())
     }
 
-    pub(super) fn has_any_replaced_by(&self, gateway: GatewayId, rank: Rank) -> bool {
-        self.unfenced().any(|session| session.is_replaced_by(gateway, rank))
+    pub(super) fn has_any_replaced_by(&self, writer: Writer, rank: Rank) -> bool {
+        self.unfenced().any(|session| session.is_replaced_by(writer, rank))
     }
 
     pub(super) fn not_replaced_by(
         &self,
-        gateway: GatewayId,
+        writer: Writer,
         rank: Rank,
     ) -> Vec<(SessionId, Option<String>)> {
-        let spared = self.unfenced().filter(|it| !it.is_replaced_by(gateway, rank));
+        let spared = self.unfenced().filter(|it| !it.is_replaced_by(writer, rank));
         spared.map(|session| (session.id, session.host.clone())).collect()
     }
 

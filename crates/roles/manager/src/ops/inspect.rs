@@ -220,7 +220,7 @@ fn volume_view(
         size_bytes: volume.spec.size,
         hosts: volume.hosts.keys().cloned().collect(),
         access: volume.fence.access.access(),
-        writer: volume.fence.writer().map(name),
+        writer: volume.fence.writer().map(|writer| name(writer.gateway)),
         fenced: fenced.collect(),
         pending: volume.is_pending(),
     }
