@@ -32,14 +32,15 @@ pub trait Backend {
     /// Called when the handshake is complete, before the first request is read.
     fn connected(&self, _: &Self::Volume, _: ClientProbe) {}
 
-    /// Called when the connection ends without the client having disconnected or closed it. The
-    /// client may reconnect automatically and send its unanswered writes again.
+    /// Called when the connection ends in a way that may make the client reconnect and send a write
+    /// again: it failed or was reset, a request was unanswered, or the last write got an error.
     fn lost(&self, _: &Self::Volume) {}
 
-    /// Called when the client ends the connection, provided that it has sent a request or
-    /// `NBD_CMD_DISC`. A client that sent neither may have timed out in the handshake and be about
-    /// to try again.
-    fn closed(&self, _: &Self::Volume) {}
+    /// Called when the connection ends in any other way, provided that the client has sent a request
+    /// or `NBD_CMD_DISC`. A client that sent neither may have timed out in the handshake and be about
+    /// to try again. `by_client` is false for a TCP close without `NBD_CMD_DISC`, which a proxy may
+    /// have made.
+    fn closed(&self, _: &Self::Volume, _by_client: bool) {}
 
     /// Waits until the backend has capacity for a request. The connection's later requests wait
     /// behind it.

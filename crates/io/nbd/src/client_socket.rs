@@ -17,7 +17,6 @@ use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncWrite, Interest};
 use tokio::time::sleep;
 
-use crate::ConnectionError;
 use crate::socket::{WriteHalf, unacknowledged};
 
 /// How often a connection looks at the earlier ones that it waits for.
@@ -48,16 +47,17 @@ impl ClientSocket {
         Rc::new(ClientSocket { socket, sent, received, taken, is_starved, failed })
     }
 
-    /// Remembers a socket error that the client did not cause. The kernel reports a timeout only
-    /// once, and afterwards the socket looks as if the client had closed it. Every read or write
-    /// error must therefore be passed here, even if it is then discarded.
+    /// Remembers a socket error. The kernel reports a timeout or a reset only once, and afterwards
+    /// the socket looks as if the client had closed it. Every read or write error must therefore be
+    /// passed here, even if it is then discarded.
     pub(crate) fn note_error(&self, error: &io::Error) {
-        if !matches!(ConnectionError::from(io::Error::from(error.kind())), ConnectionError::Gone) {
+        // That is how TLS reports a close that it was not told of first.
+        if error.kind() != io::ErrorKind::UnexpectedEof {
             self.failed.set(true);
         }
     }
 
-    /// Whether the connection failed for a reason other than the client closing or resetting it.
+    /// Whether the connection has failed or been reset.
     pub(crate) fn has_failed(&self) -> bool {
         self.failed.get()
     }

@@ -5,7 +5,7 @@ use std::net::Shutdown;
 
 use serde_json::{Value, json};
 
-use crate::harness::nbd::{Connection, EIO, Failure, WRITE};
+use crate::harness::nbd::{Connection, DISCONNECT, EIO, Failure, WRITE};
 use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
 
 const BLOCK: u64 = 4 * KIB;
@@ -37,6 +37,11 @@ fn writer(lab: &Lab, site: &str, seed: u64) -> Connection {
     let mut host = connect(lab, site);
     write(&mut host, seed).unwrap();
     host
+}
+
+fn disconnect(mut host: Connection) {
+    host.send(DISCONNECT, 0, 0, &[]).unwrap();
+    host.expect_hang_up();
 }
 
 fn volume(lab: &Lab) -> Value {
@@ -120,10 +125,9 @@ fn a_host_moves_there_and_back_with_no_command_and_a_reader_fences_nobody() {
     restart_gateway(&lab, "a");
     let mut source = writer(&lab, "a", 1);
     write(&mut destination, 2).unwrap();
-    assert_eq!(write(&mut source, 3), REFUSED);
     assert!(source.read(0, BLOCK).unwrap() == noise(2, BLOCK));
     eventually("the fence is listed", || volume(&lab)["fenced"] == json!(["a-gateway-0"]));
-    drop(source);
+    disconnect(source);
     eventually("the session is closed", || volume(&lab)["fenced"] == json!([]));
 
     restart_gateway(&lab, "a");
@@ -157,6 +161,41 @@ fn a_fenced_client_that_reconnects_after_its_gateway_died_is_fenced_until_unfenc
     assert_eq!(write(&mut stale, 5), REFUSED);
     writer(&lab, "a", 6);
     assert_eq!(write(&mut new, 7), REFUSED);
+}
+
+#[test]
+fn so_is_one_that_closes_its_connection_after_a_refusal() {
+    let lab = exclusive_lab();
+    let (mut old, mut new) = (writer(&lab, "a", 0), writer(&lab, "b", 1));
+    assert_eq!(write(&mut old, 2), REFUSED);
+    disconnect(old);
+    assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+    write(&mut new, 3).unwrap();
+}
+
+/// A proxy or a firewall may have done that, while the client still has a write to send.
+#[test]
+fn so_is_one_whose_connection_ended_without_a_goodbye() {
+    let lab = exclusive_lab();
+    let (old, _new) = (writer(&lab, "a", 0), writer(&lab, "b", 1));
+    old.socket.shutdown(Shutdown::Write).unwrap();
+    old.expect_hang_up();
+    assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+}
+
+#[test]
+fn so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive() {
+    let lab = Lab::with_volume("8MiB");
+    let _old = writer(&lab, "a", 0);
+    lab.control("kill a-gateway-0").succeeds();
+    lab.admin("volume set v --access exclusive").succeeds();
+    let mut new = writer(&lab, "b", 1);
+    lab.control("start a-gateway-0").succeeds();
+    eventually("the reconnection is fenced", || {
+        lab.admin("volume list").succeeds().contains("volume unfence v")
+    });
+    assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+    write(&mut new, 3).unwrap();
 }
 
 #[test]

@@ -59,11 +59,15 @@ pub(crate) async fn run<B: Backend>(
         cut_off = outbox.deliver(writer) => Err(cut_off),
         ended = receiver.run() => ended,
     };
-    let by_client = matches!(ended, Ok(()) | Err(ConnectionError::Gone));
-    if !by_client || socket.is_some_and(|socket| socket.has_failed()) {
+    let has_disconnected = ended.is_ok();
+    let is_orderly = matches!(ended, Err(ConnectionError::Gone))
+        && receiver.is_idle()
+        && !socket.is_some_and(|socket| socket.has_failed());
+    if !(has_disconnected || is_orderly) || outbox.has_last_write_failed() {
         backend.lost(receiver.volume());
     } else if receiver.has_received() {
-        backend.closed(receiver.volume());
+        let by_client = has_disconnected || socket.is_none_or(|socket| socket.is_local());
+        backend.closed(receiver.volume(), by_client);
     }
     ended
 }

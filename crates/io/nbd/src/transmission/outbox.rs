@@ -15,6 +15,7 @@ use super::frames::Frames;
 use super::request::ReplyContext;
 use super::slow_buffer::{BufferShare, SlowClientBuffer};
 use crate::client_socket::ClientSocket;
+use crate::wire::command;
 use crate::{Answer, ConnectionError, ConnectionId, Failure, Limits};
 
 /// No further request is admitted while answered requests of more than this many bytes wait to be
@@ -99,6 +100,7 @@ struct State {
     /// The data bytes of the requests in `in_flight` that have been answered.
     unsent_bytes: u64,
     unanswered: usize,
+    has_last_write_failed: bool,
     /// How many bytes of the next reply have been queued ahead of it.
     sent_ahead: usize,
     /// Whether a batch of replies is being written, and so may be waiting for room in the socket.
@@ -206,6 +208,10 @@ impl Outbox {
             return;
         }
         let data = result.as_ref().map_or(0, Answer::data_len);
+        if [command::WRITE, command::WRITE_ZEROES, command::TRIM].contains(&context.header.command)
+        {
+            state.has_last_write_failed = result.is_err();
+        }
         state.buffered += data;
         self.share.add(data);
         match mem::take(&mut state.sent_ahead) {
@@ -256,6 +262,14 @@ impl Outbox {
 
     pub(super) fn sent_ahead(&self) -> usize {
         self.state.borrow().sent_ahead
+    }
+
+    pub(super) fn is_drained(&self) -> bool {
+        self.state.borrow().in_flight.requests == 0
+    }
+
+    pub(super) fn has_last_write_failed(&self) -> bool {
+        self.state.borrow().has_last_write_failed
     }
 
     pub(super) fn has_unanswered(&self) -> bool {

@@ -33,6 +33,7 @@ pub(super) struct Receiver<'a, R, B: Backend> {
     session: Session<B::Volume>,
     prior_connections: Vec<PriorConnection>,
     has_received: bool,
+    is_between_requests: bool,
 }
 
 impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
@@ -46,7 +47,14 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         let socket = socket.map(|socket| &**socket);
         let inbox = Inbox::new(ReadAhead::new(reader, socket, read_ahead_budget));
         let requests = RequestReader::new(inbox, outbox, socket);
-        Receiver { requests, backend, session, prior_connections, has_received: false }
+        Receiver {
+            requests,
+            backend,
+            session,
+            prior_connections,
+            has_received: false,
+            is_between_requests: true,
+        }
     }
 
     pub(super) fn volume(&self) -> &B::Volume {
@@ -58,11 +66,20 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         self.has_received
     }
 
+    /// Whether every request that the client has begun to send has had its reply.
+    pub(super) fn is_idle(&self) -> bool {
+        self.is_between_requests
+            && !self.requests.inbox.holds(1)
+            && self.requests.outbox.is_drained()
+    }
+
     /// Returns `Ok` once the client has sent `NBD_CMD_DISC` and every earlier request has finished.
     pub(super) async fn run(&mut self) -> Result<(), ConnectionError> {
         let (outbox, negotiated) = (self.requests.outbox, self.session.negotiated);
         loop {
+            self.is_between_requests = true;
             let (header, arrived) = self.requests.inbox.header().await?;
+            self.is_between_requests = false;
             self.has_received = true;
             if header.command == command::DISCONNECT {
                 return self.requests.finish().await;

@@ -147,8 +147,15 @@ impl Fences {
     }
 
     /// Makes the client of an accepted write the volume's writer, and fences the connections of
-    /// other clients that are no newer. Those include every earlier writer.
+    /// other clients that are no newer. Those include every earlier writer. A session that the last
+    /// takeover does not list makes another, so that a promoted log learns of it from the manager.
     pub(crate) fn note_write(&mut self, view: View, origin: Origin, token: FencingToken) {
+        let mut is_recorded = true;
+        if let Connection::Session(number) = token.connection {
+            let id = SessionId::of(origin, number);
+            self.sessions.note_write(id);
+            is_recorded = self.policy.takeover.as_ref().is_some_and(|last| last.spares(id));
+        }
         let access = self.policy.access;
         let (writer, rank) = match token.connection {
             _ if access.access() == Access::Shared => return,
@@ -162,6 +169,7 @@ impl Fences {
             }
         };
         if self.policy.writer() == Some(writer)
+            && is_recorded
             && (!self.sessions.has_any_replaced_by(writer, rank)
                 || mutants::active(Mutant::SpareOlderSessions))
         {
@@ -182,10 +190,15 @@ impl Fences {
     pub(crate) fn change_session(&mut self, id: SessionId, change: &SessionChange) {
         match change {
             SessionChange::Open { host } => self.sessions.open(id, host),
-            SessionChange::Register { host, since } => {
+            SessionChange::Register { host, since, writes } => {
                 let writer =
                     Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
-                self.sessions.register(id, host, self.check_sessionless(writer, *since).err());
+                self.sessions.register(
+                    id,
+                    host,
+                    self.check_sessionless(writer, *since).err(),
+                    *writes,
+                );
             }
             SessionChange::StartWriting { stamp, .. } => self.stamp = *stamp,
             SessionChange::Close(ending) => self.sessions.close(id, *ending),

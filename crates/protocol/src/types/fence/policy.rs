@@ -164,7 +164,7 @@ pub struct Writer {
     pub host: Option<NameHash>,
 }
 
-/// The latest write that fenced others. It says enough to repeat that in a log that missed it.
+/// The latest write that fenced others, or was a session's first. It says enough to repeat that in a log that missed it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takeover {
     pub number: TakeoverNumber,
@@ -178,6 +178,10 @@ pub struct Takeover {
 }
 
 impl Takeover {
+    pub(super) fn spares(&self, id: SessionId) -> bool {
+        self.spared.iter().any(|(spared, _)| *spared == id)
+    }
+
     /// The number of the takeover that follows `last`, by a write in `view`.
     pub(super) fn next_number(last: Option<&Takeover>, view: View) -> TakeoverNumber {
         let start = TakeoverNumber { promotions: view.promotions, view: view.number, count: 0 };

@@ -1,4 +1,5 @@
-//! The connections to one exclusive volume, ranked by the order in which the log opened them.
+//! The connections to one exclusive volume, ranked by the order in which the log opened them. Those
+//! that write to a shared volume are listed too, in case it becomes exclusive.
 //!
 //! A session that is not in the table may not write. So a session can always be dropped safely, and
 //! one is kept after it has been fenced or lost only to recognise its client when that reconnects.
@@ -15,6 +16,9 @@ pub(super) const SESSIONS_MAX: usize = 256;
 
 /// One gateway cannot fill the table, so that another can still take over when it has died.
 pub(super) const GATEWAY_SESSIONS_MAX: usize = 64;
+
+/// The most lost sessions that are kept for one client, unless a further one says something new.
+const LOST_SESSIONS_MAX: usize = 16;
 
 const HOST_NAME_MAX: usize = 255;
 
@@ -56,6 +60,8 @@ pub enum SessionChange {
     Register {
         host: Option<String>,
         since: AccessEpoch,
+        /// Whether it has begun to write, and so takes the place of one that its client lost.
+        writes: bool,
     },
     /// Gives the volume a new stamp, before a connection's first write. It needs no session. The
     /// connection may use `stamp` at once only if the one that it replaces is `known`, which is the
@@ -81,9 +87,9 @@ impl SessionChange {
 /// How a connection ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
-    /// The client closed it.
+    /// The client closed it, and has no write left to send again.
     ByClient,
-    /// The client did not, so it may reconnect and send its unanswered writes again.
+    /// That is not known, so the client may reconnect and send its unanswered writes again.
     Lost,
     /// Its handshake failed or was given up, so the table goes back to what it was before.
     Unused,
@@ -103,7 +109,7 @@ struct Session {
     id: SessionId,
     host: Option<String>,
     rank: Rank,
-    /// It has taken the place of a session that was lost.
+    /// It has the rank of a session that was lost, and takes its place once it has written.
     resumed: bool,
     lost: bool,
     fenced: Option<Fenced>,
@@ -156,25 +162,22 @@ impl SessionTable {
     }
 
     /// A client that has lost a session is presumed to be reconnecting, so it gets no newer rank
-    /// than it had, and stays fenced if it was. Nothing is opened if the table is full.
+    /// than it had, and stays fenced if it was. The lost session stays until the new one writes,
+    /// because that may belong to a tool that only reads. Nothing is opened if the table is full.
     pub(super) fn open(&mut self, id: SessionId, host: &Option<String>) {
         self.note_run(id);
         self.newest.0 += 1;
-        let is_ours = |session: &Session| {
-            session.was_lost_by(id.gateway, host) && !mutants::active(Mutant::ForgetLostSessions)
+        let lost = || {
+            self.sessions.iter().filter(|session| {
+                session.was_lost_by(id.gateway, host)
+                    && !mutants::active(Mutant::ForgetLostSessions)
+            })
         };
-        let is_barred = self.sessions.iter().any(|it| is_ours(it) && it.fenced.is_some());
-        if !is_barred && let Some(lost) = self.sessions.iter_mut().find(|it| is_ours(it)) {
-            (lost.id, lost.lost, lost.resumed) = (id, false, true);
-            if mutants::active(Mutant::RenewLostRank) {
-                lost.rank = self.newest;
-            }
-            return;
-        }
-        self.insert(Session {
-            fenced: is_barred.then_some(Fenced::Reconnected),
-            ..Session::new(id, host, self.newest)
-        });
+        let fenced = lost().any(|it| it.fenced.is_some()).then_some(Fenced::Reconnected);
+        let lost_rank = lost().map(|it| it.rank).min();
+        let rank = lost_rank.filter(|_| !mutants::active(Mutant::RenewLostRank));
+        let session = Session::new(id, host, rank.unwrap_or(self.newest));
+        self.insert(Session { fenced, resumed: lost_rank.is_some(), ..session });
     }
 
     pub(super) fn register(
@@ -182,19 +185,37 @@ impl SessionTable {
         id: SessionId,
         host: &Option<String>,
         fenced: Option<Fenced>,
+        writes: bool,
     ) {
         self.note_run(id);
         // An attempt that failed may have reached the log, and is then made again.
         if !self.contains(id) {
-            self.insert(Session { fenced, ..Session::new(id, host, Rank::OLDEST) });
+            let resumed = writes && fenced.is_none();
+            self.insert(Session { fenced, resumed, ..Session::new(id, host, Rank::OLDEST) });
+            self.note_write(id);
+        }
+    }
+
+    /// A session that writes takes the place of one that its client has lost, unless that is fenced.
+    pub(super) fn note_write(&mut self, id: SessionId) {
+        let Some(session) = self.sessions.iter_mut().find(|it| it.id == id && it.resumed) else {
+            return;
+        };
+        session.resumed = false;
+        let (host, rank) = (session.host.clone(), session.rank);
+        let is_replaced = |it: &Session| {
+            it.was_lost_by(id.gateway, &host) && it.fenced.is_none() && it.rank == rank
+        };
+        if let Some(at) = self.sessions.iter().position(is_replaced) {
+            self.sessions.remove(at);
         }
     }
 
     pub(super) fn close(&mut self, id: SessionId, ending: Ending) {
         let Some(at) = self.sessions.iter().position(|session| session.id == id) else { return };
-        let session = &mut self.sessions[at];
-        if ending == Ending::Lost || (ending == Ending::Unused && session.resumed) {
-            session.lost = true;
+        if ending == Ending::Lost {
+            self.sessions[at].lost = true;
+            self.drop_redundant();
         } else {
             self.sessions.remove(at);
         }
@@ -207,20 +228,33 @@ impl SessionTable {
         }
     }
 
-    /// The sessions of the gateway's other runs are lost. Of those that are also fenced, one for
-    /// each client is enough to keep that client out.
+    /// The sessions of the gateway's other runs are lost.
     fn note_run(&mut self, id: SessionId) {
-        let mut barred = Vec::new();
-        self.sessions.retain_mut(|session| {
-            if session.id.gateway != id.gateway {
-                return true;
-            }
+        for session in self.sessions.iter_mut().filter(|it| it.id.gateway == id.gateway) {
             session.lost |= session.id.incarnation != id.incarnation;
-            let bars = session.lost && session.fenced.is_some();
-            let is_repeat = bars && barred.contains(&session.host);
-            barred.extend(bars.then(|| session.host.clone()));
-            !is_repeat
-        });
+        }
+        self.drop_redundant();
+    }
+
+    /// Drops the lost sessions that add nothing to their client's others. One that is fenced is
+    /// enough to keep a client out, and one that never wrote has not taken its predecessor's place.
+    fn drop_redundant(&mut self) {
+        for session in std::mem::take(&mut self.sessions) {
+            let others = || {
+                self.sessions.iter().filter(|it| it.was_lost_by(session.id.gateway, &session.host))
+            };
+            let is_redundant = session.lost
+                && match session.fenced {
+                    Some(_) => others().any(|it| it.fenced.is_some()),
+                    None => {
+                        others().any(|it| it.rank <= session.rank)
+                            && (session.resumed || others().count() >= LOST_SESSIONS_MAX)
+                    }
+                };
+            if !is_redundant {
+                self.sessions.push(session);
+            }
+        }
     }
 
     fn unfenced(&self) -> impl Iterator<Item = &Session> {

@@ -3,7 +3,7 @@
 use super::sessions::GATEWAY_SESSIONS_MAX;
 use super::*;
 use crate::types::extent::{Content, Piece};
-use crate::types::ids::{Incarnation, VolumeId};
+use crate::types::ids::{GatewayId, Incarnation, VolumeId};
 use crate::types::log::{Applied, Entry, Log, RequestId, SessionUpdate, View, Write};
 
 const VOLUME: VolumeId = VolumeId(1);
@@ -284,7 +284,10 @@ fn of_the_connections_from_before_it_was_exclusive_the_first_to_write_carries_on
     scene.set(Access::Exclusive);
     let registered = scene.host(A, Connection::Session(SessionNumber(0)));
     scene
-        .change(registered, SessionChange::Register { host: None, since: AccessEpoch(0) })
+        .change(
+            registered,
+            SessionChange::Register { host: None, since: AccessEpoch(0), writes: false },
+        )
         .unwrap();
     assert_eq!([busy, idle, busy].map(|host| scene.write(host)), [Ok(()), REPLACED, Ok(())]);
     let newer = scene.writer(B);
@@ -354,6 +357,89 @@ fn a_promoted_log_recognises_the_writer_that_only_the_survivor_knew() {
     promoted.writer(B);
     promoted.boots[A] += 1;
     assert_eq!(promoted.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
+fn a_takeover_fences_another_host_behind_the_same_gateway() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let [old, new, sibling] = ["one", "two", "two"].map(|name| scene.try_open(A, Some(name)).0);
+    let verdicts = [old, sibling, new, old].map(|host| scene.write(host));
+    assert_eq!(verdicts, [Ok(()), Ok(()), Ok(()), REPLACED]);
+}
+
+#[test]
+fn so_it_does_among_the_connections_from_before_the_volume_was_exclusive() {
+    let mut scene = Scene::new(Access::Shared);
+    let base = scene.sessionless(A);
+    let [first, second] = ["one", "two"].map(|name| Host {
+        token: FencingToken { host: Some(NameHash::of(name)), ..base.token },
+        ..base
+    });
+    scene.set(Access::Exclusive);
+    assert_eq!([first, second, first].map(|host| scene.write(host)), [Ok(()), REPLACED, Ok(())]);
+}
+
+#[test]
+fn a_connection_that_only_reads_does_not_hide_a_client_that_was_lost() {
+    for probe_closes in [false, true] {
+        let mut scene = Scene::new(Access::Exclusive);
+        scene.writer(A);
+        scene.boots[A] += 1;
+        let probe = scene.open(A);
+        if probe_closes {
+            scene.close(probe, Ending::ByClient);
+        }
+        scene.writer(B);
+        assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+    }
+}
+
+#[test]
+fn lost_sessions_do_not_fill_the_table() {
+    let mut scene = Scene::new(Access::Exclusive);
+    for _ in 0..3 {
+        let hosts = Vec::from_iter((0..GATEWAY_SESSIONS_MAX / 2).map(|_| scene.open(A)));
+        hosts.into_iter().for_each(|host| scene.close(host, Ending::Lost));
+    }
+}
+
+#[test]
+fn a_promoted_log_recognises_a_later_session_of_the_same_writer() {
+    let mut survivor = Scene::new(Access::Exclusive);
+    let earlier = survivor.writer(A);
+    survivor.close(earlier, Ending::ByClient);
+    let mut promoted = survivor.clone();
+    survivor.writer(A);
+    promoted.requests = survivor.requests;
+    promoted.promote();
+    promoted.order(survivor.policy());
+    promoted.writer(B);
+    promoted.boots[A] += 1;
+    assert_eq!(promoted.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
+fn a_writer_of_a_shared_volume_that_was_lost_is_fenced_unless_it_has_come_back() {
+    for (comes_back, verdict) in [(false, RECONNECTED), (true, Ok(()))] {
+        let mut scene = Scene::new(Access::Shared);
+        let register = |scene: &mut Scene| {
+            let host = scene.host(A, Connection::Session(SessionNumber(0)));
+            let since = AccessEpoch(0);
+            scene
+                .change(host, SessionChange::Register { host: None, since, writes: true })
+                .unwrap();
+            host
+        };
+        register(&mut scene);
+        scene.boots[A] += 1;
+        if comes_back {
+            let again = register(&mut scene);
+            scene.close(again, Ending::ByClient);
+        }
+        scene.set(Access::Exclusive);
+        scene.writer(B);
+        assert_eq!(scene.try_open(A, None).1, verdict);
+    }
 }
 
 #[test]

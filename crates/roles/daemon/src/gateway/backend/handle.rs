@@ -9,8 +9,8 @@ use twinsite_api::sync::Listing;
 use twinsite_nbd::ClientProbe;
 use twinsite_protocol::gateway::{Failure, VolumeAddress};
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, Attachment, Connection, Ending, FencingToken, NameHash, SessionNumber,
-    WriterStamp,
+    Access, AccessEpoch, Attachment, Connection, Ending, FencingToken, NameHash, SessionChange,
+    SessionNumber, WriterStamp,
 };
 
 use super::queue::{InputQueue, SingleCall};
@@ -45,6 +45,8 @@ pub(in crate::gateway) struct ExportHandle {
     /// Its stamp is left out. That is in `stamps`.
     pub(super) token: Cell<FencingToken>,
     pub(super) stamps: Stamps,
+    /// The volume's access, as the directory has last given it.
+    pub(super) access: Cell<AccessEpoch>,
     /// It is set when the handshake is complete.
     pub(super) client: OnceCell<ClientProbe>,
     /// The size that the client was told, until the shard has confirmed it.
@@ -87,6 +89,7 @@ impl OpenVolume {
             }
             .into(),
             stamps: Stamps::default(),
+            access: Cell::new(access),
             client: OnceCell::new(),
             unconfirmed_size: Cell::new(None),
             describing: SingleCall::default(),
@@ -136,14 +139,20 @@ impl ExportHandle {
 
     /// Registers a session for a connection that has none, once its volume has become exclusive.
     pub(super) fn follow_access(&self, listing: &Listing) {
-        if let Some(since) = self.sessionless_since()
+        self.access.set(listing.access);
+        if self.sessionless_since().is_some_and(|since| since < listing.access)
             && listing.access.access() == Access::Exclusive
-            && since < listing.access
         {
-            let register =
-                || self.volume.clone().register_session(self.number, self.host.clone(), since);
-            self.session.borrow_mut().get_or_insert_with(register);
+            self.register(false);
         }
+    }
+
+    /// Registers a session for a connection that has none, so that the log notices if it is lost.
+    pub(super) fn register(&self, writes: bool) {
+        let Some(since) = self.sessionless_since() else { return };
+        let change = SessionChange::Register { host: self.host.clone(), since, writes };
+        let register = || self.volume.clone().register_session(self.number, change);
+        self.session.borrow_mut().get_or_insert_with(register);
     }
 
     pub(super) fn end(&self, ending: Ending) {

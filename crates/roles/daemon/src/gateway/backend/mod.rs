@@ -27,7 +27,7 @@ use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
-use twinsite_protocol::types::fence::{Ending, Fenced, FencingToken, WriterStamp};
+use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::Instant;
@@ -269,8 +269,11 @@ impl Backend for NbdBackend {
         handle.end(Ending::Lost);
     }
 
-    fn closed(&self, handle: &Rc<ExportHandle>) {
-        handle.end(Ending::ByClient);
+    fn closed(&self, handle: &Rc<ExportHandle>, by_client: bool) {
+        // Many programs close without `NBD_CMD_DISC`. On a shared volume that is not held against
+        // them, or it would fence their gateway whenever the volume is made exclusive.
+        let is_shared = handle.access.get().access() == Access::Shared;
+        handle.end(if by_client || is_shared { Ending::ByClient } else { Ending::Lost });
     }
 
     async fn permit(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> Permit {

@@ -1,4 +1,5 @@
-//! Records in a shard's log when connections to exclusive volumes open and close.
+//! Records in a shard's log when connections open and close: all those to an exclusive volume, and
+//! those that write to a shared one.
 //!
 //! Each session has a task, which outlives the connection until the log has recorded how it ended.
 //! A volume's session changes are sent one at a time, in the order in which they happened. The log
@@ -12,7 +13,7 @@ use std::time::Duration;
 use tokio::sync::{MutexGuard, oneshot};
 use tokio::task::spawn_local;
 use twinsite_protocol::gateway::{Command, Failure};
-use twinsite_protocol::types::fence::{AccessEpoch, Ending, SessionChange, SessionNumber};
+use twinsite_protocol::types::fence::{Ending, SessionChange, SessionNumber};
 
 use super::handle::OpenVolume;
 
@@ -63,18 +64,16 @@ impl OpenVolume {
         opened.await.expect("the task answers whoever still waits")
     }
 
-    /// Starts a session for a connection that was made in the epoch `since`, before the volume
-    /// became exclusive.
+    /// Starts a session for a connection that was made while the volume was shared.
     pub(super) fn register_session(
         self: Rc<Self>,
         number: SessionNumber,
-        host: Option<String>,
-        since: AccessEpoch,
+        register: SessionChange,
     ) -> Session {
         let (sender, ended) = oneshot::channel();
         spawn_local(async move {
             let guard = self.session_lock.lock().await;
-            self.send_until_answered(number, SessionChange::Register { host, since }).await;
+            self.send_until_answered(number, register).await;
             self.close_after(ended, number, guard).await;
         });
         Session(sender)

@@ -62,6 +62,7 @@ impl ExportHandle {
             Err(failure) => return Err(failure),
         }
         stamps.has_started.set(true);
+        self.register(true);
         Ok(())
     }
 

@@ -1,0 +1,31 @@
+# L10: a fenced client takes its volume back, and the rightful writer is fenced
+
+**How it showed.** In six ways, an old client's write landed on an exclusive volume over the new writer's acknowledged one, and the new writer then got `EIO`.
+
+**Cause.** A connection that matches no lost session gets the newest rank, so each way of forgetting a lost session defeated the fence.
+
+**Fix.**
+
+| The way | What was forgotten | Now |
+|---|---|---|
+| A firewall reset QEMU's connection | A reset counted as a close by the client. | A session is dropped only after a close with nothing unanswered, and over TCP only after `NBD_CMD_DISC`. |
+| A client closed after a refusal, connected again and resent | The same. | A connection whose last write failed counts as lost however it ends. |
+| `qemu-img info` ran after a gateway's restart | The probe took the lost session's place, and closed it. | A new session only copies the rank. The lost one stays until the new one writes. |
+| The volume became exclusive while a gateway was down | Connections to a shared volume had no session. | A connection registers a session when it begins to write, on a shared volume too. |
+| A guest was started on a survivor, which was then lost | A new session of the same writer made no takeover, so the manager saved nothing. | A session that the last takeover does not list makes another. |
+| A host tried a second gateway, closed that connection and went back | Nothing, but the abandoned connection was the newer. | Its write has [an old stamp](L7-closed-connection.md). |
+
+**Test.** In `crates/protocol/src/types/fence/tests.rs`: `a_connection_that_only_reads_does_not_hide_a_client_that_was_lost`, `a_promoted_log_recognises_a_later_session_of_the_same_writer` and
+`a_writer_of_a_shared_volume_that_was_lost_is_fenced_unless_it_has_come_back`. In `crates/twinsite/tests/end_to_end/fences.rs`: `so_is_one_that_closes_its_connection_after_a_refusal`,
+`so_is_one_whose_connection_ended_without_a_goodbye` and `so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive`.
+
+**Cost.** `volume unfence` is needed more often: before a guest returns to a host where it was killed, or where it got an error as a fenced writer. A connection that writes to a shared volume costs two more log entries.
+Each connection that writes to an exclusive volume costs a change of the catalog.
+
+**What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
+- A fenced client closes with no write failed or unanswered, or leaves its connection open, and connects again. A guest that migrates back does the same.
+- A host leaves a newer connection open with its first write unanswered, and writes through an older one. In a live migration the source writes and then the destination.
+- Another host without a certificate writes and closes at the gateway where a client was lost. The lost client itself might have done that.
+
+Two more could be closed, at a price. The manager may not have saved a takeover when the survivor is lost, and a write would have to wait for it, although it is never on the path of I/O. A connection to a shared volume that has never
+written has no session, and to give it one every handshake would have to wait for the log, so that no host could connect during an outage.
