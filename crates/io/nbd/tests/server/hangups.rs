@@ -60,11 +60,13 @@ impl Recorder {
     }
 
     async fn answer_until(&self, holds: impl Fn(&[u8]) -> bool) {
-        self.until(|writes| {
+        loop {
             self.held.take().into_iter().for_each(|reply| reply.send(Ok(Answer::Written)));
-            holds(writes)
-        })
-        .await;
+            if holds(&self.writes.borrow()) {
+                return;
+            }
+            tokio::task::yield_now().await;
+        }
     }
 }
 
@@ -184,7 +186,11 @@ fn the_whole_backlog_of_a_connection_that_seems_alive_precedes_the_next_connecti
         recorder.until(|writes| writes == [OLD]).await;
         let mut new = connect(address).await;
         new.write_all(&request(WRITE, NEW)).await.unwrap();
-        recorder.answer_until(|writes| writes.len() == 13).await;
+        // Each pause gives the new write time to overtake.
+        while recorder.writes.borrow().len() < 13 {
+            recorder.held.take().into_iter().for_each(|reply| reply.send(Ok(Answer::Written)));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         assert!(recorder.writes.borrow().is_sorted(), "{:?}", recorder.writes);
     });
 }
