@@ -34,7 +34,7 @@ use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term};
 use crate::types::ids::{Incarnation, NodeId, newtype};
 use crate::types::layout::Placement;
 use crate::types::log::Index;
-use crate::types::scrub::Completeness;
+use crate::types::scrub::{Completeness, LostSectors};
 use crate::util::tables::SmallVec;
 
 newtype! {
@@ -62,6 +62,10 @@ pub struct Report {
     pub damaged: bool,
     /// Whether the copy knows that it lacks blocks. It only orders choices that are all safe.
     pub completeness: Completeness,
+    /// The sectors that a member knows that it cannot read.
+    pub lost: LostSectors,
+    /// Whether the copy has lost its placement, and waits to be dropped.
+    pub is_replaced: bool,
     /// The end of the copy's log. A trusted member's log grows constantly, so it reports its commit
     /// index at the last health check instead.
     pub log_point: LogPoint,
@@ -123,6 +127,9 @@ pub struct Announcement {
     /// The progress of the whole group's resync. It is sent to members while any shard reports a
     /// backlog.
     pub group_backlog: Option<GroupBacklog>,
+    /// For a copy that has been replaced, the sectors that the members of its shard cannot read, once
+    /// they have all said so.
+    pub lost: Option<LostSectors>,
     /// The highest commit index of the shard that the witness has been told of, if any.
     pub watermark: Option<Index>,
 }

@@ -137,8 +137,8 @@ impl DurableState {
                     durable.wanted_fences.follow(layout);
                     durable.dirty_logs.retain(|node, _| {
                         layout
-                            .placements_in(durable.placement.shard)
-                            .any(|placement| placement.node == *node)
+                            .placement_of(*node)
+                            .is_some_and(|it| it.shard == durable.placement.shard)
                     });
                 }
                 None => {
@@ -357,6 +357,11 @@ impl DurableReplica {
         }
     }
 
+    /// Whether the layout no longer lists this copy, even as one that is being moved away.
+    pub(super) fn is_replaced(&self) -> bool {
+        self.layout.placement_of(self.placement.node) != Some(self.placement)
+    }
+
     /// Has the members asked again for all that this copy lacks, because they have changed.
     pub(super) fn ask_again(&mut self) {
         let volumes = self.log.volumes();
@@ -374,7 +379,8 @@ impl DurableReplica {
     /// Starts a dirty map for a copy that has everything committed so far, unless it has one already.
     /// If the copy turns out to have less, the resync compares the images instead.
     fn track_writes_missed_by(&mut self, node: NodeId) {
-        if self.layout.wants(node) {
+        // A copy that is being moved away may get its placement back.
+        if self.layout.placement_of(node).is_some() {
             let basis = Basis::Log(self.timeline, self.log.committed());
             self.dirty_logs.entry(node).or_insert_with(|| Box::new(DirtyLog::since(basis)));
         }

@@ -19,6 +19,9 @@ pub(super) struct Lacking {
     /// Whether some sectors have been left out, to keep within [`LostSectors::RUNS_MAX`]. Only a
     /// pass of the scrub finds them again.
     overflowed: bool,
+    /// Changes whenever sectors are added, so that the witness is told of them.
+    #[serde(skip)]
+    pub(super) revision: u64,
 }
 
 impl Lacking {
@@ -49,6 +52,11 @@ impl Lacking {
         }
     }
 
+    /// The lost sectors, and those that have yet to be asked for.
+    pub(super) fn all(&self) -> LostSectors {
+        LostSectors::union([&self.lost(), &LostSectors::Listed(self.unasked.iter().collect())])
+    }
+
     /// As many unasked sectors as one fetch can ask for.
     pub(super) fn next_unasked(&self) -> Option<(VolumeId, Vec<Extent>)> {
         let (first, _) = self.unasked.iter().next()?;
@@ -62,6 +70,7 @@ impl Lacking {
     }
 
     pub(super) fn note_unreadable(&mut self, volume: VolumeId, extent: Extent) {
+        self.revision += 1;
         for gap in self.unavailable.gaps(volume, extent) {
             let before = self.run_count();
             self.unasked.insert(volume, gap);
@@ -73,6 +82,7 @@ impl Lacking {
     }
 
     pub(super) fn note_unavailable(&mut self, volume: VolumeId, extent: Extent) {
+        self.revision += u64::from(self.overflowed || self.is_news(volume, extent));
         self.note_readable(volume, extent);
         let before = self.run_count();
         self.unavailable.insert(volume, extent);

@@ -15,6 +15,7 @@ use crate::types::extent::{BLOCK, Extent};
 use crate::types::ids::VolumeId;
 use crate::types::status::VerifyStatus;
 use crate::types::store::Digests;
+use crate::util::extent_set::ExtentSet;
 use crate::wire::validate::{Validate, Validity, block_or_end, counters};
 
 /// How long a background pass takes, unless the operator has set another period for the group.
@@ -60,7 +61,7 @@ pub enum Completeness {
     Whole,
 }
 
-/// The sectors that a copy cannot read, and that no other member could supply.
+/// Sectors that cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LostSectors {
     /// These runs of sectors, in ascending order.
@@ -77,6 +78,18 @@ impl Default for LostSectors {
 
 impl LostSectors {
     pub const RUNS_MAX: usize = 4096;
+
+    pub(crate) fn union<'a>(all: impl IntoIterator<Item = &'a LostSectors>) -> LostSectors {
+        let mut union = ExtentSet::default();
+        for lost in all {
+            let LostSectors::Listed(runs) = lost else { return LostSectors::Unlisted };
+            runs.iter().for_each(|(volume, run)| union.insert(*volume, *run));
+        }
+        match union.run_count() <= Self::RUNS_MAX {
+            true => LostSectors::Listed(union.iter().collect()),
+            false => LostSectors::Unlisted,
+        }
+    }
 
     /// The number of blocks that they touch. It is a lower bound if they are not listed.
     pub(crate) fn blocks(&self) -> u64 {

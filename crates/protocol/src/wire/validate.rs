@@ -26,6 +26,7 @@ use crate::types::fence::{FencePolicy, Takeover};
 use crate::types::ids::{NodeId, Peer, ShardIndex};
 use crate::types::layout::{PLACEMENTS_MAX, Placement, SHARDS_MAX, VolumeSpec};
 use crate::types::log::{Entry, Index, Position, SessionUpdate, Tail, View, Write};
+use crate::types::scrub::LostSectors;
 use crate::types::status::{Exposure, VerifyStatus};
 use crate::types::store::Digests;
 use crate::util::tables::SmallVec;
@@ -334,6 +335,8 @@ impl Validate for Report {
             omissions: Omissions { may_be_omitted: _, omitted, reconnected },
             damaged: _,
             completeness: _,
+            lost,
+            is_replaced: _,
             log_point,
             sealed,
             answered: _,
@@ -350,8 +353,17 @@ impl Validate for Report {
             at_most(len, 2 * SHARD_MEMBERS_MAX)?;
         }
         placement.validate().and(log_point.validate())?;
-        sealed.map(|(_, log_point)| log_point).validate()?;
+        sealed.map(|(_, log_point)| log_point).validate().and(lost.validate())?;
         active_config.validate().and(accepted.validate()).and(target.validate())
+    }
+}
+
+impl Validate for LostSectors {
+    fn validate(&self) -> Validity {
+        let LostSectors::Listed(runs) = self else { return Ok(()) };
+        at_most(runs.len(), LostSectors::RUNS_MAX)?;
+        let mut volumes = runs.chunk_by(|one, next| one.0 == next.0);
+        volumes.try_for_each(|runs| extents(runs.iter().map(|(_, run)| *run), VOLUME_SIZE_MAX))
     }
 }
 
@@ -367,8 +379,10 @@ impl Validate for Announcement {
             health_check: _,
             sealing,
             group_backlog: _,
+            lost,
             watermark,
         } = self;
+        lost.validate()?;
         per_copy(sealing).and(watermark.validate())?;
         active_config.validate().and(proposal.validate())
     }

@@ -4,6 +4,7 @@
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
+mod moves;
 mod refill;
 mod resync;
 mod store;

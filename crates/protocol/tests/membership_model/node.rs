@@ -277,6 +277,8 @@ impl Node {
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
             backlog: None,
             completeness: Default::default(),
+            lost: Default::default(),
+            is_replaced: false,
             shutting_down: self.run.shutting_down,
             clean_exit: false,
             target: None,

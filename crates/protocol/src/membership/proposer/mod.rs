@@ -241,6 +241,7 @@ impl Proposer {
             health_check: self.health_check,
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
             group_backlog: self.group_backlog(node),
+            lost: self.lost_sectors_for(node),
             watermark: None,
             inherits: self.inheriting(),
             proposal,

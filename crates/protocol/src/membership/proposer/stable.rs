@@ -9,6 +9,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, Seal};
 use crate::types::ids::NodeId;
 use crate::types::layout::Placement;
+use crate::types::scrub::{Completeness, LostSectors};
 use crate::types::status::Rule;
 
 impl Proposer {
@@ -87,6 +88,22 @@ impl Proposer {
             active_config.members.iter().map(|placement| placement.shard).collect();
         let best = |shard| active_config.members_of(shard).filter_map(backlog).min();
         Some(GroupBacklog::of(shards.into_iter().map(best)))
+    }
+
+    /// What the members of its shard cannot read, to send to a copy that has been `replaced`. It is
+    /// known once each member has reported, and has no repair under way that could still succeed.
+    pub(super) fn lost_sectors_for(&self, replaced: NodeId) -> Option<LostSectors> {
+        let shard = self.live(replaced).filter(|it| it.is_replaced)?.placement.shard;
+        let config = self.active_config.as_ref().filter(|it| !it.has(replaced))?;
+        let least = match config.members_of(shard).count() {
+            1 => Completeness::Repairing,
+            _ => Completeness::Whole,
+        };
+        let is_settled = |it: &&Report| {
+            it.active_config_id() == Some(config.id) && !it.is_out() && it.completeness >= least
+        };
+        let lost = |member: Placement| Some(&self.live(member.node).filter(is_settled)?.lost);
+        config.members_of(shard).map(lost).collect::<Option<Vec<_>>>().map(LostSectors::union)
     }
 
     /// The next step towards the target layout, if every member is trusted and reports the same

@@ -85,8 +85,8 @@ pub(super) struct Replica {
     unrepaired: Vec<Damage>,
     /// Whether this copy may need another member's sectors, so that no member must be retired.
     repairing: bool,
-    /// The copy's completeness when it last reconciled.
-    reconciled_completeness: Completeness,
+    /// The copy's completeness, and the revision of what it lacks, when it last reconciled.
+    reconciled_lack: (Completeness, u64),
     repaired_bytes: u64,
 }
 
@@ -116,7 +116,7 @@ impl Replica {
             joiner: Joiner::default(),
             unrepaired: Vec::new(),
             repairing: false,
-            reconciled_completeness: Completeness::Whole,
+            reconciled_lack: (Completeness::Whole, 0),
             repaired_bytes: 0,
         }
     }
@@ -138,7 +138,7 @@ impl Replica {
             }
             self.advance_view(cx);
             self.needs_reconcile |= self.sources.advance(cx);
-            self.needs_reconcile |= self.completeness(cx.durable) != self.reconciled_completeness;
+            self.needs_reconcile |= self.lack(cx.durable) != self.reconciled_lack;
             if !self.needs_reconcile {
                 break;
             }
@@ -156,6 +156,10 @@ impl Replica {
         } else {
             Completeness::Whole
         }
+    }
+
+    fn lack(&self, durable: &DurableReplica) -> (Completeness, u64) {
+        (self.completeness(durable), durable.lacking.revision)
     }
 
     /// Whether a member that is retired now might have had sectors that this copy needs.
@@ -187,7 +191,7 @@ impl Replica {
         self.publish_peer_status(cx);
         self.open_view_if_newest(cx);
         self.follow_witnesses(cx);
-        self.reconciled_completeness = self.completeness(cx.durable);
+        self.reconciled_lack = self.lack(cx.durable);
         self.report(cx);
         self.update_routes(cx);
         self.peers.await_first_contact(cx);
@@ -289,8 +293,12 @@ impl Replica {
         }
     }
 
+    /// Whether the group has no use for the copy, and all that only this copy holds has been saved.
     pub(super) fn may_be_dropped(&mut self, cx: &mut Cx) -> bool {
-        self.is_redundant(cx.durable) && self.joiner.export_whole_image(cx)
+        let announcement =
+            self.proposer_client.announcement().filter(|_| self.is_redundant(cx.durable));
+        let Some(lost) = announcement.and_then(|it| it.lost.as_ref()) else { return false };
+        self.joiner.export_whole_image(cx) && self.joiner.salvage(cx, lost)
     }
 
     /// Whether the copy has lost its placement, and the witness agrees that the group has no use for it.
@@ -306,7 +314,7 @@ impl Replica {
                 && proposal
                     .is_some_and(|proposal| !proposal.is_some_and(|proposal| proposal.has(me.node)))
         };
-        durable.layout.placement_of(me.node) != Some(me) && active_config.is_some_and(unneeded)
+        durable.is_replaced() && active_config.is_some_and(unneeded)
     }
 
     /// Whether a node that is shutting down should wait for this copy's handover. It should only if

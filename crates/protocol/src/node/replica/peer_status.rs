@@ -9,6 +9,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::shared::Cx;
 use crate::types::config::{Config, LogPoint};
 use crate::types::ids::{NodeId, Peer, Site};
+use crate::types::scrub::{LostSectors, Rescrub};
 use crate::types::time::{LEASE, with_drift};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{
@@ -260,6 +261,12 @@ impl Replica {
             sealed: cx.durable.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
             damaged: cx.durable.damage.exists(),
             completeness: self.completeness(cx.durable),
+            // A pass finds lost sectors all the time, and nothing relies on them until it has ended.
+            lost: match cx.membership().is_some() && cx.durable.rescrub == Rescrub::NotNeeded {
+                true => cx.durable.lacking.all(),
+                false => LostSectors::default(),
+            },
+            is_replaced: cx.membership().is_none() && cx.durable.is_replaced(),
             answered: self.proposer_client.answered(),
             suspects,
             reaches_other_site,

@@ -6,7 +6,8 @@
 //! again after an interruption is harmless.
 //!
 //! Any other joiner saves in the same way the data that is about to be replaced by lost sectors.
-//! Nothing shows that this data is current, but it may be the last copy that can be read.
+//! Nothing shows that this data is current, but it may be the last copy that can be read. So does a
+//! replica that has been replaced, before it is dropped.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -19,6 +20,7 @@ use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece};
 use crate::types::ids::{GroupId, GroupKey, VolumeId};
 use crate::types::log::Index;
+use crate::types::scrub::LostSectors;
 use crate::types::store::Query;
 use crate::wire::message::{Attempt, ChunkId};
 
@@ -84,6 +86,20 @@ impl DivergedExport {
     /// An empty export of the data that lost sectors replace.
     pub(super) fn salvage() -> DivergedExport {
         DivergedExport { salvages: true, ..DivergedExport::default() }
+    }
+
+    /// Exports the data that a replica has of the sectors which the members have `lost`.
+    pub(super) fn of_lost(cx: &Cx, lost: &LostSectors) -> DivergedExport {
+        let mut diverged_export = DivergedExport::salvage();
+        let LostSectors::Listed(runs) = lost else {
+            diverged_export.add_volumes_other_than(cx, &BTreeSet::new());
+            return diverged_export;
+        };
+        diverged_export.batches.extend(runs.chunk_by(|one, next| one.0 == next.0).map(|runs| {
+            let extents = runs.iter().map(|(_, run)| *run).collect();
+            Batch { last: ChunkId(0), volume: runs[0].0, extents }
+        }));
+        diverged_export
     }
 
     /// Returns an empty export if this replica may hold writes that the current timeline lacks.

@@ -11,6 +11,7 @@ use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::log::Index;
+use crate::types::scrub::LostSectors;
 use crate::types::store::Answer;
 use crate::wire::message::{
     Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
@@ -34,6 +35,9 @@ pub(in crate::node) struct Joiner {
     /// replaced. One can be cancelled and another begun while the disk is still busy with the
     /// first, so each has its own id.
     whole_export: Option<(Attempt, DivergedExport)>,
+    /// An export of what the image has of the sectors that the members have lost, before the replica
+    /// is dropped.
+    salvage: Option<(Attempt, LostSectors, DivergedExport)>,
     /// A source's `Begin` message, which waits until an image of lost volumes has been exported.
     postponed: Option<(NodeId, Attempt, ResyncMessage)>,
     /// The timeline of the last image of lost volumes that this process has exported.
@@ -46,7 +50,7 @@ fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
 
 impl Joiner {
     pub(in crate::node) fn stop(&mut self) {
-        (self.current, self.postponed) = (None, None);
+        (self.current, self.postponed, self.salvage) = (None, None, None);
     }
 
     pub(in crate::node) fn is_current_attempt(&self, source: NodeId, attempt: Attempt) -> bool {
@@ -63,10 +67,21 @@ impl Joiner {
         diverged_export.is_finished()
     }
 
+    /// Exports what the image has of the `lost` sectors. Returns whether that is finished.
+    pub(in crate::node) fn salvage(&mut self, cx: &mut Cx, lost: &LostSectors) -> bool {
+        self.salvage.take_if(|(_, begun_for, _)| begun_for != lost);
+        let (attempt, _, diverged_export) = self.salvage.get_or_insert_with(|| {
+            (Attempt(cx.shared.rng.next_u32()), lost.clone(), DivergedExport::of_lost(cx, lost))
+        });
+        diverged_export.advance(cx, *attempt);
+        diverged_export.is_finished()
+    }
+
     fn diverged_export(&mut self, attempt: Attempt) -> Option<&mut DivergedExport> {
-        match (&mut self.whole_export, &mut self.current) {
-            (Some((ours, diverged_export)), _) if *ours == attempt => Some(diverged_export),
-            (_, Some(current)) if current.attempt == attempt => Some(&mut current.diverged_export),
+        match (&mut self.whole_export, &mut self.salvage, &mut self.current) {
+            (Some((ours, diverged_export)), ..) if *ours == attempt => Some(diverged_export),
+            (_, Some((ours, _, diverged_export)), _) if *ours == attempt => Some(diverged_export),
+            (.., Some(current)) if current.attempt == attempt => Some(&mut current.diverged_export),
             _ => None,
         }
     }

@@ -67,10 +67,11 @@ impl Sources {
         }
     }
 
-    /// Stops the resyncs of joiners whose dirty logs were dropped by a change of layout.
+    /// Stops the resyncs of joiners that a change of layout has left without a placement.
     pub(in crate::node) fn drop_unwanted(&mut self, cx: &mut Cx) {
-        let unwanted =
-            self.running.keys().filter(|joiner| !cx.durable.dirty_logs.contains_key(joiner));
+        let unwanted = self.running.keys().filter(|joiner| {
+            !cx.durable.dirty_logs.contains_key(joiner) || !cx.durable.layout.wants(**joiner)
+        });
         for joiner in unwanted.copied().collect::<Vec<_>>() {
             self.lose(cx, joiner);
         }

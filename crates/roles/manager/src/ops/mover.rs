@@ -60,6 +60,7 @@ fn record_moves(state: &mut State, planned: MovePlan) {
             MoveReason::Drain => "is leaving service",
             MoveReason::NoRoom => "has no room for it",
             MoveReason::SharedHost => "is on the same machine as the site's other copy",
+            MoveReason::LostBlocks => "would not get the blocks that the members have lost",
             MoveReason::Balance => "is a worse place for it",
         };
         let message = format!("a copy of shard {shard} moves to {to}, because {from} {why}");

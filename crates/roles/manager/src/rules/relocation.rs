@@ -115,7 +115,7 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         let back = predecessor(state, group, placement).filter(|_| reason != MoveReason::Balance);
         let step = match (back, reason) {
             (Some(to), _) => Some(Move { from: placement, to, reason }),
-            (None, MoveReason::NoRoom) => None,
+            (None, MoveReason::NoRoom | MoveReason::LostBlocks) => None,
             (None, _) => placer.relocate(group, placement, reason, &former),
         };
         let Some(step) = step else { continue };
@@ -220,6 +220,10 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
                 (state.rebalancing && health.is_fully_in_sync()).then_some(MoveReason::Balance);
             move_candidates.extend(group.placements.iter().filter_map(|placement| {
                 let must_go = forced_move_reason(state, config, &health, *placement);
+                let would_lose = would_lose_blocks(config, &health, *placement)
+                    && predecessor(state, group, *placement)
+                        .is_some_and(|node| config.fallback.contains(&node));
+                let must_go = must_go.or(would_lose.then_some(MoveReason::LostBlocks));
                 let is_stuck = blocks_its_site(config, &health, *placement)
                     && predecessor(state, group, *placement).is_some();
                 let shared_host = (shares_host(state, group, *placement)
@@ -268,6 +272,14 @@ fn forced_move_reason(
         && !blocks_its_site(config, health, placement);
     (state.fleet.duty(node) != AdminState::InService && !awaits_its_site)
         .then_some(MoveReason::Drain)
+}
+
+/// Whether `placement` is a new copy in a site that is out of sync, and is being built from members
+/// that have lost blocks. The copy that it replaces may have those, and needs only the missed writes.
+fn would_lose_blocks(config: &Config, health: &GroupHealth, placement: Placement) -> bool {
+    is_site_out(config, placement)
+        && !is_needed(config, &placement)
+        && health.has_lost_blocks(placement.shard)
 }
 
 /// Whether `placement` is a new copy with no room for its data, in a site that is out of sync. A copy

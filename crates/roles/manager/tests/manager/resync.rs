@@ -87,3 +87,26 @@ fn bad_news_is_shown_while_it_lasts_and_recorded_once() {
     let recorded = events.filter(|event| event.kind == EventKind::Warning);
     assert_eq!(Vec::from_iter(recorded.map(|event| event.message)), warnings);
 }
+
+#[test]
+fn a_draining_node_gets_its_copy_back_if_its_site_drops_out_and_the_members_have_lost_blocks() {
+    let lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let staying_at_b = || {
+        let mut copies = lab.group().copies.into_iter();
+        copies.find(|copy| copy.site == Site::B && !copy.leaving).unwrap().node
+    };
+    let old = staying_at_b();
+    lab.client.drain_node(&name(&old)).unwrap();
+    eventually(false, || staying_at_b() == old);
+
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    {
+        let world = &mut *lab.world();
+        let config = &mut world.only_group().config;
+        config.id.epoch += 1;
+        config.fallback = config.absent.iter().map(|placement| placement.node).collect();
+        world.scrub = Some(VerifyStatus { blocks_lost: 1, ..VerifyStatus::default() });
+    }
+    eventually(old, staying_at_b);
+}

@@ -84,6 +84,8 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         joiners: Vec::new(),
         backlog: None,
         completeness: Default::default(),
+        lost: Default::default(),
+        is_replaced: false,
         shutting_down: false,
         clean_exit: false,
         target: None,

@@ -227,6 +227,12 @@ impl<'a> GroupHealth<'a> {
         self.copy(node).is_some_and(|copy| copy.state != ReplicaState::Waiting(Wait::Disk))
     }
 
+    /// Whether a member of `shard` has blocks that no member can read.
+    pub(crate) fn has_lost_blocks(&self, shard: ShardIndex) -> bool {
+        let mut members = self.copies.iter().filter(|copy| self.is_member(copy.placement.node));
+        members.any(|copy| copy.placement.shard == shard && copy.lost_blocks > 0)
+    }
+
     /// Whether every shard has a copy in service, at one site or the other.
     pub(crate) fn serves(&self) -> bool {
         self.group.founded && self.group.shards().all(|shard| self.is_served(shard))

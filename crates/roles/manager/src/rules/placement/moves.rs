@@ -16,6 +16,8 @@ pub(crate) enum MoveReason {
     NoRoom,
     /// The site's other copy is on the same machine. The copy moves only if that parts them.
     SharedHost,
+    /// The members have lost blocks, which the node that the new one was to replace may have.
+    LostBlocks,
     /// The operator asked for rebalancing. The copy moves only if another node ranks better.
     Balance,
 }

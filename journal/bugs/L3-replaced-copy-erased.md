@@ -1,0 +1,19 @@
+# L3: a copy that had been replaced was erased although it had the last good copy of a block
+
+**How it showed.** A block had rotted, unread, at one site. The other site's node was away for long enough to be replaced, or the link failed for 3 s while that node was being drained.
+The new copy was built with the block lost, and the old node then dropped the only good copy. Nothing warned of it.
+
+**Cause.** Nobody remembered that a resync had sent lost sectors, and a copy was dropped as soon as the configuration had no use for it. The members also dropped the dirty map of a copy that was being moved away.
+
+**Fix.**
+- Members report the [sectors that they lack](new-lost-sectors-not-asked-again.md) to the witness, which passes them on to a copy that has been replaced. That copy is not dropped until it has heard them
+  from every member of its shard, and has saved what it can read of them as diverged data. The manager has no part in this, so an old catalog cannot defeat it.
+- The members keep the dirty map of a copy that is being moved away. If its site is out and the members have lost blocks, the manager gives it its placement back. It then repairs the blocks, and a drain starts again afterwards.
+- `status` warns of the lost blocks as soon as a resync has met them.
+
+**Test.** `crates/protocol/tests/lost_sectors/moves.rs`, and `a_draining_node_gets_its_copy_back_if_its_site_drops_out_and_the_members_have_lost_blocks`.
+
+**Cost.** A replaced copy keeps its space for as long as a member of its shard is out of the witness's reach or is being refilled. The members keep one more dirty map during a move. The report and the announcement have new fields.
+
+**What remains.** Once the replacement has been admitted, nothing shows that the old copy's blocks are current. They are kept, but hosts get errors until the operator writes them back.
+A copy is not asked for rot that no member has read yet.
