@@ -168,6 +168,11 @@ pub(crate) enum Error {
          `twinsite wait in-sync`, or after `twinsite resync pause --group {0}`"
     )]
     StillSavingDiverged(Name),
+    #[error(
+        "nothing was discarded: {node} still holds a former copy of group {group}, and may give up \
+         more; repeat this once `twinsite group diverged {group}` no longer says so"
+    )]
+    StillSavingImage { group: Name, node: String },
 
     #[error(
         "nothing was created: a new group needs all its nodes and a witness, and is waiting for \

@@ -105,7 +105,9 @@ fn describe(name: &Name, diverged: &Diverged, exported: bool) -> String {
     });
     let place = if exported { "EXPORTED TO" } else { "KEPT IN" };
     let next = match (diverged.complete, exported) {
-        (false, _) => "The group is not in sync yet, so more may follow.",
+        (false, _) => {
+            "The group is not in sync yet, or a node is still saving a former copy, so more may follow."
+        }
         (true, false) => "--export DIR copies them here, and --discard deletes them.",
         (true, true) => "The nodes keep theirs until --discard.",
     };
@@ -114,6 +116,7 @@ fn describe(name: &Name, diverged: &Diverged, exported: bool) -> String {
 }
 
 fn nothing(name: &Name, diverged: &Diverged) -> String {
-    let yet = if diverged.complete { "" } else { ", but not all its copies are back in sync" };
+    let yet =
+        if diverged.complete { "" } else { ", but not all its copies are back in sync or dropped" };
     format!("no node has reported extents that group {name} gave up{yet}")
 }

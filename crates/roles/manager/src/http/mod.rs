@@ -105,6 +105,7 @@ fn status_of(error: &Error) -> StatusCode {
         | ResumesByItself(_)
         | PromotionUnderWay(_)
         | StillSavingDiverged(_)
+        | StillSavingImage { .. }
         | OlderImageNotAccepted { .. }
         | LostVolumesNotGivenUp { .. }
         | PromotionNeedsLink { .. }

@@ -8,6 +8,7 @@ use twinsite_api::sync::{ExportChunk, NodeOrder, OrderId};
 use twinsite_protocol::types::ids::NodeId;
 
 use super::record;
+use crate::catalog::Group;
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::diverged;
@@ -19,9 +20,17 @@ pub(crate) fn list(state: &State, name: &Name) -> Result<Diverged, Error> {
     let health = GroupHealth::of(state, group);
     Ok(Diverged {
         bytes: health.diverged_bytes(),
-        complete: health.is_fully_in_sync(),
+        complete: health.is_fully_in_sync() && still_saving(state, group).next().is_none(),
         volumes: diverged::volumes(state, group),
     })
+}
+
+/// The nodes that have lost their placement and still hold a copy, which they drop only once they
+/// have saved all that must be kept of it. One that is silent counts if it has begun to save.
+fn still_saving(state: &State, group: &Group) -> impl Iterator<Item = NodeId> {
+    let has_begun = |node| state.reports.diverged(group).any(|(holder, _)| holder == node);
+    let former = state.reports.former(group);
+    former.filter(move |node| state.reports.hears(*node, state.now) || has_begun(*node))
 }
 
 pub(crate) async fn read(manager: Manager, request: ReadDiverged) -> Result<ExportChunk, Error> {
@@ -58,6 +67,13 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
         let is_busy = |node| health.is_catching_up() || health.may_have_begun_to_catch_up(node);
         if transient_orders.iter().any(|(node, _)| is_busy(*node)) {
             return Err(Error::StillSavingDiverged(name));
+        }
+        // A node that has no room to save more adds nothing until something has been discarded.
+        let is_stuck = |node| {
+            state.reports.diverged(group).any(|(at, kept)| at == node && kept.trouble.is_some())
+        };
+        if let Some(node) = still_saving(&state, group).find(|node| !is_stuck(*node)) {
+            return Err(Error::StillSavingImage { group: name, node: state.fleet.name(node) });
         }
         (group.id, listed, transient_orders)
     };

@@ -1,10 +1,17 @@
 //! Controlling resync, and the warnings that must reach the operator.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use twinsite_api::admin::*;
+use twinsite_api::sync::{self, DivergedSetId, DivergedSetStatus, DivergedStatus, NodeStatus};
+use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
-use twinsite_protocol::types::ids::{NodeId, Site};
+use twinsite_protocol::types::ids::{NodeId, Site, VolumeId};
 use twinsite_protocol::types::layout::ResyncPolicy;
-use twinsite_protocol::types::status::{ResyncState, ResyncStatus, Rule, VerifyStatus};
+use twinsite_protocol::types::status::{
+    ReplicaState, ResyncState, ResyncStatus, Rule, VerifyStatus,
+};
 
 use crate::deployment::*;
 
@@ -109,4 +116,35 @@ fn a_draining_node_gets_its_copy_back_if_its_site_drops_out_and_the_members_have
         world.scrub = Some(VerifyStatus { blocks_lost: 1, ..VerifyStatus::default() });
     }
     eventually(old, staying_at_b);
+}
+
+#[test]
+fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_saved() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let member = lab.world().only_group().config.members[0];
+    let former = NodeId(member.node.0 ^ 2);
+    let mut copy = lab.world().node_status(member.node).remove(0);
+    (copy.placement.node, copy.state) = (former, ReplicaState::Out);
+    let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
+    let set = DivergedSetId { group, timeline, salvaged_at: None, volume };
+    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let diverged = vec![DivergedStatus { group, key: copy.key, sets, trouble: None }];
+
+    let holds_copy = Arc::new(AtomicBool::new(true));
+    let still_holds = holds_copy.clone();
+    let status = move || {
+        let copies = Vec::from_iter(still_holds.load(SeqCst).then(|| copy.clone())).into();
+        Some(NodeStatus { copies, diverged: diverged.clone(), disk: None })
+    };
+    lab.nodes.remove(&former);
+    let contact = lab.contact(Role::Node(member.site, former));
+    lab.nodes.insert(former, sync::node(&contact, former, status, drop));
+
+    let listed = || lab.client.diverged(&name("g")).unwrap();
+    eventually((4096, GroupState::InSync), || (listed().bytes, lab.group().state));
+    assert!(!listed().complete);
+    assert_refused(lab.client.discard_diverged(&name("g")), "still holds a former copy");
+    holds_copy.store(false, SeqCst);
+    eventually(true, || listed().complete);
 }
