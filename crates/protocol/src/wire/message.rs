@@ -314,6 +314,9 @@ pub enum ViewMessage {
     Digests(Index, Digests),
     /// Asks the sequencer to log an [`Entry::Rescrub`] for the sender.
     Rescrub,
+    /// The bytes of writes that the receiver may admit while they outpace a resync that the sender
+    /// feeds, or `None` for no limit.
+    Allowance(Option<u64>),
 }
 
 /// How far a member's log has got.

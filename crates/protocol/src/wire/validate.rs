@@ -202,6 +202,7 @@ impl Validate for ViewMessage {
         match self {
             ViewMessage::Forward { entry, expires: _ } => entry.validate(),
             ViewMessage::Numbered(index) => index.validate(),
+            ViewMessage::Allowance(_) => Ok(()),
             ViewMessage::Expired | ViewMessage::Deleted(_) | ViewMessage::Rescrub => Ok(()),
             ViewMessage::Append(index, entry) => index.validate().and(entry.validate()),
             ViewMessage::Reached(Reached { durable, committed }) => {

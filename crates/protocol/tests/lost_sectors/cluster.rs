@@ -39,10 +39,14 @@ struct Host {
     store: Store,
     diverged: Sectors,
     is_running: bool,
+    /// The store's answers, each with the time at which it is ready.
+    answers: VecDeque<(Instant, NodeInput)>,
 }
 
 pub(crate) struct Cluster {
-    now: Instant,
+    pub(crate) now: Instant,
+    /// How long a store takes for each query.
+    pub(crate) query_time: Duration,
     layout: Layout,
     hosts: Vec<Host>,
     witness: Witness,
@@ -83,11 +87,13 @@ impl Cluster {
             store: Store::default(),
             diverged: Sectors::new(),
             is_running: true,
+            answers: VecDeque::new(),
         };
         let gateway =
             |id: u32| Gateway::new(GatewayId(id), Site::BOTH[id as usize], id.into(), now);
         let mut cluster = Cluster {
             now,
+            query_time: Duration::ZERO,
             layout: layout(),
             hosts: NODES.map(host).into(),
             witness: Witness::new(WitnessId(0), 0, Vec::new(), now),
@@ -137,6 +143,7 @@ impl Cluster {
     pub(crate) fn restart(&mut self, node: NodeId) {
         self.stop(node);
         let host = &mut self.hosts[node.0 as usize];
+        host.answers.clear();
         (host.node, host.is_running) = (start(node, &host.journal, self.now), true);
         self.tell(node, NodeInput::Layout(self.layout.clone()));
     }
@@ -302,6 +309,10 @@ impl Cluster {
     }
 
     fn poll_node(&mut self, id: NodeId) {
+        let host = &mut self.hosts[id.0 as usize];
+        while let Some((_, answer)) = host.answers.pop_front_if(|(ready, _)| *ready <= self.now) {
+            host.node.handle(self.now, Event::Local(answer));
+        }
         for effect in poll(&mut self.hosts[id.0 as usize].node, self.now) {
             let output = self.carry_out(Peer::Node(id), effect);
             let host = &mut self.hosts[id.0 as usize];
@@ -312,8 +323,9 @@ impl Cluster {
                 }
                 Some(NodeOutput::Store(StoreOp::Change(change))) => host.store.apply(change),
                 Some(NodeOutput::Store(StoreOp::Query(query_id, query, _))) => {
-                    let answer = host.store.answer(query);
-                    self.tell(id, NodeInput::Answer(query_id, answer));
+                    let start = host.answers.back().map_or(self.now, |(ready, _)| *ready);
+                    let answer = NodeInput::Answer(query_id, host.store.answer(query));
+                    host.answers.push_back((start + self.query_time, answer));
                 }
                 Some(NodeOutput::GiveUp(save, diverged)) => {
                     diverged.pieces.iter().for_each(|it| store::write(&mut host.diverged, it));

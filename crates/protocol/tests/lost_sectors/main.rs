@@ -5,6 +5,7 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod moves;
+mod pacing;
 mod refill;
 mod resync;
 mod store;

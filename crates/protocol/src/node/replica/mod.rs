@@ -19,7 +19,7 @@ use super::durable_state::DurableReplica;
 use super::other_shards::OtherShards;
 use super::peers::{PeerReplica, PeerReplicas};
 use super::proposer_client::ProposerClient;
-use super::resync::{Joiner, SourceQuery, Sources};
+use super::resync::{Allowances, Joiner, SourceQuery, Sources};
 use super::shared::{Caller, Cx, Shared};
 use super::view::{Damage, OpenView, ViewQuery};
 use crate::connections::Change;
@@ -80,6 +80,7 @@ pub(super) struct Replica {
     /// The route that is announced to the gateways of each site.
     routes: [Route; 2],
     sources: Sources,
+    allowances: Allowances,
     joiner: Joiner,
     /// The damage that earlier views had no time to repair.
     unrepaired: Vec<Damage>,
@@ -113,6 +114,7 @@ impl Replica {
             shutting_down,
             routes: [Route::Soon; 2],
             sources: Sources::default(),
+            allowances: Allowances::default(),
             joiner: Joiner::default(),
             unrepaired: Vec::new(),
             repairing: false,
@@ -142,6 +144,9 @@ impl Replica {
             if !self.needs_reconcile {
                 break;
             }
+        }
+        if let Some((view, allowance)) = self.view.as_ref().zip(self.sources.take_allowance(cx)) {
+            view.tell_others(cx, &allowance);
         }
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.durable);
@@ -244,13 +249,15 @@ impl Replica {
             return cx.wake_at(cx.now + TICK);
         }
         let policy = self.write_policy(cx);
-        if policy == WritePolicy::Wait {
+        if policy == WritePolicy::Wait || self.allowances.block_writes(cx) {
             return;
         }
         if let Some(view) =
             self.view.as_mut().filter(|view| !self.sources.blocks_writes(cx, view.uncommitted()))
         {
+            let before = view.uncommitted();
             view.admit_writes(cx, class, policy == WritePolicy::RefuseData);
+            self.allowances.spend(view.uncommitted() - before);
         }
     }
 
@@ -405,6 +412,7 @@ impl Replica {
                     return;
                 };
                 match message {
+                    ViewMessage::Allowance(bytes) => self.allowances.hear(cx.now, from, bytes),
                     ViewMessage::Fetched(pieces) => {
                         self.repaired_bytes += open.repair(cx, from, pieces)
                     }

@@ -3,7 +3,8 @@
 //!
 //! Writes outpace a resync if a pass fails to halve the remaining bytes, or if those keep growing
 //! during copying. From then on there is a **ceiling**, and writes wait whenever more than the
-//! ceiling remains. Each staged chunk lowers the ceiling, so the resync must converge.
+//! ceiling remains. Each staged chunk lowers the ceiling, so the resync must converge. The other
+//! members slow their hosts by [allowances](super::allowance).
 
 use std::time::Duration;
 
@@ -11,7 +12,11 @@ use crate::types::time::Instant;
 
 /// A resync that has staged no data for this long is stalled, queued or sending zeros. Writes do
 /// not wait for it, and what they dirty meanwhile raises the ceiling.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// If more than the ceiling has remained for this long, something other than the writes that wait
+/// has added to it, and the ceiling is raised.
+const HOLD_MAX: Duration = Duration::from_secs(1);
 
 /// Growth of the remaining bytes counts as a mere burst unless it lasts this long and adds a
 /// quarter to them.
@@ -29,6 +34,8 @@ pub(super) struct AutoConverge {
     best: Option<(u64, Instant)>,
     /// Set once writes have outpaced the resync. They wait while more than this many bytes remain.
     ceiling: Option<u64>,
+    /// Since when every staged chunk has left more than the ceiling.
+    exceeded_since: Option<Instant>,
     last_staged: Instant,
     /// Whether other shards wait for this one, and must keep copying their own new writes
     /// meanwhile.
@@ -64,6 +71,11 @@ impl AutoConverge {
             true => ceiling.saturating_sub(gained).max(self.freeze_bytes / 2),
             false => ceiling.max(remaining),
         });
+        let is_exceeded = self.ceiling.is_some_and(|ceiling| remaining > ceiling);
+        self.exceeded_since = is_exceeded.then(|| self.exceeded_since.unwrap_or(now));
+        if self.exceeded_since.take_if(|since| now.since(*since) >= HOLD_MAX).is_some() {
+            self.ceiling = Some(remaining);
+        }
 
         // Blocks that a comparison finds were not dirtied by writes.
         let steady = progressing && !self.comparing;
@@ -95,6 +107,12 @@ impl AutoConverge {
         self.ceiling
             .filter(|ceiling| remaining > *ceiling)
             .map(|_| self.last_staged + PROGRESS_TIMEOUT)
+    }
+
+    /// If there is a ceiling, returns when the last chunk was staged, and how many bytes another
+    /// member may admit. That is at least one whenever this member's own writes may go on.
+    pub(super) fn allowance(&self, remaining: u64) -> Option<(Instant, u64)> {
+        Some((self.last_staged, (self.ceiling? + 1).saturating_sub(remaining)))
     }
 
     pub(super) fn update(&mut self, remaining: u64, freeze_bytes: u64, comparing: bool) {
@@ -187,6 +205,18 @@ mod tests {
         assert_eq!(race.auto_converge.holds_writes_until(race.remaining), None);
         race.run(2100, 2);
         assert!(race.remaining <= MIB, "{} remain", race.remaining);
+    }
+
+    #[test]
+    fn writes_wait_for_about_a_second_at_most_whatever_else_adds_to_the_remainder() {
+        let mut race = Race::begin(100 * MIB);
+        race.run(50, 2);
+        race.remaining += 400 * MIB;
+        let waits = |race: &Race| race.auto_converge.holds_writes_until(race.remaining).is_some();
+        race.run(1, 0);
+        assert!(waits(&race));
+        race.run(10, 0);
+        assert!(!waits(&race));
     }
 
     #[test]

@@ -51,6 +51,12 @@ impl BadSectors {
         self.volumes.values().any(|it| !it.unconfirmed.is_empty())
     }
 
+    /// Whether any sector of `extent` has been sent as lost.
+    pub(super) fn was_sent(&self, volume: VolumeId, extent: Extent) -> bool {
+        let sent = self.volumes.get(&volume).map(|it| &it.sent);
+        sent.is_some_and(|sent| sectors(extent).any(|sector| sent.contains(sector)))
+    }
+
     /// As many unconfirmed sectors as one fetch can ask for.
     pub(super) fn next_unconfirmed(&self) -> Option<(VolumeId, Vec<Extent>)> {
         let (volume, it) = self.volumes.iter().find(|(_, it)| !it.unconfirmed.is_empty())?;

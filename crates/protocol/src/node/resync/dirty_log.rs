@@ -182,11 +182,14 @@ impl DirtyLog {
         needed
     }
 
-    /// Marks repaired sectors dirty, because the joiner may have been sent them as lost.
+    /// Marks repaired sectors dirty if the joiner may have been sent them as lost.
     pub(in crate::node) fn note_repaired(&mut self, volume: VolumeId, pieces: &[Piece]) {
-        for piece in pieces.iter().filter(|_| self.staging.is_some()) {
-            self.dirty.note_written(volume, piece);
-            self.bad_sectors.note_written(volume, piece.extent());
+        for piece in pieces {
+            let extent = piece.extent();
+            if self.bad_sectors.was_sent(volume, extent) || self.is_in_flight(volume, extent) {
+                self.dirty.note_written(volume, piece);
+                self.bad_sectors.note_written(volume, extent);
+            }
         }
     }
 

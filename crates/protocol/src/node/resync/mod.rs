@@ -34,6 +34,7 @@
 //! - Acknowledged writes that only the joiner has are saved before they are replaced
 //!   ([`diverged_export`]).
 
+mod allowance;
 mod auto_converge;
 mod bad_sectors;
 mod blocks;
@@ -56,6 +57,7 @@ mod staging;
 mod tests;
 mod throttle;
 
+pub(super) use self::allowance::Allowances;
 pub(super) use self::dirty_log::DirtyLog;
 pub use self::dirty_log::DirtyLogStep;
 pub use self::dirty_map::DirtyMap;

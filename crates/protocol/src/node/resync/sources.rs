@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::auto_converge::PROGRESS_TIMEOUT;
 use super::lockstep;
 use super::source::{Source, SourceQuery};
 use crate::membership::{Announcement, Backlog};
@@ -15,7 +16,7 @@ use crate::types::ids::{NodeId, VolumeId};
 use crate::types::status::{ResyncState, ResyncStatus};
 use crate::types::store::Answer;
 use crate::types::time::Instant;
-use crate::wire::message::{Attempt, GroupMessage, MemberState, ResyncMessage};
+use crate::wire::message::{Attempt, GroupMessage, MemberState, ResyncMessage, ViewMessage};
 
 /// The longest that a shard stays frozen for an admission. The time doubles after a timeout, at
 /// most twice, so that a slow disk eventually succeeds.
@@ -33,6 +34,8 @@ pub(in crate::node) struct Sources {
     /// The offers and the backlog as last reported to the witness.
     offers: Vec<(NodeId, Option<Seal>)>,
     backlog: Option<Backlog>,
+    /// The time of the chunk for which the other members were last given an allowance.
+    allowed_for: Option<Instant>,
 }
 
 impl Sources {
@@ -204,6 +207,19 @@ impl Sources {
                 .holds_writes_until(source.dirty_log(cx).data_bytes() + uncommitted);
             until.is_some_and(|until| !cx.has_passed(until))
         })
+    }
+
+    /// What to tell the other members of the writes that they may admit, if there is news.
+    pub(in crate::node) fn take_allowance(&mut self, cx: &Cx) -> Option<ViewMessage> {
+        let allowances = self
+            .running
+            .values()
+            .filter_map(|source| source.auto_converge.allowance(source.dirty_log(cx).data_bytes()));
+        let staged = allowances.clone().map(|(staged, _)| staged).max();
+        let is_current = |(at, _): &(Instant, u64)| cx.now.since(*at) < PROGRESS_TIMEOUT;
+        let bytes = allowances.filter(is_current).map(|(_, bytes)| bytes).min();
+        (std::mem::replace(&mut self.allowed_for, staged) != staged)
+            .then_some(ViewMessage::Allowance(bytes))
     }
 
     fn attempt(&mut self, joiner: NodeId, attempt: Attempt) -> Option<&mut Source> {

@@ -148,3 +148,20 @@ fn lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming()
         assert!(!layer.can_resume(NodeId(2), id, Some(at(1))));
     });
 }
+
+#[test]
+fn a_repair_dirties_only_what_the_joiner_was_sent_as_lost() {
+    as_survivor(|cx, _| {
+        let repair =
+            || Step::Repair(VOLUME, vec![Piece { offset: 0, content: Content::Zero(BLOCK) }]);
+        cx.record(Step::DirtyLog(OTHER, DirtyLogStep::Name(StagingId(1))));
+        cx.record(repair());
+        assert_eq!(cx.durable.dirty_logs[&OTHER].remaining_bytes(), 0);
+        cx.record(Step::DirtyLog(
+            OTHER,
+            DirtyLogStep::SentLost(VOLUME, vec![Extent::of_blocks(0..1)]),
+        ));
+        cx.record(repair());
+        assert_eq!(cx.durable.dirty_logs[&OTHER].remaining_bytes(), BLOCK);
+    });
+}

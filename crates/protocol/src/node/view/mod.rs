@@ -150,6 +150,10 @@ impl OpenView {
         cx.send(to, GroupMessage::InView(self.id, message));
     }
 
+    pub(super) fn tell_others(&self, cx: &mut Cx, message: &ViewMessage) {
+        self.others.iter().for_each(|node| self.send(cx, *node, message.clone()));
+    }
+
     /// Appends a gateway's entry, or forwards it to the sequencer. `expires` is on this node's
     /// clock.
     fn submit(&mut self, cx: &mut Cx, admitted: Admitted, entry: Entry, expires: Instant) {

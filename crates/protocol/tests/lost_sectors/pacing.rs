@@ -1,0 +1,42 @@
+//! A resync ends, and starves no host.
+
+use std::time::Duration;
+
+use twinsite_protocol::types::ids::Site;
+
+use crate::cluster::{A, B, Cluster, SPARE_B};
+
+#[test]
+fn a_move_that_one_site_outpaces_ends_and_starves_neither_site() {
+    for heavy in Site::BOTH {
+        let mut cluster = Cluster::in_sync();
+        cluster.query_time = Duration::from_millis(20);
+        cluster.write(heavy, 0..32_768, 1);
+        cluster.place(&[A, SPARE_B], &[B]);
+
+        // Sixteen hosts at one site rewrite 16 MiB over and over, and one at the other a single block.
+        let (start, mut written) = (cluster.now, 0);
+        let mut hosts = Vec::from_iter((0..17).map(|_| None));
+        while cluster.serving_members() != Some([A, SPARE_B].into()) {
+            assert!(cluster.now.since(start) < Duration::from_secs(60), "the move does not end");
+            for (number, host) in hosts.iter_mut().enumerate() {
+                if let Some((tag, since)) = *host
+                    && cluster.outcome(tag) != Some(true)
+                {
+                    assert!(
+                        cluster.now.since(since) < Duration::from_secs(1),
+                        "host {number} waits"
+                    );
+                    continue;
+                }
+                written = (written + 37 * 64) % 32_768;
+                let tag = match number {
+                    0 => cluster.submit(heavy.other(), 0..8, 2),
+                    _ => cluster.submit(heavy, written..written + 64, 2),
+                };
+                *host = Some((tag, cluster.now));
+            }
+            cluster.step();
+        }
+    }
+}
