@@ -5,8 +5,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 use twinsite_net::wire::{ConnectionId, FrameError, Hello, HelloError, Inbox, Outbox, Payload};
-use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, WitnessId};
-use twinsite_protocol::wire::message::{Lane, Message};
+use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::wire::message::{GroupMessage, Lane, Message, ViewMessage};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Blob(Bytes);
@@ -207,4 +208,27 @@ fn the_format_is_pinned() {
     assert_eq!(&bytes[..30], b"twinsite\x0c\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0\x01");
     bytes[8] = 1;
     assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(1)));
+}
+
+fn frame_of(body: Vec<u8>) -> Vec<u8> {
+    [header(body.len() as u32, frame_checksum(&body)), body].concat()
+}
+
+#[test]
+fn a_frame_cannot_bring_more_messages_than_a_sender_would_put_in_it() {
+    let probe = postcard::to_stdvec(&Message::Group(GroupId(1), GroupMessage::Probe)).unwrap();
+    let (messages, outcome) =
+        decode::<Message>(Lane::Data, &frame_of(probe.repeat(1 << 20)), 1 << 20);
+    assert!(outcome.is_err() && messages.len() <= 32 << 10, "{} messages", messages.len());
+}
+
+#[test]
+fn a_message_cannot_take_much_more_memory_than_the_longest_frame() {
+    let frame = |pieces| {
+        let pieces = vec![Piece { offset: 0, content: Content::Zero(0) }; pieces];
+        let message = GroupMessage::InView(Default::default(), ViewMessage::Fetched(pieces));
+        frame_of(postcard::to_stdvec(&Message::Group(GroupId(1), message)).unwrap())
+    };
+    assert_eq!(decode::<Message>(Lane::Data, &frame(1 << 18), 1 << 20).1, Ok(()));
+    assert!(decode::<Message>(Lane::Data, &frame(1 << 21), 1 << 20).1.is_err());
 }

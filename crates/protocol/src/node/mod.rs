@@ -40,6 +40,7 @@ use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::Instant;
 use crate::util::tables::{Map, Set};
 use crate::wire::message::{GroupMessage, Reply, ResyncMessage, Route};
+use crate::wire::validate::Invalid;
 use crate::{Effect, Event, Machine};
 
 /// The most groups whose timers are handled in one tick. When the link is cut, every group's timer
@@ -183,6 +184,12 @@ impl Node {
         }
         let known = self.replicas.contains_key(&group);
         match (peer, message) {
+            (Peer::Gateway(gateway), GroupMessage::Watch { .. })
+                if self.shared.clients.watches_too_many(gateway) =>
+            {
+                self.shared.connections.reject(peer, group, Invalid("it watches too many groups"));
+                self.handle_changes(now);
+            }
             (Peer::Gateway(gateway), GroupMessage::Watch { site }) => {
                 self.shared.clients.watch(group, gateway, site);
                 match known {

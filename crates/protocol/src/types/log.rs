@@ -13,7 +13,11 @@ use crate::types::fence::{
 };
 use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
 use crate::types::scrub::ScrubState;
+use crate::wire::message::Message;
 use crate::wire::validate::{self, VOLUMES_MAX, Validate, Validity, at_most};
+
+/// Far more entries than the members' windows let a tail have.
+const TAIL_ENTRIES_MAX: usize = 1 << 17;
 
 newtype! {
     /// An entry's number. The first is 1.
@@ -208,6 +212,12 @@ impl Tail {
 
     fn last(&self) -> Index {
         Index(self.base.index.0 + self.entries.len() as u64)
+    }
+
+    /// Whether it is longer than the members' windows let it become, so that it could not be sent.
+    pub(crate) fn is_overlong(&self) -> bool {
+        postcard::experimental::serialized_size(self).is_ok_and(|len| len > Message::LEN_MAX)
+            || self.entries.len() > TAIL_ENTRIES_MAX
     }
 
     /// Whether the log passes through `position`. Committed entries are the same everywhere.

@@ -13,7 +13,9 @@
 //! what values it may have, and bind it to `_` only if every value is harmless.
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use super::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
 use super::message::{
     Basis, ChunkId, GroupMessage, MemberState, Message, Opening, PART_MAX, PeerStatus, Progress,
     Reached, Reply, Request, ResumePoint, ResyncMessage, ViewMessage, ViewNonce,
@@ -91,10 +93,17 @@ pub(crate) fn volume_size(size: u64) -> Validity {
     require(VolumeSpec::is_valid_size(size), "no volume can have this size")
 }
 
-/// Requires that a value fits in a message and in a journal record.
-pub(crate) fn encodable(value: &impl Serialize) -> Validity {
-    let len = postcard::experimental::serialized_size(value);
-    require(len.is_ok_and(|len| len <= ENCODED_LEN_MAX), "a log is too long")
+/// Requires that a value fits in a message and in a journal record, and that a peer can decode it.
+pub(crate) fn encodable<T: Serialize + DeserializeOwned>(value: &T) -> Validity {
+    let len = postcard::experimental::serialized_size(value).unwrap_or(usize::MAX);
+    let is_decodable = || {
+        let bytes = postcard::to_stdvec(value).unwrap_or_default();
+        budget::take::<T>(&bytes, MESSAGE_MEMORY_MAX - (1 << 20)).is_ok()
+    };
+    require(
+        len <= UNMETERED_LEN_MAX || len <= ENCODED_LEN_MAX && is_decodable(),
+        "a log is too long",
+    )
 }
 
 /// Requires ascending extents that do not overlap, and that cover at most `bytes_max` in all.
@@ -232,7 +241,7 @@ impl Validate for ResyncMessage {
                 pieces(chunk, SPAN_MAX)
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
-            ResyncMessage::Seal(_, snapshot) => snapshot.validate().and(encodable(snapshot)),
+            ResyncMessage::Seal(_, snapshot) => snapshot.validate().and(encodable(&**snapshot)),
             ResyncMessage::Begun { reached: id, room: _, gives_up: _ }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),

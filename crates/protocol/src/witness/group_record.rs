@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Proposer;
 use crate::types::config::{Config, LogPoint};
-use crate::types::ids::{NodeId, ShardIndex};
+use crate::types::ids::{GroupKey, NodeId, ShardIndex};
 use crate::types::log::Index;
 use crate::types::status::Exposure;
 use crate::util::tables::SmallMap;
@@ -14,6 +14,7 @@ use crate::wire::message::Progress;
 /// A witness's durable record of one group: the active configuration and each shard's progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupRecord {
+    pub(super) key: GroupKey,
     active_config: Config,
     /// Whether this witness has decided for the group, or has only been told about it.
     has_decided: bool,
@@ -37,7 +38,11 @@ impl ShardProgress {
 impl GroupRecord {
     /// The record that must be durable before any announcement from `proposer` goes out, or `None`
     /// if `old` will do.
-    pub(super) fn updated(old: Option<&GroupRecord>, proposer: &Proposer) -> Option<GroupRecord> {
+    pub(super) fn updated(
+        old: Option<&GroupRecord>,
+        key: GroupKey,
+        proposer: &Proposer,
+    ) -> Option<GroupRecord> {
         let (active_config, has_decided) =
             (proposer.active_config()?, proposer.to_remember().is_some());
         if old.is_some_and(|old| {
@@ -46,6 +51,7 @@ impl GroupRecord {
             return None;
         }
         let mut group_record = GroupRecord {
+            key,
             active_config: active_config.clone(),
             has_decided,
             shards: SmallMap::default(),

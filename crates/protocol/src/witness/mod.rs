@@ -11,6 +11,7 @@
 //! it were down. A survivor keeps its lease, which needs no disk.
 
 mod group_record;
+mod quota;
 mod saves;
 mod state;
 
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::group_record::GroupRecord;
+use self::quota::Quotas;
 use self::saves::Saves;
 use self::state::GroupState;
 use crate::connections::{Change, Connections, Heard, Rejection};
@@ -25,8 +27,8 @@ use crate::machine::GROUPS_PER_POLL;
 use crate::membership::{Fitness, Proposer, StepContext, Timeout};
 pub use crate::membership::{Promotion, PromotionRefused};
 use crate::mutants::{self, Mutant};
-use crate::types::config::Timeline;
-use crate::types::ids::{GroupId, NodeId, Peer, WitnessId, newtype};
+use crate::types::config::{Config, Timeline};
+use crate::types::ids::{GroupId, GroupKey, NodeId, Peer, WitnessId, newtype};
 use crate::types::status::{Arbitration, Changes, GroupStatus, Rule, Slowness};
 use crate::types::time::{DISK_TIMEOUT, Instant, WallTime};
 use crate::util::ready_queue::ReadyQueue;
@@ -85,6 +87,7 @@ pub struct Witness {
     wall: WallTime,
     connections: Connections,
     groups: Map<GroupId, Box<GroupState>>,
+    quotas: Quotas,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
     pending: ReadyQueue<GroupId>,
@@ -122,6 +125,7 @@ impl Witness {
             connections: Connections::new(now),
             changed: group_records.iter().map(|(group, _)| *group).collect(),
             groups: group_records.into_iter().map(reopen).collect(),
+            quotas: Quotas::default(),
             pending: ReadyQueue::default(),
             timers: Timers::default(),
             progressed: Set::default(),
@@ -187,8 +191,9 @@ impl Witness {
         message: GroupMessage,
     ) {
         match message {
-            GroupMessage::Report(_, report) => {
-                let state = self.groups.entry(group).or_default();
+            GroupMessage::Report(key, report) => {
+                let configs = report.active_config.iter().chain(&report.accepted);
+                let Some(state) = self.admit(node, group, key, configs) else { return };
                 // Send the announcement again. The node may not have known the group when it was
                 // last sent, or have dropped its copy since. A new copy can take its promise from a
                 // peer before it first reports.
@@ -198,8 +203,9 @@ impl Witness {
                 state.proposer.hear(node, *report);
                 self.pending.push(group);
             }
-            GroupMessage::Active { config, promised, .. } => {
-                let proposer = &mut self.groups.entry(group).or_default().proposer;
+            GroupMessage::Active { key, config, promised } => {
+                let Some(state) = self.admit(node, group, key, [&config]) else { return };
+                let proposer = &mut state.proposer;
                 proposer.learn_config(&config);
                 proposer.learn_promise(node, promised);
                 self.save_group_record(now, group, None);
@@ -215,6 +221,25 @@ impl Witness {
             }
             _ => {}
         }
+    }
+
+    /// Returns the group's state, unless what `node` says of it is to be ignored.
+    fn admit<'a>(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        key: GroupKey,
+        configs: impl IntoIterator<Item = &'a Config>,
+    ) -> Option<&mut GroupState> {
+        if !self.groups.contains_key(&group) {
+            let charges = self.quotas.introduce(node)?;
+            self.groups.insert(group, Box::new(GroupState::new(key, charges)));
+        }
+        let state = self.groups.get_mut(&group)?;
+        // An id has only 64 bits, so another key with the same hash can be found by search.
+        let is_admitted = state.key == key
+            && configs.into_iter().all(|it| self.quotas.allow(&mut state.charges, node, it));
+        is_admitted.then_some(state)
     }
 
     fn handle_tick(&mut self, now: Instant) {
@@ -275,7 +300,8 @@ impl Witness {
                 self.pending.push(group);
             }
             WitnessInput::DeleteGroup(group) => {
-                if self.groups.swap_remove(&group).is_some() {
+                if let Some(state) = self.groups.swap_remove(&group) {
+                    self.quotas.refund(&state.charges);
                     self.disk.save(now, group, None);
                     self.changed.insert(group);
                 }
@@ -348,7 +374,8 @@ impl Witness {
         rule: Option<Rule>,
     ) -> Option<()> {
         let state = self.groups.get_mut(&group)?;
-        let group_record = GroupRecord::updated(state.group_record.as_ref(), &state.proposer)?;
+        let group_record =
+            GroupRecord::updated(state.group_record.as_ref(), state.key, &state.proposer)?;
         let config = group_record.active_config().clone();
         let news = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
         state.save = self.disk.save_announcement(now, group, group_record.clone(), news);

@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
+use super::quota::Charges;
 use super::{GroupRecord, SaveId};
 use crate::connections::Connections;
 use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
 use crate::types::config::Term;
-use crate::types::ids::{GroupId, NodeId, Peer};
+use crate::types::ids::{GroupId, GroupKey, NodeId, Peer};
 use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
 use crate::wire::message::{GroupMessage, Progress};
@@ -21,6 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct GroupState {
+    /// The first key that was shown for the group.
+    pub(super) key: GroupKey,
+    pub(super) charges: Charges,
     pub(super) proposer: Proposer,
     pub(super) group_record: Option<GroupRecord>,
     /// The last save of something that an announcement would reveal.
@@ -35,8 +39,14 @@ pub(super) struct GroupState {
 }
 
 impl GroupState {
+    pub(super) fn new(key: GroupKey, charges: Charges) -> GroupState {
+        GroupState { key, charges, ..GroupState::default() }
+    }
+
     pub(super) fn reopen(group_record: GroupRecord) -> GroupState {
         GroupState {
+            key: group_record.key,
+            charges: Charges::of_saved(group_record.active_config()),
             proposer: group_record.reopen(),
             group_record: Some(group_record),
             ..GroupState::default()

@@ -31,7 +31,8 @@ impl Rig {
             scrub_period: Duration::MAX,
             resync: Default::default(),
         };
-        let record = GroupRecord::updated(None, &Proposer::restored(Config::first(&layout)));
+        let record =
+            GroupRecord::updated(None, layout.key, &Proposer::restored(Config::first(&layout)));
         let records = vec![(layout.group, record.unwrap())];
         let now = Instant(0);
         Rig { witness: Witness::new(WitnessId(0), 0, records, now), now, saving: None }

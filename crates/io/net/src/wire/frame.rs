@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
 use postcard::ser_flavors::Flavor;
+use twinsite_protocol::wire::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
 use twinsite_protocol::wire::message::{Lane, Message};
 use twox_hash::XxHash3_64;
 
@@ -35,6 +36,8 @@ pub enum FrameError {
     Header,
     #[error("a frame of {0} bytes is too long")]
     TooLong(usize),
+    #[error("a message begins in a frame that is full")]
+    Overfull,
     #[error("a frame failed its checksum")]
     Checksum,
     #[error("a frame cannot be decompressed")]
@@ -187,8 +190,15 @@ impl Inbox {
         let mut plain = if compressed { decompress(body, &mut self.decompressed)? } else { body };
         let (frame_len, plain_len) = (HEADER_LEN + body.len(), plain.len());
         while !plain.is_empty() {
+            // A sender closes a frame once it is full, which bounds the messages of one turn.
+            if plain_len - plain.len() >= FRAME_FULL {
+                return Err(FrameError::Overfull);
+            }
             let message: P;
-            (message, plain) = postcard::take_from_bytes(plain)?;
+            (message, plain) = match plain.len() {
+                ..=UNMETERED_LEN_MAX => postcard::take_from_bytes(plain)?,
+                _ => budget::take(plain, MESSAGE_MEMORY_MAX)?,
+            };
             if message.lane() != self.lane {
                 return Err(FrameError::WrongLane);
             }

@@ -42,6 +42,20 @@ fn runs(ascending: impl Iterator<Item = u64>) -> Vec<Extent> {
     runs
 }
 
+/// It takes time by the runs and not by the sectors, of which a small set can have billions.
+fn runs_of(sectors: &RoaringTreemap) -> Vec<Extent> {
+    let mut runs = Vec::new();
+    for (high, bitmap) in sectors.bitmaps() {
+        let offset = |low: &u32| (u64::from(high) << u32::BITS | u64::from(*low)) * SECTOR;
+        let mut sectors = bitmap.iter();
+        while let Some(run) = sectors.next_range() {
+            let (first, last) = (offset(run.start()), offset(run.end()));
+            runs.push(Extent { offset: first, len: last + SECTOR - first });
+        }
+    }
+    runs
+}
+
 impl BadSectors {
     pub(super) fn is_empty(&self) -> bool {
         self.volumes.is_empty()
@@ -99,7 +113,7 @@ impl BadSectors {
     }
 
     pub(super) fn into_extents(self) -> impl Iterator<Item = (VolumeId, Vec<Extent>)> {
-        self.volumes.into_iter().map(|(volume, it)| (volume, runs(it.sent.iter())))
+        self.volumes.into_iter().map(|(volume, it)| (volume, runs_of(&it.sent)))
     }
 }
 

@@ -17,6 +17,9 @@ use crate::wire::message::{
     Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
 };
 
+/// The most surveys that may wait for the store. A source asks for one at a time in each attempt.
+const SURVEYS_MAX: usize = 256;
+
 /// The joiner's state for the current attempt.
 struct CurrentAttempt {
     source: NodeId,
@@ -42,6 +45,8 @@ pub(in crate::node) struct Joiner {
     postponed: Option<(NodeId, Attempt, ResyncMessage)>,
     /// The timeline of the last image of lost volumes that this process has exported.
     exported_timeline: Option<Timeline>,
+    /// The surveys that the store has yet to answer.
+    surveys: usize,
 }
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
@@ -158,7 +163,9 @@ impl Joiner {
                 }
                 return;
             }
+            ResyncMessage::Survey { .. } if self.surveys == SURVEYS_MAX => return,
             ResyncMessage::Survey { volume, from } => {
+                self.surveys += 1;
                 return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
             }
             ResyncMessage::Chunk { id, volume, pieces, needs } => {
@@ -183,6 +190,7 @@ impl Joiner {
     pub(in crate::node) fn handle_answer(&mut self, cx: &mut Cx, attempt: Attempt, answer: Answer) {
         match answer {
             Answer::Digest(ours) => {
+                self.surveys = self.surveys.saturating_sub(1);
                 if let Some(current) = self.current.as_ref().filter(|it| it.attempt == attempt) {
                     send(cx, current.source, attempt, ResyncMessage::Surveyed(ours));
                 }

@@ -7,6 +7,9 @@ use crate::types::log::RequestId;
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::Route;
 
+/// The most groups that one gateway may watch at one node.
+const WATCHED_MAX: usize = 1 << 18;
+
 /// Identifies a gateway's request, so that a reply can be sent to it.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::node) struct Caller {
@@ -23,6 +26,8 @@ pub(in crate::node) struct Caller {
 pub(in crate::node) struct Clients {
     connected: BTreeMap<GatewayId, (u64, Site)>,
     connections: u64,
+    /// How many groups each gateway watches.
+    watched: BTreeMap<GatewayId, usize>,
     /// For each group, the gateways that watch it and the route that each was last told.
     watchers: Map<GroupId, SmallVec<(GatewayId, Option<Route>)>>,
 }
@@ -32,12 +37,20 @@ impl Clients {
         self.connections += 1;
         self.connected.entry(gateway).or_insert((self.connections, site));
         let watchers = self.watchers.entry(group).or_default();
+        let before = watchers.len();
         watchers.retain(|(watcher, _)| *watcher != gateway);
         watchers.push((gateway, None));
+        *self.watched.entry(gateway).or_default() += watchers.len() - before;
+    }
+
+    /// Whether a gateway watches more groups than a deployment has, so that it has made some up.
+    pub(in crate::node) fn watches_too_many(&self, gateway: GatewayId) -> bool {
+        self.watched.get(&gateway).is_some_and(|groups| *groups > WATCHED_MAX)
     }
 
     pub(in crate::node) fn forget(&mut self, gateway: GatewayId) {
         self.connected.remove(&gateway);
+        self.watched.remove(&gateway);
         self.watchers.retain(|_, watchers| {
             watchers.retain(|(watcher, _)| *watcher != gateway);
             !watchers.is_empty()

@@ -41,6 +41,12 @@ use crate::types::store::{Answer, Digests};
 use crate::types::time::Instant;
 use crate::wire::message::{GroupMessage, Reached, ViewMessage};
 
+/// The tail is measured whenever it has grown by this many entries.
+const TAIL_CHECK_PERIOD: usize = 256;
+
+/// Far more entries than the windows let wait for an index.
+const FORWARDED_MAX: usize = 1 << 15;
+
 /// Why a view sent a query to the store.
 pub(super) enum ViewQuery {
     Fetch(NodeId, VolumeId),
@@ -209,6 +215,13 @@ impl OpenView {
     ) -> Result<(), OutOfStep> {
         let next = cx.durable.log.end().index.next();
         let sequencing = self.sequencer == cx.shared.id;
+        // A member that adds entries and lets none commit would otherwise fill the node's memory.
+        let tail = cx.durable.log.tail();
+        if (tail.entries.len() + 1).is_multiple_of(TAIL_CHECK_PERIOD) && tail.is_overlong()
+            || self.forwarded.len() > FORWARDED_MAX
+        {
+            return Err(OutOfStep);
+        }
         match message {
             ViewMessage::Forward {
                 entry: entry @ (Entry::Write(_) | Entry::Session(_)),
@@ -237,7 +250,9 @@ impl OpenView {
             ViewMessage::Append(index, entry) if index == next && !sequencing => {
                 self.append(cx, entry, None);
             }
-            ViewMessage::Fetch { volume, extents } => self.service.fetch(cx, from, volume, extents),
+            ViewMessage::Fetch { volume, extents } => {
+                self.service.fetch(cx, from, volume, extents)?
+            }
             ViewMessage::Deleted(volume) if sequencing => {
                 self.append(cx, Entry::Delete { volume }, None);
             }
@@ -374,6 +389,7 @@ impl OpenView {
     pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: ViewQuery, answer: Answer) {
         match (query, answer) {
             (ViewQuery::Fetch(node, volume), Answer::Read(pieces)) => {
+                self.service.fetches -= 1;
                 self.note_damage(cx, volume, &pieces);
                 self.send(cx, node, ViewMessage::Fetched(pieces));
             }

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 
 use super::fair_queue::FairQueue;
-use super::{OpenView, ViewQuery, has_expired};
+use super::{OpenView, OutOfStep, ViewQuery, has_expired};
 use crate::gateway::{Failure, Outcome};
 use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
@@ -31,6 +31,9 @@ const SHARD_WINDOW: [u64; 2] = [4 << 20, 6 << 20];
 
 /// The most requests that may wait at a replica. The gateways' windows keep the number far lower.
 const QUEUE_MAX: usize = 1 << 16;
+
+/// The most fetches that may wait at a replica. Each other member sends one at a time.
+const FETCHES_MAX: usize = 64;
 
 /// A write that has been admitted, and counts against the windows until it is answered.
 pub(super) struct Admitted {
@@ -81,6 +84,8 @@ pub(super) struct Service {
     numbered: VecDeque<(Index, Admitted)>,
     /// Reads with their barriers. A barrier never moves, so later writes cannot starve a read.
     parked: Vec<(Index, Read)>,
+    /// The other members' fetches that have not been answered.
+    pub(super) fetches: usize,
 }
 
 impl Service {
@@ -103,9 +108,20 @@ impl Service {
         admitted.cancel(cx);
     }
 
-    pub(super) fn fetch(&mut self, cx: &Cx, from: NodeId, volume: VolumeId, extents: Vec<Extent>) {
+    pub(super) fn fetch(
+        &mut self,
+        cx: &Cx,
+        from: NodeId,
+        volume: VolumeId,
+        extents: Vec<Extent>,
+    ) -> Result<(), OutOfStep> {
+        if self.fetches == FETCHES_MAX {
+            return Err(OutOfStep);
+        }
+        self.fetches += 1;
         let barrier = cx.durable.log.barrier(volume, &extents);
         self.parked.push((barrier, Read::Fetch(from, volume, extents)));
+        Ok(())
     }
 
     pub(super) fn close(self, cx: &mut Cx) {

@@ -86,7 +86,7 @@ pub(crate) struct Cluster {
     pub(crate) now: Instant,
     nodes: Vec<RunningNode>,
     witness: Witness,
-    witness_disk: BTreeMap<GroupId, GroupRecord>,
+    pub(crate) witness_disk: BTreeMap<GroupId, GroupRecord>,
     gateways: Vec<Gateway>,
     layouts: BTreeMap<GroupId, Layout>,
     /// What is on its way over each open connection.

@@ -1,11 +1,13 @@
 //! Attacks that once succeeded. Node 0 is the thief.
 
 use twinsite_protocol::gateway::{Command, Outcome};
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, Run};
-use twinsite_protocol::types::ids::{GatewayId, Peer, VolumeId};
-use twinsite_protocol::types::log::RequestId;
+use twinsite_protocol::types::ids::{GatewayId, GroupId, GroupKey, Peer, Site, VolumeId};
+use twinsite_protocol::types::log::{Entry, Index, RequestId};
 use twinsite_protocol::wire::message::{
     Attempt, Basis, ChunkId, GroupMessage, Message, Reply, Request, ResyncMessage, StagingId,
+    ViewMessage,
 };
 
 use crate::cluster::*;
@@ -157,4 +159,92 @@ fn a_gateway_cannot_make_the_writes_of_another_vanish() {
     cluster.call(honest, OTHER, write(0, BLOCK as usize, 7)).unwrap();
     cluster.call(honest, OTHER, write(0, BLOCK as usize, 9)).unwrap();
     assert!(cluster.read(honest, OTHER, FIRST_BLOCK) == [9; BLOCK as usize]);
+}
+
+/// A configuration with this many members, eight to a shard as far as there are shards.
+fn config_of(members: u32) -> Config {
+    let placements = (0..members).map(|node| placement((node / 8).min(127) as u16, node));
+    Config::first(&layout(OWN, placements.collect()))
+}
+
+fn tell_witness(cluster: &mut Cluster, group: GroupId, key: GroupKey, config: Config) {
+    cluster.forge((THIEF, WITNESS), group, GroupMessage::Active { key, config, promised: None });
+}
+
+#[test]
+fn a_witness_does_not_save_a_configuration_of_impossible_size() {
+    let mut cluster = cluster_with_data();
+    tell_witness(&mut cluster, GroupId(9), GroupKey::default(), config_of(5000));
+    cluster.run_for(100);
+    assert!(!cluster.witness_disk.contains_key(&GroupId(9)));
+    assert_eq!(cluster.rejected, [(THIEF, WITNESS)].into());
+}
+
+#[test]
+fn one_node_can_make_a_witness_keep_only_so_many_groups() {
+    for (members, sent, kept_max) in [(1024, 20, 4), (2, 140_000, 1 << 17)] {
+        let (mut cluster, config) = (cluster_with_data(), config_of(members));
+        for group in (100..100 + sent).map(GroupId) {
+            tell_witness(&mut cluster, group, GroupKey::default(), config.clone());
+        }
+        cluster.run_for(50);
+        let kept = cluster.witness_disk.range(GroupId(100)..).count();
+        assert!((1..=kept_max).contains(&kept), "{kept} groups of {members}");
+    }
+}
+
+/// The network has checked that the key has the group's id as its hash.
+#[test]
+fn a_witness_takes_no_second_key_for_a_group_also_after_a_restart() {
+    let (mut cluster, mut config) = (cluster_with_data(), config_of(1));
+    config.id.timeline.promotions = 9;
+    for _ in 0..2 {
+        tell_witness(&mut cluster, OTHER.group, GroupKey([1; 16]), config.clone());
+        cluster.run_for(100);
+        assert_ne!(*cluster.witness_disk[&OTHER.group].active_config(), config);
+        cluster.restart(WITNESS);
+        cluster.step();
+    }
+    assert_other_is_whole_also_after_a_restart(&mut cluster);
+}
+
+#[test]
+fn a_gateway_cannot_watch_any_number_of_groups() {
+    let (mut cluster, path) = (cluster_with_data(), (GATEWAYS[0], NODES[1]));
+    for group in (100..300_000).map(GroupId) {
+        cluster.forge(path, group, GroupMessage::Watch { site: Site::A });
+    }
+    cluster.step();
+    assert_eq!(cluster.rejected, [path].into());
+}
+
+/// The thief is the sequencer, and never says that it has the entries that it sends.
+#[test]
+fn a_member_cannot_make_a_tail_or_a_queue_of_fetches_grow_without_end() {
+    let append = |index| ViewMessage::Append(Index(index), Entry::Delete { volume: VolumeId(5) });
+    let fetch = |_| ViewMessage::Fetch { volume: OWN.volume, extents: vec![FIRST_BLOCK] };
+    for (count, message) in [(140_000, &append as &dyn Fn(u64) -> _), (1000, &fetch)] {
+        let (mut cluster, path) = (cluster_with_data(), (THIEF, NODES[3]));
+        cluster.submit(GATEWAYS[0], OWN, write(0, 512, 1));
+        let (view, Index(last)) = loop {
+            cluster.step();
+            let appended = cluster.in_flight[&path].iter().rev().find_map(|it| match it {
+                Message::Group(_, GroupMessage::InView(view, ViewMessage::Append(index, _))) => {
+                    Some((*view, *index))
+                }
+                _ => None,
+            });
+            if let Some(appended) = appended {
+                break appended;
+            }
+        };
+        for index in last + 1..last + count {
+            cluster.forge(path, OWN.group, GroupMessage::InView(view, message(index)));
+        }
+        cluster.step();
+        let has_left_the_view = cluster.in_flight[&(path.1, path.0)]
+            .iter()
+            .any(|it| matches!(it, Message::Group(_, GroupMessage::PeerStatus { .. })));
+        assert!(has_left_the_view, "after {count} messages");
+    }
 }
