@@ -11,6 +11,7 @@ const DEPLOYING: &str = include_str!("../../../../../docs/deploying.md");
 const ATTACHING: &str = include_str!("../../../../../docs/attaching.md");
 
 const UNITS: [&str; 5] = ["node@1", "node@2", "gateway", "witness", "manager"];
+const ROLES: [&str; 4] = ["node", "gateway", "witness", "manager"];
 
 /// Runs the first command on a page that has these words.
 #[track_caller]
@@ -65,7 +66,12 @@ fn deploy(guest: &mut Guest) {
         "echo 127.0.0.1 w.example a1.example >/etc/hosts; echo 127.0.0.2 b2.example >>/etc/hosts",
     );
     follow(guest, DEPLOYING, "certificates --dir pki a-node-1");
-    guest.run("cd /root; install -o twinsite -m 600 pki/*-*.pem pki/witness.pem pki/manager.pem /etc/twinsite");
+    follow(guest, DEPLOYING, "install -o");
+    for role in ROLES {
+        guest.run(&format!(
+            "install -o twinsite-{role} -m 600 /root/pki/*{role}*.pem /etc/twinsite"
+        ));
+    }
     guest.run(
         "cd /etc/twinsite; cp /usr/share/twinsite/examples/* .;
         sed -i '1a journal_bytes = 16777216' node-1.toml;
@@ -95,7 +101,11 @@ fn expect_confined(guest: &mut Guest, unit: &str) {
     // An exposure of at most 2.0, where a unit with no hardening has 9.6.
     guest.run(&format!("systemd-analyze security --no-pager --threshold=20 {unit}"));
     let process = format!("/proc/$(systemctl show --value -p MainPID {unit})");
-    assert_eq!(guest.run(&format!("stat -c %U {process}")), "twinsite");
+    let user = unit.split(['@', '.']).next().unwrap();
+    assert_eq!(guest.run(&format!("stat -c %U {process}")), user);
+    let folder = unit.replace("twinsite-", "/var/lib/twinsite/").replace('@', "-");
+    let folder = folder.trim_end_matches(".service");
+    assert_eq!(guest.run(&format!("stat -c %U:%a {folder}")), format!("{user}:700"));
     let status = guest.run(&format!("cat {process}/status"));
     for line in ["CapBnd:\t0000000000000000", "NoNewPrivs:\t1", "Seccomp:\t2"] {
         assert!(status.contains(line), "{unit}: {status}");
