@@ -26,6 +26,9 @@ pub struct Limits {
     /// The most open connections. This includes those in their handshake, which have a much lower
     /// limit of their own and so cannot use this one up.
     pub connections: usize,
+    /// The most connections of one host, or of all clients without a certificate together. A further
+    /// one is closed, so that no host can use up `connections`.
+    pub host_connections: usize,
     /// The most requests in flight on one connection. A request counts until its reply has been
     /// written to the socket.
     pub requests: usize,
@@ -44,7 +47,8 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Limits {
         Limits {
-            connections: 16_384,
+            connections: 32_768,
+            host_connections: 16_384,
             requests: 1024,
             bytes: u64::from(PAYLOAD_MAX),
             slow_client_bytes: 512 << 20,
@@ -67,9 +71,17 @@ where
 {
     let (slow_buffer, read_ahead_budget) =
         (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
-    let (sockets, pace) = Default::default();
-    let server =
-        Rc::new(Server { backend, tls, limits, slow_buffer, read_ahead_budget, sockets, pace });
+    let (sockets, pace, hosts) = Default::default();
+    let server = Rc::new(Server {
+        backend,
+        tls,
+        limits,
+        slow_buffer,
+        read_ahead_budget,
+        sockets,
+        pace,
+        hosts,
+    });
     let (slots, mut connections) = (Handshakes::default(), JoinSet::new());
     let mut id = ConnectionId(0);
     loop {
@@ -99,6 +111,8 @@ struct Server<B> {
     slow_buffer: Rc<SlowClientBuffer>,
     read_ahead_budget: ReadAheadBudget,
     pace: Pace,
+    /// Each open connection holds a reference to its host's entry.
+    hosts: RefCell<HashMap<Option<String>, Rc<()>>>,
     /// The connections that have chosen an export, by its name.
     sockets: RefCell<HashMap<String, Vec<Weak<ClientSocket>>>>,
 }
@@ -139,6 +153,7 @@ impl<B: Backend> Server<B> {
             Ending::Leave => Ok(()),
             Ending::StartTls => self.run_phases_in_tls(handshake, reader, socket, id, slot).await,
             Ending::Transmit(session) => {
+                let _counted = self.count_connection(None)?;
                 slot.release();
                 self.transmit(session, reader, writer, socket, id).await
             }
@@ -161,6 +176,7 @@ impl<B: Backend> Server<B> {
         let security = Security::Started { host: host.as_deref() };
         let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.backend, security);
         if let Ending::Transmit(session) = self.pace.run(negotiation).await? {
+            let _counted = self.count_connection(host.clone())?;
             slot.release();
             self.transmit(session, reader, &mut writer, socket, id).await?;
         }
@@ -181,6 +197,14 @@ impl<B: Backend> Server<B> {
         let client =
             Client { id, socket: Some(socket), prior_connections, slow_buffer, read_ahead_budget };
         transmission::run(reader, writer, &*self.backend, session, client, self.limits).await
+    }
+
+    fn count_connection(&self, host: Option<String>) -> Result<Rc<()>, ConnectionError> {
+        let counted = self.hosts.borrow_mut().entry(host).or_default().clone();
+        let is_allowed = Rc::strong_count(&counted) - 1 <= self.limits.host_connections;
+        is_allowed
+            .then_some(counted)
+            .ok_or(ConnectionError::Refused("its host has too many connections"))
     }
 
     /// Records a new connection to `export`, and returns the earlier ones that have a backlog.

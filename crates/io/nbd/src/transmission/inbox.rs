@@ -16,15 +16,22 @@ use crate::wire::{RequestHeader, command};
 /// Payloads share an allocation of this many bytes, which lives as long as any of them.
 const SLAB: usize = 128 << 10;
 
-/// The size of a connection's first allocation. Later ones double up to [`SLAB`], so idle
-/// connections use little memory.
+/// The size of a connection's first allocation. Later ones grow up to [`SLAB`] with the size of
+/// its reads, so connections with short queues use little memory.
 const FIRST_SLAB: usize = 8 << 10;
 
 /// Shorter payloads are copied out, so that none keeps more than four times its size alive.
 const SHARED_MIN: usize = SLAB / 4;
 
-/// A client that sends nothing of a payload for this long has stalled.
-const STALL: Duration = Duration::from_secs(1);
+/// A connection that has sent no request for this long gives its buffer back.
+const IDLE: Duration = Duration::from_secs(1);
+
+/// A client is slow if a payload has not arrived after this long.
+const PAYLOAD_TIME: Duration = Duration::from_secs(1);
+
+/// It is also slow if fewer than this many bytes have arrived after a quarter of that time, so that
+/// a line of slow clients delays the others less.
+const PAYLOAD_START: usize = 32 << 10;
 
 /// After reading this many bytes, a connection yields to the thread's other tasks.
 const YIELD_AFTER_BYTES: usize = 256 << 10;
@@ -45,7 +52,9 @@ pub(super) struct Inbox<'a, R> {
     /// Whether the read-ahead budget has run out since `caught_up`.
     exhausted: bool,
     buffer: BytesMut,
-    next_slab: usize,
+    /// The size of the buffer's allocation, and the longest read into it.
+    slab: usize,
+    longest_read: usize,
     read_since_yield: usize,
 }
 
@@ -57,7 +66,8 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
             caught_up,
             exhausted: false,
             buffer,
-            next_slab: FIRST_SLAB,
+            slab: 0,
+            longest_read: 0,
             read_since_yield: 0,
         }
     }
@@ -75,7 +85,7 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
             self.yield_if_due().await;
             let mut waits = 0;
             {
-                let mut filled = pin!(self.fill(RequestHeader::SIZE));
+                let mut filled = pin!(self.fill_header());
                 poll_fn(|cx| {
                     let poll = filled.as_mut().poll(cx);
                     waits += usize::from(poll.is_pending());
@@ -113,14 +123,25 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         self.exhausted
     }
 
-    /// Waits for the next `len` bytes. Returns false if the client stalls before they are all here.
-    pub(super) async fn arrives_steadily(&mut self, len: usize) -> io::Result<bool> {
-        while self.buffer.len() < len {
-            let before = self.buffer.len();
-            match timeout(STALL, self.fill(len)).await {
-                Ok(filled) => filled?,
-                Err(_) if self.buffer.len() == before => return Ok(false),
-                Err(_) => {}
+    async fn fill_header(&mut self) -> io::Result<()> {
+        if self.slab > FIRST_SLAB {
+            if let Ok(filled) = timeout(IDLE, self.fill(RequestHeader::SIZE)).await {
+                return filled;
+            }
+            (self.buffer, self.slab, self.longest_read) = (BytesMut::from(&self.buffer[..]), 0, 0);
+        }
+        self.fill(RequestHeader::SIZE).await
+    }
+
+    /// Waits for the next `len` bytes. Returns false if the client is slow to send them.
+    pub(super) async fn arrives_promptly(&mut self, len: usize) -> io::Result<bool> {
+        for (wanted, time) in
+            [(len.min(PAYLOAD_START), PAYLOAD_TIME / 4), (len, PAYLOAD_TIME * 3 / 4)]
+        {
+            if !self.holds(wanted) {
+                self.make_room(len);
+                let Ok(filled) = timeout(time, self.fill(wanted)).await else { return Ok(false) };
+                filled?;
             }
         }
         Ok(true)
@@ -135,8 +156,9 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         self.buffer.len() >= len
     }
 
-    pub(super) async fn read_more(&mut self) -> io::Result<()> {
-        self.fill(self.buffer.len() + 1).await
+    /// Reads a further quarter of a payload of `len` bytes, or the rest of it.
+    pub(super) async fn read_quarter_of(&mut self, len: usize) -> io::Result<()> {
+        self.fill(len.min(self.buffer.len() + len.div_ceil(4))).await
     }
 
     pub(super) async fn payload(&mut self, len: usize) -> io::Result<Bytes> {
@@ -172,19 +194,27 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         Err(ConnectionError::Gone)
     }
 
-    async fn fill(&mut self, len: usize) -> io::Result<()> {
+    fn make_room(&mut self, len: usize) {
         if self.buffer.capacity() < len {
             // `reserve` is avoided because it would keep a large payload's allocation for ever.
-            let mut fresh = BytesMut::with_capacity(len.max(self.next_slab));
-            self.next_slab = (2 * self.next_slab).min(SLAB);
+            let longest_read = std::mem::take(&mut self.longest_read);
+            self.slab = len.max((2 * longest_read).next_power_of_two().clamp(FIRST_SLAB, SLAB));
+            let mut fresh = BytesMut::with_capacity(self.slab);
             fresh.extend_from_slice(&self.buffer);
             self.buffer = fresh;
         }
+    }
+
+    async fn fill(&mut self, len: usize) -> io::Result<()> {
+        self.make_room(len);
         while self.buffer.len() < len {
             self.yield_if_due().await;
             match self.reader.read_buf(&mut (&mut self.buffer).limit(YIELD_AFTER_BYTES)).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read => self.read_since_yield += read,
+                read => {
+                    self.read_since_yield += read;
+                    self.longest_read = self.longest_read.max(read);
+                }
             }
         }
         Ok(())
@@ -195,5 +225,32 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
             self.read_since_yield = 0;
             tokio::task::yield_now().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_buffer_is_large_only_while_much_arrives_at_once() {
+        let (mut client, socket) = tokio::io::duplex(1 << 20);
+        let mut inbox = Inbox::new(ReadAhead::new(socket, None, Rc::default()));
+        for _ in 0..100 {
+            client.write_all(&[0; 4096]).await.unwrap();
+            inbox.payload(4096).await.unwrap();
+            assert!(inbox.buffer.capacity() <= 2 * FIRST_SLAB);
+        }
+        client.write_all(&[0; 65 * 4096]).await.unwrap();
+        for _ in 0..65 {
+            inbox.payload(4096).await.unwrap();
+        }
+        assert!(inbox.buffer.capacity() > 2 * FIRST_SLAB);
+        assert!(timeout(2 * IDLE, inbox.header()).await.is_err());
+        assert!(inbox.buffer.capacity() <= FIRST_SLAB);
     }
 }

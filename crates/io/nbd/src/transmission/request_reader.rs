@@ -112,7 +112,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
             .await
     }
 
-    /// Reads a write's payload. If the client stalls, the permit is released so that other
+    /// Reads a write's payload. If the client is slow, the permit is released so that other
     /// connections can proceed, and a new one is taken once the payload is complete.
     async fn payload<B: Backend>(
         &mut self,
@@ -121,7 +121,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
     ) -> Result<(Bytes, B::Permit), Stop> {
         let len = std::mem::take(&mut request.unread);
         let began = (!self.inbox.holds(len)).then(Instant::now);
-        if self.inbox.arrives_steadily(len).await? {
+        if self.inbox.arrives_promptly(len).await? {
             let data = self.inbox.payload(len).await?;
             request.info.since +=
                 began.map_or(Duration::ZERO, |at| at.elapsed().saturating_sub(PAYLOAD_GRACE));
@@ -133,7 +133,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         let share = &self.outbox.share;
         share.add(request.info.bytes);
         while !self.inbox.holds(len) {
-            share.wait_for_client(self.inbox.read_more()).await??;
+            share.wait_for_client(self.inbox.read_quarter_of(len)).await??;
         }
         let data = self.inbox.payload(len).await?;
         request.info.since = Instant::now();

@@ -1,5 +1,5 @@
 //! Bounds the memory that slow clients hold: replies that they have not read, and payloads that
-//! they have stopped sending. The backend does not count this memory, so it is limited here, over
+//! they are slow to send. The backend does not count this memory, so it is limited here, over
 //! all connections.
 //!
 //! While the buffer is full, large requests wait and a client that stalls is disconnected.
@@ -14,8 +14,8 @@ use tokio::time::timeout;
 
 use crate::ConnectionError;
 
-/// While the buffer is full, a client that exceeds [`OWN_SHARE`] and transfers nothing for this
-/// long is disconnected.
+/// While the buffer is full, a client that exceeds [`OWN_SHARE`] and in this time takes nothing
+/// of its replies, or sends less than a quarter of its payload, is disconnected.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The bytes that a connection may hold even when the buffer is full, so that small requests never

@@ -238,3 +238,42 @@ fn a_small_payload_keeps_no_buffer_alive() {
         assert!(holder.payloads.borrow().iter().all(Bytes::is_unique));
     });
 }
+
+/// Begins a write of 1 MiB, and sends `step` bytes of it ten times a second.
+async fn trickle(mut client: Client, step: usize) -> Result<(), ConnectionError> {
+    let mut bytes = Vec::new();
+    header(WRITE, 0, 1 << 20).encode(&mut bytes);
+    client.put(&bytes).await;
+    for _ in 0..(1 << 20) / step {
+        if client.stream.write_all(&vec![1; step]).await.is_err() {
+            return client.ending().await;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_that_sends_a_payload_slowly_lets_another_have_its_room() {
+    for step in [1, 16 << 10] {
+        run(async {
+            let holder =
+                Rc::new(Holder { room: Some(Arc::new(Semaphore::new(1))), ..Holder::default() });
+            tokio::task::spawn_local(trickle(Client::new(holder.clone()).open(false).await, step));
+            settle().await;
+            let mut other = Client::new(holder.clone()).open(false).await;
+            other.send(header(WRITE, 0, 4096), 1).await;
+            tokio::time::sleep(Duration::from_millis(1100)).await;
+            assert_eq!(holder.count().await, 1);
+        });
+    }
+}
+
+#[test]
+fn a_client_cannot_keep_the_slow_client_buffer_full_by_sending_a_little() {
+    run(async {
+        let limits = Limits { slow_client_bytes: 1 << 20, ..Limits::default() };
+        let client = Client::raw(Rc::new(Holder::default()), limits, 64 << 10).open(false).await;
+        assert!(matches!(trickle(client, 1024).await, Err(ConnectionError::SlowClient)));
+    });
+}

@@ -1,13 +1,13 @@
-//! What callers that open no export can cost the others.
+//! What callers that open no export, or open many, can cost the others.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{LocalSet, spawn_local};
-use twinsite_nbd::wire::{option, option_reply};
+use twinsite_nbd::wire::{command, option, option_reply};
 use twinsite_nbd::{
     Backend, Command, ConnectionError, ConnectionId, Export, Limits, Listener, Reply, RequestInfo,
     serve,
@@ -75,6 +75,26 @@ async fn other_work_runs_between_the_steps_of_many_handshakes() {
             tokio::task::yield_now().await;
             let steps = backend.lists.get() - before;
             assert!(steps <= 2, "{steps} slow steps were taken in a row");
+        }
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn one_host_cannot_hold_every_connection() {
+    let test = async {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let limits = Limits { host_connections: 2, ..Limits::default() };
+        spawn_local(serve(Listener::Tcp(listener), None, memory(), limits));
+        let mut bytes = [&[0, 0, 0, 3], &encode_option(option::EXPORT_NAME, b"disk")[..]].concat();
+        header(command::READ, 0, 512).encode(&mut bytes);
+        let mut open = Vec::new();
+        for is_served in [true, true, false] {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(&bytes).await.unwrap();
+            assert_eq!(stream.read_exact(&mut [0; 512]).await.is_ok(), is_served);
+            open.push(stream);
         }
     };
     LocalSet::new().run_until(test).await;
