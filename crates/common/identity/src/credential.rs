@@ -36,6 +36,7 @@ pub(crate) struct CredentialVersion {
     pub(crate) identity: Identity,
     pub(crate) expires: SystemTime,
     pub(crate) key: Arc<CertifiedKey>,
+    authorities: Vec<Vec<u8>>,
     pub(crate) clients: Arc<dyn ClientCertVerifier>,
     pub(crate) servers: Arc<WebPkiServerVerifier>,
 }
@@ -79,6 +80,11 @@ impl Credential {
         self.current.get().expires
     }
 
+    /// The public keys of the authorities that it trusts now, which tell one cluster from another.
+    pub fn authorities(&self) -> Vec<Vec<u8>> {
+        self.current.get().authorities.clone()
+    }
+
     fn from_file(path: &Path, text: &str) -> Result<Credential, Error> {
         let credential = Credential::parse(text).map_err(|error| error.in_file(path))?;
         credential.current.get().warn_if_ending(path);
@@ -110,6 +116,8 @@ impl CredentialVersion {
         let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|_| Error::Lacks("a key"));
         let mut trusted = RootCertStore::empty();
         certificates.try_for_each(|authority| trusted.add(authority))?;
+        let authorities =
+            trusted.roots.iter().map(|root| root.subject_public_key_info.to_vec()).collect();
         let trusted = Arc::new(trusted);
         let clients = WebPkiClientVerifier::builder_with_provider(trusted.clone(), tls::provider());
         let servers = WebPkiServerVerifier::builder_with_provider(trusted, tls::provider());
@@ -123,7 +131,7 @@ impl CredentialVersion {
         }
         let key = CertifiedKey::from_der(vec![certificate.clone()], key?, &tls::provider())?;
         clients.verify_client_cert(&certificate, &[], UnixTime::now())?;
-        Ok(CredentialVersion { identity, expires, key: key.into(), clients, servers })
+        Ok(CredentialVersion { identity, expires, key: key.into(), authorities, clients, servers })
     }
 
     pub(crate) fn warn_if_ending(&self, path: &Path) {

@@ -15,6 +15,7 @@ mod renewal;
 mod rotation;
 pub mod secret;
 mod tls;
+mod trust;
 mod verifier;
 
 pub use authority::{Authority, Terms};
@@ -23,3 +24,4 @@ pub use error::Error;
 pub use group_key::group_id_of;
 pub use identity::{Identity, Role};
 pub use tls::{Anonymous, server_name};
+pub use trust::PeerCertificate;

@@ -1,4 +1,5 @@
-//! A running process takes up a new credential from its file. Open connections are left alone.
+//! A running process takes up a new credential from its file. Open connections are left alone,
+//! unless their peer is no longer [trusted](crate::PeerCertificate).
 
 use std::io;
 use std::path::{Path, PathBuf};

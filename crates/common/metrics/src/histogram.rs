@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The first bucket ends at 2 to this power of microseconds, and the last but one at about 17 s.
 const FIRST_OCTAVE: u32 = 6;
@@ -13,8 +14,14 @@ const BUCKETS: usize = 1 + 4 * OCTAVES + 1;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// Up to the last bucket that has been used.
+    #[serde(deserialize_with = "at_most_one_for_each_bucket")]
     counts: Vec<u64>,
     sum_micros: u64,
+}
+
+fn at_most_one_for_each_bucket<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u64>, D::Error> {
+    let counts = Some(Vec::deserialize(from)?).filter(|counts| counts.len() <= BUCKETS);
+    counts.ok_or_else(|| D::Error::custom("a histogram has too many buckets"))
 }
 
 impl Histogram {
@@ -64,13 +71,14 @@ impl Histogram {
     pub(crate) fn coarse_buckets(&self) -> Vec<(f64, u64)> {
         let counts = Vec::from_iter(self.counts());
         let seconds = |bucket| end_of(bucket) as f64 / 1e6;
-        let pair = |bucket: usize| (seconds(bucket), counts[bucket - 1] + counts[bucket]);
+        let pair =
+            |bucket: usize| (seconds(bucket), counts[bucket - 1].saturating_add(counts[bucket]));
         let pairs = (2..BUCKETS).step_by(2).map(pair);
         let (first, last) = ((seconds(0), counts[0]), (f64::MAX, counts[BUCKETS - 1]));
         [first].into_iter().chain(pairs).chain([last]).collect()
     }
 
-    /// One for each bucket, however many a peer has sent.
+    /// One for each bucket, including those that have not been used.
     fn counts(&self) -> impl Iterator<Item = u64> {
         self.counts.iter().copied().chain(std::iter::repeat(0)).take(BUCKETS)
     }

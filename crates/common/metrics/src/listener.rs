@@ -25,6 +25,9 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// The timeout for a connection, which carries one request.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// The most bytes of a request's headers, which is the least that hyper allows.
+const HEAD_LEN_MAX: usize = 8 << 10;
+
 /// Supplies a process's health and metrics to the listener's thread.
 pub trait MetricsSource: Send + Sync + 'static {
     fn health(&self) -> Health;
@@ -84,7 +87,9 @@ async fn accept_forever(mut listener: TcpListener, routes: Router) {
 async fn answer(stream: TcpStream, routes: Router, slot: &Slot) -> io::Result<()> {
     slot.wait_until_started(&stream).await?;
     let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(routes));
-    let exchange = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
+    let mut http = http1::Builder::new();
+    let exchange =
+        http.keep_alive(false).max_buf_size(HEAD_LEN_MAX).serve_connection(stream, service);
     exchange.await.map_err(io::Error::other)
 }
 
@@ -107,4 +112,28 @@ async fn check(source: Arc<dyn MetricsSource>, passes: fn(Health) -> bool) -> im
     };
     let status = if passes(health) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     (status, format!("{words}\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[test]
+    fn long_headers_are_refused() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        write!(client, "GET / HTTP/1.1\r\nx: {}\r\n\r\n", "x".repeat(3 * HEAD_LEN_MAX)).unwrap();
+        let (stream, _) = listener.accept().unwrap();
+        stream.set_nonblocking(true).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let outcome = runtime.block_on(async {
+            let (stream, slot) = (TcpStream::from_std(stream)?, Handshakes::default().admit(None));
+            answer(stream, Router::new(), &slot).await
+        });
+        let mut reply = String::new();
+        _ = client.read_to_string(&mut reply);
+        assert!(outcome.is_err(), "{reply}");
+    }
 }

@@ -6,11 +6,13 @@ use std::marker::PhantomData;
 use std::mem::take;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
-use twinsite_identity::Credential;
+use tokio::time::{Interval, MissedTickBehavior};
+use twinsite_identity::{Credential, PeerCertificate};
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::wire::message::Lane;
@@ -29,6 +31,11 @@ const READ_BUDGET: usize = 256 << 10;
 
 /// The least that each ready peer may read, in bytes.
 const READ_SHARE_MIN: usize = 32 << 10;
+
+/// How often some of the peers' certificates are checked against the authorities that are trusted
+/// now, and how many of them. A check is slow after a change, so they are spread over many turns.
+const TRUST_CHECK_PERIOD: Duration = Duration::from_millis(250);
+const TRUST_CHECKS: usize = 16;
 
 const OPENED_QUEUE_LEN: usize = 64;
 
@@ -86,6 +93,9 @@ pub struct Network<P> {
     opened: mpsc::Receiver<Opened>,
     connections: BTreeMap<Peer, Connection>,
     revoked: watch::Receiver<BTreeSet<Peer>>,
+    trust_checks: Interval,
+    /// The peers that the current round of those checks has yet to reach.
+    unchecked: Vec<Peer>,
     ready: Ready,
     /// Scratch space for the peers that `ready` names.
     woken: Vec<Peer>,
@@ -95,6 +105,7 @@ pub struct Network<P> {
 
 struct Connection {
     site: Option<Site>,
+    certificates: [PeerCertificate; 2],
     heartbeat: Stream,
     data: Stream,
     _in_use: Option<oneshot::Sender<()>>,
@@ -134,6 +145,8 @@ impl<P: Payload> Network<P> {
         if let Some(listener) = options.listener {
             openers.spawn(accept_forever(endpoint.clone(), listener));
         }
+        let mut trust_checks = tokio::time::interval(TRUST_CHECK_PERIOD);
+        trust_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Network {
             endpoint,
             addresses: options.addresses,
@@ -144,6 +157,8 @@ impl<P: Payload> Network<P> {
             opened,
             connections: BTreeMap::new(),
             revoked,
+            trust_checks,
+            unchecked: Vec::new(),
             ready: Ready::default(),
             woken: Vec::new(),
             unflushed: Vec::new(),
@@ -203,6 +218,9 @@ impl<P: Payload> Network<P> {
             cx.waker().wake_by_ref();
         }
         self.close_revoked(&mut deliver);
+        while self.trust_checks.poll_tick(cx).is_ready() {
+            self.close_untrusted(&mut deliver);
+        }
         self.receive_on(Lane::Heartbeat, &mut deliver);
         self.receive_on(Lane::Data, &mut deliver);
     }
@@ -253,10 +271,14 @@ impl<P: Payload> Network<P> {
         let replacing = self.remove(peer);
         let compress = compress && !matches!(self.compression, Compression::Off);
         tracing::info!(?peer, replacing, compress, "connected");
+        let credential = &self.endpoint.tls.credential;
+        let certificates =
+            [&heartbeat, &data].map(|it| credential.peer_certificate(it.get_ref().1));
         let heartbeat =
             Stream::new(heartbeat, Lane::Heartbeat, false, self.ready.waker(peer, Lane::Heartbeat));
         let data = Stream::new(data, Lane::Data, compress, self.ready.waker(peer, Lane::Data));
-        self.connections.insert(peer, Connection { site, heartbeat, data, _in_use: in_use });
+        self.connections
+            .insert(peer, Connection { site, certificates, heartbeat, data, _in_use: in_use });
     }
 
     fn close_revoked(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
@@ -267,6 +289,20 @@ impl<P: Payload> Network<P> {
         for peer in revoked {
             if self.remove(peer) {
                 log_loss(peer, &Error::Revoked(peer));
+                deliver(Arrival::Disconnected(peer));
+            }
+        }
+    }
+
+    fn close_untrusted(&mut self, deliver: &mut impl FnMut(Arrival<P>)) {
+        if self.unchecked.is_empty() {
+            self.unchecked.extend(self.connections.keys());
+        }
+        for peer in self.unchecked.split_off(self.unchecked.len().saturating_sub(TRUST_CHECKS)) {
+            let Some(connection) = self.connections.get_mut(&peer) else { continue };
+            if !connection.certificates.iter_mut().all(PeerCertificate::is_trusted) {
+                tracing::info!(?peer, "closed a connection that was opened under an old authority");
+                self.remove(peer);
                 deliver(Arrival::Disconnected(peer));
             }
         }

@@ -16,7 +16,7 @@ impl Revocations {
         self.0.send_replace(peers.into_iter().collect());
     }
 
-    pub(crate) fn contains(&self, peer: Peer) -> bool {
+    pub fn contains(&self, peer: Peer) -> bool {
         self.0.borrow().contains(&peer)
     }
 

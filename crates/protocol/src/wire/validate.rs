@@ -68,16 +68,16 @@ pub trait Validate {
     fn validate(&self) -> Validity;
 }
 
-pub(crate) fn require(holds: bool, otherwise: &'static str) -> Validity {
+pub fn require(holds: bool, otherwise: &'static str) -> Validity {
     if holds { Ok(()) } else { Err(Invalid(otherwise)) }
 }
 
-pub(crate) fn at_most(len: usize, max: usize) -> Validity {
+pub fn at_most(len: usize, max: usize) -> Validity {
     require(len <= max, "a list is too long")
 }
 
 /// Requires that counters have room to rise, and to be added up.
-pub(crate) fn counters<const N: usize>(values: [u64; N]) -> Validity {
+pub fn counters<const N: usize>(values: [u64; N]) -> Validity {
     require(values.iter().all(|value| *value < 1 << 62), "a counter is out of range")
 }
 
@@ -89,7 +89,7 @@ pub(crate) fn block_or_end(block: u64) -> Validity {
     require(block <= VOLUME_SIZE_MAX / BLOCK || block == Digests::END, "a block is out of range")
 }
 
-pub(crate) fn volume_size(size: u64) -> Validity {
+pub fn volume_size(size: u64) -> Validity {
     require(VolumeSpec::is_valid_size(size), "no volume can have this size")
 }
 

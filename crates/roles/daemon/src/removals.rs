@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use twinsite_api::sync::{KnownRemovals, Removals};
+use twinsite_identity::Credential;
 use twinsite_net::Revocations;
 use twinsite_protocol::types::ids::Peer;
 
@@ -12,14 +13,41 @@ const FILE: &str = "removed-nodes";
 
 /// Returns the list for the exchange with the manager, and the set for the network, which follows
 /// it. The folder must have been claimed.
-pub(crate) fn load(dir: &Path) -> (KnownRemovals, Revocations) {
+pub(crate) fn load(dir: &Path, credential: &Credential) -> (KnownRemovals, Revocations) {
     let (path, revocations) = (dir.join(FILE), Revocations::default());
-    let durable: Removals = checksummed::load(&path);
+    let (authorities, mut durable): (Vec<Vec<u8>>, Removals) = checksummed::load(&path);
+    // The list names the nodes of the authorities that were trusted when it was saved. The folder
+    // may be left from another cluster, whose nodes had the same ids.
+    let is_ours = credential.authorities().iter().any(|ours| authorities.contains(ours));
+    if !is_ours && std::mem::take(&mut durable) != Removals::default() {
+        tracing::warn!("ignored {}, which was saved under another authority", path.display());
+    }
     revocations.set(durable.removed_nodes().map(Peer::Node));
-    let enforced = revocations.clone();
+    let (enforced, credential) = (revocations.clone(), credential.clone());
     let known = KnownRemovals::new(durable, move |removals| {
         enforced.set(removals.removed_nodes().map(Peer::Node));
-        checksummed::save(&path, removals)
+        checksummed::save(&path, &(credential.authorities(), removals))
     });
     (known, revocations)
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_api::sync::Removal;
+    use twinsite_identity::{Authority, Identity, Role, Terms};
+    use twinsite_protocol::types::ids::{NodeId, WitnessId};
+
+    use super::*;
+
+    #[test]
+    fn a_list_from_another_cluster_removes_nobody() {
+        let identity = Identity::new("witness", Role::Witness(WitnessId(0))).unwrap();
+        let issue = || Authority::generate().unwrap().issue(&identity, &Terms::default()).unwrap();
+        let (dir, trial, live) = (tempfile::tempdir().unwrap(), issue(), issue());
+        let mut removals = Removals::default();
+        removals.insert(NodeId(1), Removal { revision: 1, removed: true });
+        load(dir.path(), &trial).0.learn(removals);
+        let refuses = |credential| load(dir.path(), credential).1.contains(Peer::Node(NodeId(1)));
+        assert_eq!([&trial, &live].map(refuses), [true, false]);
+    }
 }

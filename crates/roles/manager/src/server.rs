@@ -17,7 +17,7 @@ use twinsite_settings::{LocalApi, ManagerSettings};
 use twinsite_storage::{Folder, Owner};
 
 use crate::catalog::{Catalog, CatalogError, Embedded};
-use crate::http::{self, Caller, TlsListener, Tokens};
+use crate::http::{self, Tokens};
 use crate::leadership::election::{self, ElectionHandle};
 use crate::leadership::{Leader, Leadership};
 use crate::manager::Manager;
@@ -76,8 +76,7 @@ impl Server {
         if let Some(address) = settings.metrics {
             twinsite_metrics::serve(address, "manager", leadership.clone())?;
         }
-        let service = http::tls_service(leadership).into_make_service_with_connect_info::<Caller>();
-        runtime.spawn(axum::serve(TlsListener::new(listener, &credential), service).into_future());
+        runtime.spawn(http::serve_tls(listener, credential, http::tls_service(leadership)));
         Ok(Server { _election: election, runtime, address })
     }
 

@@ -67,6 +67,11 @@ fn credentials_and_the_authority_are_replaced_without_a_failed_request() {
     for mut stale in newcomers(&lab, "before-switch") {
         assert!(!stale.output().unwrap().status.success(), "{stale:?} got in");
     }
+    // So are the connections that were opened under the old authority, as a thief's would be.
+    eventually("the old connections are closed", || {
+        let closed = |it: &&str| times_logged(&lab, it, "opened under an old authority") > 0;
+        PROCESSES.iter().any(closed)
+    });
     assert_eq!(PROCESSES.map(|name| lab.pid(name)), pids);
 
     // Whoever starts now knows only the new authority, and meets those who began with the old.

@@ -14,6 +14,7 @@ mod metrics;
 mod removals;
 mod roles;
 mod tracker;
+pub mod validate;
 pub mod wire;
 
 use std::time::Duration;

@@ -76,8 +76,8 @@ impl KnownRemovals {
     }
 
     /// Merges, enforces and saves the manager's list. A failure needs no retry here, because the
-    /// manager repeats its list for as long as [`Self::durable`] lacks any of it.
-    pub(super) fn learn(&mut self, mut removals: Removals) {
+    /// manager repeats its list for as long as the durable one lacks any of it.
+    pub fn learn(&mut self, mut removals: Removals) {
         removals.merge(&self.durable);
         let outcome = (self.enforce)(&removals);
         let was_failing = std::mem::replace(&mut self.failing, outcome.is_err());

@@ -45,6 +45,7 @@ pub(crate) struct Tls {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     read_ahead: usize,
+    pub(crate) credential: Credential,
 }
 
 impl Tls {
@@ -54,7 +55,12 @@ impl Tls {
             Role::Witness(_) => WITNESS_READ_AHEAD,
             _ => READ_AHEAD,
         };
-        Tls { connector: credential.client().into(), acceptor, read_ahead }
+        Tls {
+            connector: credential.client().into(),
+            acceptor,
+            read_ahead,
+            credential: credential.clone(),
+        }
     }
 
     pub(super) async fn connect(

@@ -19,6 +19,7 @@ use crate::types::config::Config;
 use crate::types::ids::NodeId;
 use crate::types::log::{Position, View};
 use crate::wire::message::{GroupMessage, MemberState, Opening, Readiness};
+use crate::wire::validate::encodable;
 
 /// The end of a member's log, if it is ready for a view that omits just `omitted`.
 fn ready_log(member_state: MemberState, omitted: Option<NodeId>) -> Option<Position> {
@@ -126,6 +127,10 @@ impl Replica {
         let Some(tail) = cx.durable.log.complete_tail(opening.committed, opening.suffix) else {
             return self.leave_view(cx);
         };
+        // A hostile member may have made the tail too long for one journal record.
+        if encodable(&tail).is_err() {
+            return;
+        }
         // Copies that are promoted together need not have left at quite the same point.
         let outdone = self.promotion.is_some() && !cx.durable.log.is_kept_by(&tail);
         if outdone || !cx.durable.log.contains(tail.base) {

@@ -66,7 +66,7 @@ async fn serve(
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
-    let (removals, revocations) = removals::load(&settings.dir);
+    let (removals, revocations) = removals::load(&settings.dir, &credential);
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
     let (volumes, _manager) = Volumes::follow(&settings, &manager);
     let network = Network::start(Options {

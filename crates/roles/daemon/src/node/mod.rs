@@ -72,7 +72,7 @@ async fn serve(
     let (engine, durable_state, last) = tokio::task::spawn_blocking(recover).await??;
     let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
-    let (removals, revocations) = removals::load(&settings.dir);
+    let (removals, revocations) = removals::load(&settings.dir, &credential);
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
 
     let (sender, mailbox) = mailbox();

@@ -7,10 +7,11 @@ mod dispatch;
 mod openapi;
 mod plain;
 mod sync;
+mod tls;
 
 use std::sync::Arc;
 
-pub(crate) use auth::{Caller, TlsListener, Tokens};
+pub(crate) use auth::{Caller, Tokens};
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
@@ -18,6 +19,7 @@ use axum::middleware::{map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 pub(crate) use plain::serve_plain;
+pub(crate) use tls::serve_tls;
 use twinsite_api::admin::{Client, ErrorBody};
 
 use crate::error::Error;
@@ -25,7 +27,10 @@ use crate::leadership::Leadership;
 use crate::manager::Manager;
 use crate::monitoring::SnapshotCache;
 
-/// The service behind a [`TlsListener`], which identifies each [`Caller`] by its certificate.
+/// The most bytes of a request's headers.
+const HEAD_LEN_MAX: usize = 16 << 10;
+
+/// The service behind [`serve_tls`], which identifies each [`Caller`] by its certificate.
 pub(crate) fn tls_service(leadership: Leadership) -> Router {
     dispatch::routes(leadership, |leader| &leader.routes)
 }

@@ -31,6 +31,8 @@ async fn answer(stream: TcpStream, routes: Router, slot: &Arc<Slot>) -> io::Resu
         request.extensions_mut().insert(slot.clone());
         routes.clone().call(request)
     });
-    let exchanges = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+    let mut http = http1::Builder::new();
+    let exchanges =
+        http.max_buf_size(super::HEAD_LEN_MAX).serve_connection(TokioIo::new(stream), service);
     exchanges.await.map_err(io::Error::other)
 }

@@ -1,27 +1,39 @@
 //! The manager's end of the sync protocol. Each call from a node, gateway or witness is a long
 //! poll: its report is merged at once, and its reply waits for new orders or a timeout.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Bytes;
+use axum::body::{Body, to_bytes};
 use axum::extract::{ConnectInfo, State};
 use axum::routing::post;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout_at};
-use twinsite_api::sync::Removals;
+use tokio::time::{Instant, timeout, timeout_at};
 use twinsite_api::sync::wire::{self, Call, Cursor, LONG_POLL_MAX, Reply, Stamp};
+use twinsite_api::sync::{Removals, Upload};
+use twinsite_protocol::wire::budget;
+use twinsite_protocol::wire::validate::Validate;
 
 use super::Caller;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::state::{Certificate, Gateways, Nodes, Role, Witnesses};
+use crate::state::{Certificate, Gateways, Nodes, Role, Witnesses, make_printable};
 
 /// The shortest time for which a long poll is held while a command waits for reports.
 const FAST_POLL_MIN: Duration = Duration::from_millis(10);
 
 /// The average interval between calls, from all nodes together, while a command waits for reports.
 const FAST_POLL_SPACING: Duration = Duration::from_micros(200);
+
+/// The longest body of a call. The full report of 100,000 groups takes a third of it.
+const BODY_LEN_MAX: usize = 64 << 20;
+
+/// The most bytes that the lists of one call may take in memory.
+const DECODED_BYTES_MAX: usize = 128 << 20;
+
+/// How long a body may take to arrive, which is as long as a caller waits for a whole call.
+const BODY_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) fn routes() -> Router<Manager> {
     Router::new()
@@ -34,26 +46,42 @@ pub(super) fn routes() -> Router<Manager> {
 async fn receive_upload(
     State(manager): State<Manager>,
     ConnectInfo(caller): ConnectInfo<Caller>,
-    body: Bytes,
+    body: Body,
 ) -> Result<(), Error> {
-    let node = caller.must_be_a_node()?;
-    manager.state().check_not_removed(node)?;
-    let upload = decode(&body)?;
+    caller.must_be_a_node()?;
+    let mut upload: Upload = read(&manager, &caller, body).await?;
+    upload.1.as_mut().err().into_iter().for_each(make_printable);
     manager.state().orders.receive_upload(upload);
     Ok(())
 }
 
-fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
-    postcard::from_bytes(body)
-        .map_err(|error| Error::Malformed(format!("the call makes no sense: {error}")))
+/// Reads and decodes a body, unless the caller is a removed node. Each caller has only a few bodies
+/// in memory at a time, however many connections it opens.
+async fn read<T: DeserializeOwned>(
+    manager: &Manager,
+    caller: &Caller,
+    body: Body,
+) -> Result<T, Error> {
+    if let Ok(node) = caller.must_be_a_node() {
+        manager.state().check_not_removed(node)?;
+    }
+    let _turn = caller.bodies.acquire().await;
+    let body = timeout(BODY_TIMEOUT, to_bytes(body, BODY_LEN_MAX)).await;
+    let body = body.map_err(nonsense)?.map_err(nonsense)?;
+    budget::take(&body, DECODED_BYTES_MAX).map(|(value, _)| value).map_err(nonsense)
+}
+
+fn nonsense(error: impl Display) -> Error {
+    Error::Malformed(format!("the call makes no sense: {error}"))
 }
 
 async fn exchange<R: Role>(
     State(manager): State<Manager>,
     ConnectInfo(caller): ConnectInfo<Caller>,
-    body: Bytes,
+    body: Body,
 ) -> Result<Vec<u8>, Error> {
-    let mut call: Call<R::Id, R::Body> = decode(&body)?;
+    let mut call: Call<R::Id, R::Body> = read(&manager, &caller, body).await?;
+    call.validate().map_err(nonsense)?;
     caller.must_be(R::PEER(call.id))?;
     let arrived = Instant::now();
     let (id, applied, is_greeting) = (call.id, call.applied, call.report.is_none());
@@ -61,10 +89,12 @@ async fn exchange<R: Role>(
     let heard = {
         let mut state = manager.state();
         let (expires, shown_at) = (call.certificate_expires, state.now);
-        let certificate = Certificate { holder: caller.0, expires, shown_at };
+        let certificate = Certificate { holder: caller.identity, expires, shown_at };
         state.reports.certificates.insert(R::PEER(id), certificate);
-        let (heard, now) = (R::hear(&mut state, call)?, state.now);
-        state.reports.removals.insert(R::PEER(id), (now, enforced.clone()));
+        let (mut heard, now) = (R::hear(&mut state, call)?, state.now);
+        let known = state.removals.clone();
+        state.hear_removals(R::PEER(id), enforced.clone());
+        heard.had_changes |= state.removals != known;
         if let Some(metrics) = metrics {
             state.metrics.hear(now, R::PEER(id), run, metrics);
             crate::rules::faults::examine_failures(&mut state, R::PEER(id));

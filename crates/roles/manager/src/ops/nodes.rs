@@ -101,6 +101,8 @@ pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Err
         state.check_site(&node)?;
         let removal_revision = match state.removals.get(id) {
             Some(removal) if removal.removed => next_removal_revision(state, id),
+            // One process may keep a removal that all the others have forgotten.
+            _ if state.reports.any_refuses(id) => next_removal_revision(state, id),
             Some(removal) => removal.revision,
             None => 0,
         };

@@ -59,7 +59,7 @@ fn clean_up_abandoned(state: &State, group: &Group) -> Option<Edit> {
     (all_heard || newest > Some(group.revision)).then_some(Edit::Remove(Key::Group(group.id)))
 }
 
-/// Saves the node removals and re-additions that a witness knows of and the catalog has lost.
+/// Saves the node removals and re-additions that other processes know of and the catalog has lost.
 fn removals(state: &State) -> impl Iterator<Item = Edit> {
     state.removals.iter().filter_map(|(id, removal)| {
         let node = state.fleet.get(id).filter(|node| node.removal() < Some(removal))?;

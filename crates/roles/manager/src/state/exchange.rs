@@ -4,6 +4,8 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_api::admin::{Event, EventKind};
+use twinsite_api::sync::Removals;
+use twinsite_api::sync::validate::{ValidateBody, validate_copy, validate_group, validate_notice};
 use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, RunId, WitnessOrder,
     WitnessReport,
@@ -21,7 +23,7 @@ use crate::error::Error;
 /// The manager's handling of one kind of process in the sync protocol.
 pub(crate) trait Role: 'static {
     type Id: Copy + DeserializeOwned + Send;
-    type Body: DeserializeOwned + Send;
+    type Body: DeserializeOwned + ValidateBody + Send;
     type Order: Serialize + Send;
     const PEER: fn(Self::Id) -> Peer;
     /// Whether commands wait for this role's reports, so that its long polls are shortened
@@ -81,12 +83,25 @@ impl Role for Nodes {
         // Accept a status only if it carries the group's key, which a node learns by being given a
         // placement. This proof works even if the catalog predates the placement or has lost the
         // group.
-        copies.changed.retain(|it| group_id_of(it.key) == it.group && it.placement.node == call.id);
-        diverged.changed.retain(|it| group_id_of(it.key) == it.group);
+        // Where the catalog has the key, another one with the same hash does not count.
+        let is_key_of = |group, key| match state.wanted.get(group) {
+            Some(known) => known.key == key,
+            None => group_id_of(key) == group,
+        };
+        copies.changed.retain(|it| is_key_of(it.group, it.key) && it.placement.node == call.id);
+        diverged.changed.retain(|it| is_key_of(it.group, it.key));
+        let invalid = copies.changed.extract_if(.., |it| validate_copy(it).is_err());
+        copies.gone.extend(invalid.map(|it| it.group));
+        for trouble in diverged.changed.iter_mut().filter_map(|it| it.trouble.as_mut()) {
+            make_printable(trouble);
+        }
+        let sets = diverged.changed.iter_mut().flat_map(|it| &mut it.sets);
+        sets.for_each(|set| make_printable(&mut set.path));
         let routine =
             copies.changed.iter().filter(|copy| report_cache.differs_only_in_scrub(copy)).count();
-        let mut changed = report_cache.merge(copies, |copy| copy.group);
-        changed.extend(state.reports.merge_diverged(call.id, report.full, diverged));
+        let mut changed = report_cache.merge(copies, |copy| copy.group)?;
+        changed.extend(state.reports.merge_diverged(call.id, report.full, diverged)?);
+        state.reports.prune_reporters();
         state.reports.applied.insert(call.id, state.version_of(call.applied));
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
         for group in &changed {
@@ -144,9 +159,6 @@ impl Role for Witnesses {
     const PEER: fn(WitnessId) -> Peer = Peer::Witness;
 
     fn hear(state: &mut State, call: Call<WitnessId, WitnessReport>) -> Result<CallOutcome, Error> {
-        // The catalog may be older than a removal. Only witnesses are believed about that, because
-        // a node or a gateway could otherwise have any node removed.
-        state.removals.merge(&call.removals);
         let report_cache = state.reports.witnesses.entry(call.id).or_default();
         let Some(report) = call.report else {
             return Ok(CallOutcome::nothing(!report_cache.is_from(call.run)));
@@ -154,8 +166,11 @@ impl Role for Witnesses {
         if !report_cache.admit(state.run, call.run, &report) {
             return Ok(CallOutcome::nothing(true));
         }
-        let WitnessReport { groups, notices } = report.body;
-        let changed = report_cache.merge(groups, |status| status.group);
+        let WitnessReport { mut groups, mut notices } = report.body;
+        let invalid = groups.changed.extract_if(.., |it| validate_group(it).is_err());
+        groups.gone.extend(invalid.map(|it| it.group));
+        notices.retain(|(_, notice)| validate_notice(notice).is_ok());
+        let changed = report_cache.merge(groups, |status| status.group)?;
         for group in &changed {
             state.update_last_known(*group);
             state.track_serving_sites(*group);
@@ -175,7 +190,41 @@ impl Role for Witnesses {
     }
 }
 
+/// Replaces the characters that would control an operator's terminal.
+pub(crate) fn make_printable(text: &mut String) {
+    *text = text.replace(char::is_control, " ");
+}
+
 impl State {
+    /// Notes the removals that a process enforces, and adopts those that the catalog has lost.
+    ///
+    /// Processes learn removals only from a manager, so those on which independent processes agree
+    /// are genuine. One stolen credential, or one folder from elsewhere, changes nothing.
+    pub(crate) fn hear_removals(&mut self, peer: Peer, enforced: Removals) {
+        let (now, known) = (self.now, &mut self.reports.removals);
+        if known.insert(peer, (now, enforced.clone())).is_some_and(|(_, it)| it == enforced) {
+            return;
+        }
+        for (node, removal) in enforced.iter() {
+            if self.removals.get(node) >= Some(removal) {
+                continue;
+            }
+            let agreeing = self.reports.removals.iter().filter(|(peer, (_, theirs))| {
+                **peer != Peer::Node(node) && theirs.get(node) == Some(removal)
+            });
+            let (mut witnesses, mut nodes, mut gateways) = (0, 0, 0);
+            agreeing.for_each(|(peer, _)| match peer {
+                Peer::Witness(_) => witnesses += 1,
+                Peer::Node(_) => nodes += 1,
+                Peer::Gateway(_) => gateways += 1,
+            });
+            let is_most_nodes = nodes > 1 && 2 * nodes > self.fleet.present().count();
+            if (witnesses > 0 && nodes + gateways > 0) || is_most_nodes {
+                self.removals.insert(node, removal);
+            }
+        }
+    }
+
     pub(crate) fn check_not_removed(&self, node: NodeId) -> Result<(), Error> {
         match self.removals.get(node) {
             Some(removal) if removal.removed => Err(Error::NodeRemoved(self.fleet.name(node))),

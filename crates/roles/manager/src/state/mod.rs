@@ -22,7 +22,7 @@ mod wanted;
 use std::time::Duration;
 
 pub(crate) use directories::Directories;
-pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses};
+pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses, make_printable};
 pub(crate) use fleet::Fleet;
 pub(crate) use meter::RateMeter;
 pub(crate) use metrics::Measured;
@@ -51,7 +51,7 @@ pub(crate) struct State {
     pub now: Moment,
     pub catalog_health: catalog_health::CatalogHealth,
     pub fleet: Fleet,
-    /// The removed nodes, merged from the catalog and the witnesses. Reconciliation saves any that
+    /// The removed nodes, merged from the catalog and from what other processes agree on. Reconciliation saves any that
     /// the catalog lacks.
     pub removals: Removals,
     pub wanted: wanted::Wanted,

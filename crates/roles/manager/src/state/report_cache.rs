@@ -6,10 +6,13 @@
 
 use std::time::Duration;
 
+use serde::Serialize;
 use twinsite_api::sync::wire::{Changes, Report, RunId};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::util::tables::Map;
+
+use crate::error::Error;
 
 /// The time since the manager started.
 pub(crate) type Moment = Duration;
@@ -17,12 +20,26 @@ pub(crate) type Moment = Duration;
 /// How long a report counts as fresh. A process with no fresher report is *silent*.
 pub(crate) const REPORT_TTL: Duration = Duration::from_millis(1500);
 
+/// The most that the statuses of one process may weigh. Anybody can make up groups to report.
+const WEIGHT_MAX: usize = 256 << 20;
+
+/// About how many bytes a status takes in memory, at most.
+pub(super) fn weight<Status: Serialize>(status: &Status) -> usize {
+    size_of::<Status>() + 8 * postcard::experimental::serialized_size(status).unwrap_or_default()
+}
+
+pub(super) fn too_much() -> Error {
+    Error::Malformed("the caller has reported more than one process can hold".to_owned())
+}
+
 /// The latest status of each group, from one node or witness.
 pub(super) struct ReportCache<Status> {
     /// The run of the process that sent the statuses. `None` until a full report has arrived.
     run: Option<RunId>,
     gathered_after: Moment,
     pub(super) groups: Map<GroupId, Status>,
+    /// The sum of the statuses' [weights](weight).
+    weight: usize,
 }
 
 /// A reported status, which was true at some time after `gathered_after`.
@@ -43,7 +60,7 @@ impl<Status> Timestamped<'_, Status> {
 
 impl<Status> Default for ReportCache<Status> {
     fn default() -> Self {
-        ReportCache { run: None, gathered_after: Moment::ZERO, groups: Map::default() }
+        ReportCache { run: None, gathered_after: Moment::ZERO, groups: Map::default(), weight: 0 }
     }
 }
 
@@ -70,6 +87,7 @@ impl<Status> ReportCache<Status> {
             self.gathered_after = stamp.elapsed;
             if report.full {
                 self.groups.clear();
+                self.weight = 0;
             }
         }
         admitted
@@ -80,13 +98,23 @@ impl<Status> ReportCache<Status> {
         &mut self,
         changes: Changes<Status>,
         group_of: fn(&Status) -> GroupId,
-    ) -> Vec<GroupId> {
+    ) -> Result<Vec<GroupId>, Error>
+    where
+        Status: Serialize,
+    {
         for group in &changes.gone {
-            self.groups.swap_remove(group);
+            self.weight -= self.groups.swap_remove(group).as_ref().map_or(0, weight);
         }
         let changed = changes.changed.iter().map(group_of).collect();
-        self.groups.extend(changes.changed.into_iter().map(|status| (group_of(&status), status)));
-        changed
+        for status in changes.changed {
+            self.weight += weight(&status);
+            self.weight -= self.groups.insert(group_of(&status), status).as_ref().map_or(0, weight);
+            if self.weight > WEIGHT_MAX {
+                *self = ReportCache::default();
+                return Err(too_much());
+            }
+        }
+        Ok(changed)
     }
 
     pub(super) fn is_fresh(&self, now: Moment) -> bool {
@@ -140,6 +168,17 @@ mod tests {
         ] {
             assert_eq!(report_cache.admit(MANAGER, RunId(run), &report), admitted, "{why}");
         }
+    }
+
+    #[test]
+    fn one_process_cannot_add_groups_without_end() {
+        let mut report_cache = ReportCache::default();
+        let mut add = |group| {
+            let changed = vec![(GroupId(group), "x".repeat(1 << 20))];
+            report_cache.merge(Changes { changed, gone: Vec::new() }, |status| status.0).is_ok()
+        };
+        assert!((0..100).all(|_| add(0)));
+        assert!(!(0..100).all(add));
     }
 
     #[test]

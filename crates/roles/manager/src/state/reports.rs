@@ -11,8 +11,14 @@ use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site, Volu
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 use twinsite_protocol::util::tables::{Map, SmallVec};
 
-use super::report_cache::{Moment, ReportCache, Timestamped, is_recent};
+use super::report_cache::{Moment, ReportCache, Timestamped, is_recent, too_much, weight};
 use crate::catalog::Group;
+use crate::error::Error;
+
+/// The most that one node's statuses of diverged extents may [weigh](weight).
+const DIVERGED_WEIGHT_MAX: usize = 128 << 20;
+
+const INDEXED_GROUPS_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Reports {
@@ -84,6 +90,10 @@ impl Reports {
         in_reach.all(|(peer, (_, enforced))| enforced.includes(removals) || refused(*peer))
     }
 
+    pub(crate) fn any_refuses(&self, node: NodeId) -> bool {
+        self.removals.values().any(|(_, it)| it.get(node).is_some_and(|removal| removal.removed))
+    }
+
     /// Whether some other role says that `node` was added again after its removal in `revision`.
     pub(crate) fn knows_of_return(&self, node: NodeId, revision: u64) -> bool {
         let others = self.removals.iter().filter(|(peer, _)| **peer != Peer::Node(node));
@@ -122,12 +132,33 @@ impl Reports {
         node: NodeId,
         full: bool,
         changes: Changes<DivergedStatus>,
-    ) -> Vec<GroupId> {
+    ) -> Result<Vec<GroupId>, Error> {
         let kept = self.diverged.entry(node).or_default();
-        kept.retain(|group, _| !full && !changes.gone.contains(group));
-        let changed = changes.changed.iter().map(|status| status.group).collect();
+        if full {
+            kept.clear();
+        }
+        changes.gone.iter().for_each(|group| _ = kept.swap_remove(group));
+        let changed: Vec<_> = changes.changed.iter().map(|status| status.group).collect();
         kept.extend(changes.changed.into_iter().map(|status| (status.group, status)));
-        changed
+        if !changed.is_empty() && kept.values().map(weight).sum::<usize>() > DIVERGED_WEIGHT_MAX {
+            self.diverged.swap_remove(&node);
+            self.nodes.swap_remove(&node);
+            return Err(too_much());
+        }
+        Ok(changed)
+    }
+
+    /// Once the index is far larger than any deployment, drops the groups that no node still reports.
+    pub(super) fn prune_reporters(&mut self) {
+        let Reports { reporters, nodes, diverged, .. } = self;
+        if reporters.len() > INDEXED_GROUPS_MAX {
+            reporters.retain(|group, reporters| {
+                reporters.iter().any(|node| {
+                    nodes.get(node).is_some_and(|it| it.groups.contains_key(group))
+                        || diverged.get(node).is_some_and(|it| it.contains_key(group))
+                })
+            });
+        }
     }
 
     /// Each node's latest report of the group's diverged extents, however old, and whether or not

@@ -1,0 +1,97 @@
+//! Checks a call before the manager merges any of it. See [`twinsite_protocol::wire::validate`].
+
+use std::time::{Duration, SystemTime};
+
+use twinsite_protocol::types::layout::LayoutSettings;
+use twinsite_protocol::types::status::{
+    Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Wait,
+};
+use twinsite_protocol::wire::validate::{self, Validate, Validity, at_most, per_copy, require};
+
+use super::wire::{Call, GatewayReport, NodeReport, Notice, WitnessReport};
+use super::{DivergedSetStatus, DivergedStatus};
+
+/// The most nodes that a list of removals names.
+const REMOVALS_MAX: usize = 1 << 13;
+
+/// The longest path or explanation, in bytes.
+const TEXT_LEN_MAX: usize = 8 << 10;
+
+/// No certificate lasts beyond the year 9999.
+const EXPIRY_MAX: Duration = Duration::from_secs(253_402_300_799);
+
+/// The body of a report.
+pub trait ValidateBody {
+    fn validate_body(&self) -> Validity;
+}
+
+impl<Id, Body: ValidateBody> Validate for Call<Id, Body> {
+    fn validate(&self) -> Validity {
+        let Call { id: _, run: _, applied: _, report, metrics: _, certificate_expires, removals } =
+            self;
+        let expires_in_time = *certificate_expires <= SystemTime::UNIX_EPOCH + EXPIRY_MAX;
+        require(expires_in_time, "no certificate lasts so long")?;
+        at_most(removals.iter().count(), REMOVALS_MAX)?;
+        removals.iter().try_for_each(|(_, removal)| validate::counters([removal.revision]))?;
+        report.as_ref().map_or(Ok(()), |report| report.body.validate_body())
+    }
+}
+
+impl ValidateBody for NodeReport {
+    fn validate_body(&self) -> Validity {
+        // A copy's status is validated by itself. A hostile peer can lead an honest node into an
+        // invalid one, which must not silence the node's other groups.
+        let NodeReport { copies: _, diverged, disk: _ } = self;
+        for DivergedStatus { group: _, key: _, sets, trouble } in &diverged.changed {
+            let paths =
+                sets.iter().map(|DivergedSetStatus { set: _, bytes: _, extents: _, path }| path);
+            paths.chain(trouble).try_for_each(|text| at_most(text.len(), TEXT_LEN_MAX))?;
+        }
+        Ok(())
+    }
+}
+
+/// The manager keeps only the names and hosts of the volumes that it has asked about.
+impl ValidateBody for GatewayReport {
+    fn validate_body(&self) -> Validity {
+        Ok(())
+    }
+}
+
+/// Each status and notice is validated by itself, as a node's are.
+impl ValidateBody for WitnessReport {
+    fn validate_body(&self) -> Validity {
+        let WitnessReport { groups: _, notices: _ } = self;
+        Ok(())
+    }
+}
+
+/// Checks the lists whose length decides how much work a status causes, and the numbers that the
+/// manager adopts. The other numbers are only shown.
+pub fn validate_copy(status: &ReplicaStatus) -> Validity {
+    let ReplicaStatus { placement, layout_revision, settings, config, state, .. } = status;
+    let ReplicaStatus { volumes, fences, omitted, resyncs, .. } = status;
+    let LayoutSettings { placements, vacating, verify, .. } = settings;
+    placement.validate().and(config.validate())?;
+    validate::counters([*layout_revision, *verify])?;
+    per_copy(placements).and(per_copy(vacating)).and(per_copy(omitted)).and(per_copy(resyncs))?;
+    validate::placements(placements.iter().chain(vacating).copied())?;
+    if let ReplicaState::Waiting(Wait::Members(members)) = state {
+        per_copy(members)?;
+    }
+    volumes.iter().try_for_each(|(_, size)| validate::volume_size(*size))?;
+    fences.iter().try_for_each(|(_, fence)| fence.policy.validate())
+}
+
+pub fn validate_group(status: &GroupStatus) -> Validity {
+    let GroupStatus { config, waiting_for, heard, promoted_images, .. } = status;
+    config.validate().and(per_copy(waiting_for)).and(per_copy(heard))?;
+    promoted_images.iter().try_for_each(|images| per_copy(images))
+}
+
+pub fn validate_notice(notice: &Notice) -> Validity {
+    match notice {
+        Notice::Arbitration(Arbitration { group: _, at: _, config, rule: _ }) => config.validate(),
+        Notice::Promotion(_, _) => Ok(()),
+    }
+}

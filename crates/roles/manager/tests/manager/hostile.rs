@@ -1,0 +1,265 @@
+//! What a caller with a stolen credential can make the manager believe, keep or spend.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::SystemTime;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rustls::{ClientConnection, StreamOwned};
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use twinsite_api::admin::GroupOptions;
+use twinsite_api::sync::wire::{
+    self, Call, Changes, GatewayReport, NodeReport, Notice, Report, RunId, Stamp, WitnessReport,
+};
+use twinsite_api::sync::{DiskUse, DivergedStatus, ProcessMetrics, Removal, Removals};
+use twinsite_identity::{Role, server_name};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::status::{Arbitration, ReplicaStatus, Rule};
+use twinsite_protocol::types::time::WallTime;
+
+use crate::deployment::*;
+
+const NODE: Role = Role::Node(Site::A, A0);
+const GATEWAY: Role = Role::Gateway(Site::A, GatewayId(7));
+const WITNESS: Role = Role::Witness(WitnessId(7));
+
+type Stream = StreamOwned<ClientConnection, TcpStream>;
+
+fn connect(lab: &Deployment, role: Role) -> Stream {
+    let socket = TcpStream::connect(&lab.settings.listen).unwrap();
+    socket.set_read_timeout(Some(LONG)).unwrap();
+    let tls = ClientConnection::new(lab.contact(role).credential.client(), server_name());
+    StreamOwned::new(tls.unwrap(), socket)
+}
+
+/// Sends `body` as the start of one that has `len` bytes. Returns the status and body of the answer.
+fn request(lab: &Deployment, role: Role, line: &str, len: usize, body: &[u8]) -> (u16, Vec<u8>) {
+    let (mut stream, mut answer) = (connect(lab, role), Vec::new());
+    let head = format!("{line} HTTP/1.1\r\nconnection: close\r\ncontent-length: {len}\r\n");
+    let head = head + "content-type: application/json\r\n\r\n";
+    stream.write_all(&[head.as_bytes(), body].concat()).unwrap();
+    // The answer is whole even if TLS is not closed in good order.
+    _ = stream.read_to_end(&mut answer);
+    let end = answer.windows(4).position(|it| it == b"\r\n\r\n");
+    let end = end.unwrap_or_else(|| panic!("{line} has no answer"));
+    (String::from_utf8_lossy(&answer[9..12]).parse().unwrap(), answer.split_off(end + 4))
+}
+
+fn post(lab: &Deployment, role: Role, call: &impl Serialize) -> (u16, Vec<u8>) {
+    let path = match role {
+        Role::Node(..) => wire::NODE_PATH,
+        Role::Gateway(..) => wire::GATEWAY_PATH,
+        _ => wire::WITNESS_PATH,
+    };
+    let body = postcard::to_stdvec(call).unwrap();
+    request(lab, role, &format!("POST {path}"), body.len(), &body)
+}
+
+fn greeting<Id, Body>(id: Id) -> Call<Id, Body> {
+    Call {
+        id,
+        run: RunId(1),
+        applied: None,
+        report: None,
+        metrics: Some(ProcessMetrics::default()),
+        certificate_expires: SystemTime::UNIX_EPOCH,
+        removals: Removals::default(),
+    }
+}
+
+/// A call with a full report, and the stamp that the manager requires of it.
+fn report<Id: Copy + Serialize, Body>(
+    lab: &Deployment,
+    role: Role,
+    id: Id,
+    body: Body,
+) -> Call<Id, Body> {
+    let (_, reply) = post(lab, role, &greeting::<_, ()>(id));
+    let (gathered_after, _): (Stamp, _) = postcard::take_from_bytes(&reply).unwrap();
+    Call { report: Some(Report { gathered_after, full: true, body }), ..greeting(id) }
+}
+
+fn node_report(copies: Vec<ReplicaStatus>, diverged: Vec<DivergedStatus>) -> NodeReport {
+    NodeReport {
+        copies: Changes { changed: copies, gone: Vec::new() },
+        diverged: Changes { changed: diverged, gone: Vec::new() },
+        disk: Some(DiskUse::default()),
+    }
+}
+
+fn say_removed<Id: Serialize>(lab: &Deployment, role: Role, id: Id, node: NodeId, revision: u64) {
+    let mut call = greeting::<_, ()>(id);
+    call.removals.insert(node, Removal { revision, removed: true });
+    post(lab, role, &call);
+}
+
+fn is_accepted(lab: &Deployment, node: NodeId) -> bool {
+    let role = Role::Node(Site::BOTH[node.0 as usize % 2], node);
+    post(lab, role, &greeting::<_, ()>(node)).0 == 200
+}
+
+#[test]
+fn a_removal_that_the_catalog_lacks_takes_the_word_of_more_than_a_witness() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    for revision in [u64::MAX, 5] {
+        say_removed(&lab, WITNESS, WitnessId(7), A0, revision);
+        assert!(is_accepted(&lab, A0));
+    }
+    say_removed(&lab, GATEWAY, GatewayId(7), A0, 6);
+    assert!(is_accepted(&lab, A0));
+    say_removed(&lab, GATEWAY, GatewayId(7), A0, 5);
+    assert!(!is_accepted(&lab, A0));
+}
+
+#[test]
+fn most_nodes_bring_back_a_removal_that_the_catalog_and_the_witnesses_have_lost() {
+    let mut lab = Deployment::new(2);
+    lab.nodes.clear();
+    lab.restart_manager(SHORT);
+    for node in (0..3).map(NodeId) {
+        assert!(is_accepted(&lab, NodeId(3)));
+        say_removed(&lab, Role::Node(Site::BOTH[node.0 as usize % 2], node), node, NodeId(3), 5);
+    }
+    assert!(!is_accepted(&lab, NodeId(3)));
+}
+
+#[test]
+fn a_configuration_of_impossible_size_is_not_kept() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&A0);
+    let mut copies = lab.world().node_status(A0);
+    let config = copies[0].config.as_mut().unwrap();
+    config.id.epoch += 1;
+    config.members = vec![config.members[1]; 2000].into_iter().collect();
+    assert_eq!(post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies, Vec::new()))).0, 200);
+    let (_, backup) = request(&lab, Role::Admin, "GET /v1/catalog", 0, &[]);
+    let group = lab.group();
+    assert!(backup.len() < 20_000 && group.serving_sites.contains(&Site::B), "{group:?}");
+    assert!(group.copies.iter().all(|copy| copy.in_sync || copy.site == Site::A));
+    assert_eq!(group.at_risk, None);
+}
+
+/// None of these bodies is sent, so a manager that waited for one would not answer.
+#[test]
+fn a_viewer_and_a_removed_node_are_refused_before_their_bodies_are_read() {
+    let mut lab = Deployment::new(2);
+    assert_eq!(request(&lab, Role::Viewer, "POST /v1/wait/in-sync", 1 << 20, &[]).0, 400);
+    lab.nodes.remove(&A0);
+    lab.client.remove_node(&name("a-node-0")).unwrap();
+    assert_eq!(request(&lab, NODE, &format!("POST {}", wire::NODE_PATH), 1 << 20, &[]).0, 403);
+}
+
+#[test]
+fn a_call_cannot_take_much_more_memory_than_an_honest_one() {
+    let lab = Deployment::new(1);
+    let mut body = node_report(Vec::new(), Vec::new());
+    body.copies.gone = vec![Default::default(); 17 << 20];
+    assert_eq!(post(&lab, NODE, &report(&lab, NODE, A0, body)).0, 400);
+
+    // The counts of an empty histogram are replaced with a thousand.
+    let mut call = greeting::<_, GatewayReport>(GatewayId(7));
+    call.metrics.as_mut().unwrap().syncs.record(std::time::Duration::from_micros(1));
+    let bytes = postcard::to_stdvec(&call).unwrap();
+    let at = bytes.windows(3).rposition(|it| it == [1, 1, 1]).unwrap();
+    let counts = postcard::to_stdvec(&vec![1_u64; 1000]).unwrap();
+    let forged = [&bytes[..at], &counts, &bytes[at + 2..]].concat();
+    let line = format!("POST {}", wire::GATEWAY_PATH);
+    let statuses = [bytes, forged].map(|it| request(&lab, GATEWAY, &line, it.len(), &it).0);
+    assert_eq!(statuses, [200, 400]);
+}
+
+#[test]
+fn one_identity_holds_only_so_many_connections_and_so_much_of_each_request() {
+    let lab = Deployment::new(1);
+    let open = || {
+        let mut stream = connect(&lab, Role::Host);
+        stream.write_all(b"GET /v1/standing HTTP/1.1\r\n\r\n").unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let is_closed = |mut stream: Stream| {
+        let end = stream.read_to_end(&mut Vec::new());
+        !end.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    let mut streams: Vec<_> = (0..130).map(|_| open()).collect();
+    let mut newest = streams.pop().unwrap();
+    assert!(is_closed(streams.remove(0)));
+    _ = write!(newest, "GET / HTTP/1.1\r\nx: {}", "x".repeat(100_000));
+    assert!(is_closed(newest));
+}
+
+#[test]
+fn what_a_node_says_cannot_control_an_operators_terminal() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&A0);
+    let copies = lab.world().node_status(A0);
+    let (group, key, trouble) = (copies[0].group, copies[0].key, Some("bad\x1b[2Jdisk".into()));
+    let diverged = vec![DivergedStatus { group, key, sets: Vec::new(), trouble }];
+    eventually(true, || {
+        post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies.clone(), diverged.clone())));
+        let (_, shown) = request(&lab, Role::Viewer, "GET /v1/groups/g", 0, &[]);
+        let shown = String::from_utf8(shown).unwrap();
+        assert!(!shown.contains("\\u001b"), "{shown}");
+        shown.contains("bad [2Jdisk")
+    });
+}
+
+/// Replaces some of the integers in a value's encoding, so that the result can still be decoded.
+fn mutate<T: Serialize + DeserializeOwned>(value: &T, rng: &mut StdRng) -> T {
+    loop {
+        let mut bytes = postcard::to_stdvec(value).unwrap();
+        for _ in 0..rng.random_range(1..=3) {
+            let starts = (0..bytes.len()).filter(|at| *at == 0 || bytes[at - 1] < 0x80);
+            let start = *Vec::from_iter(starts).choose(rng).unwrap();
+            let len = bytes[start..].iter().position(|byte| *byte < 0x80).map_or(1, |it| it + 1);
+            let limit = 1_u128 << [0, 1, 2, 7, 16, 31, 32, 50, 62, 63, 64, 64].choose(rng).unwrap();
+            let hostile = postcard::to_stdvec(&((limit - 1) as u64)).unwrap();
+            bytes.splice(start..start + len, hostile);
+        }
+        bytes.extend([0; 64]);
+        if let Ok(mutated) = postcard::from_bytes(&bytes) {
+            return mutated;
+        }
+    }
+}
+
+/// `HOSTILE_SEEDS=100..5000` runs other seeds than the usual ones.
+#[test]
+fn calls_with_hostile_values_leave_the_manager_and_other_groups_working() {
+    let seeds = std::env::var("HOSTILE_SEEDS").unwrap_or("0..100".to_owned());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let (copies, groups) = {
+        let mut world = lab.world();
+        (world.node_status(A0), world.witness_status())
+    };
+    lab.create_group("other", GroupOptions::default()).unwrap();
+    lab.nodes.remove(&A0);
+    let (group, config) = (groups[0].group, groups[0].config.clone());
+    let arbitration = Arbitration { group, at: WallTime(1), config, rule: Rule::Silence };
+    let look = |lab: &Deployment| {
+        for path in ["status", "vitals", "certificates", "events", "nodes", "resync", "groups/g"] {
+            let (status, body) = request(lab, Role::Viewer, &format!("GET /v1/{path}"), 0, &[]);
+            assert!(status == 200 && serde_json::from_slice::<IgnoredAny>(&body).is_ok(), "{path}");
+        }
+    };
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let call = report(&lab, NODE, A0, node_report(copies.clone(), Vec::new()));
+        post(&lab, NODE, &mutate(&call, rng));
+        let body = WitnessReport {
+            groups: Changes { changed: groups.clone(), gone: Vec::new() },
+            notices: vec![(seed + 1, Notice::Arbitration(arbitration.clone()))],
+        };
+        post(&lab, WITNESS, &mutate(&report(&lab, WITNESS, WitnessId(7), body), rng));
+        post(&lab, GATEWAY, &mutate(&greeting::<_, GatewayReport>(GatewayId(7)), rng));
+        look(&lab);
+    }
+    lab.start_node(A0);
+    lab.restart_manager(SHORT);
+    look(&lab);
+    eventually(2, || lab.client.group(&name("other")).unwrap().serving_sites.len());
+}
