@@ -37,3 +37,5 @@ names, and a gateway only from the seats in its directory.
 node that once had a seat can keep the key; the remedy is to remove the node. A group's id has 64 bits, so finding a key for a
 chosen group takes about 2^64 hashes, and for any one of 100,000 groups about 2^47. A node's credential is needed as well.
 Wider ids would close that, and would add 8 bytes to every message.
+
+**Since then.** A key that was found by search is [refused](bugs/X9-suspected-holes.md) wherever the real one is known.

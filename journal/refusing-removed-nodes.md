@@ -33,3 +33,5 @@ disk keeps them until it is wiped or the node is added again.
 is down, accepts the node until it next hears from the manager. If the catalog and every witness's disk are lost together, the
 manager forgets the removal while nodes and gateways keep it, and the node has to be removed again. Adding a node again
 also admits anybody who stole its credential, so a replacement machine should get a new id.
+
+**Since then.** The manager no longer believes [one witness](bugs/X3-witness-removes-every-node.md) about a removal, and a list from [another cluster](bugs/H18-foreign-witness-folder.md) is ignored.

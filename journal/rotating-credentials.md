@@ -19,3 +19,5 @@ A credential was read once, and trusted one authority. A new authority meant res
 ## What is left
 Open connections are never checked again, so a thief's outlives the old authority until the other end restarts. Only each
 process's log says that it has taken up a step, and nothing stops an operator from taking the next too soon.
+
+Since then, connections other than NBD's are [checked again](bugs/X9-suspected-holes.md) when the credential changes.
