@@ -5,6 +5,7 @@
 //! pauses, while other places on the same disk can be read. If those fail too, the error says nothing
 //! about the data, and if that lasts, the node stops.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{DIRECT_ALIGN, DiskError, FileId, FileKind, ReadDisk};
@@ -49,18 +50,36 @@ pub(crate) fn salvage(
         return Ok(Vec::new());
     }
     let mut failing: Vec<(usize, &mut [u8])> = buffer.chunks_mut(unit).enumerate().collect();
-    let (mut retries, mut outage_pauses) = (0, 0);
-    loop {
+    retry(disk, patience, |disk| {
         for (index, part) in std::mem::take(&mut failing) {
             if !try_read(disk, file, offset + (index * unit) as u64, part)? {
                 part.fill(0);
                 failing.push((index, part));
             }
         }
-        if failing.is_empty() {
-            return Ok(Vec::new());
+        Ok(failing.first().map(|_| file).into_iter().collect())
+    })?;
+    Ok(failing.into_iter().map(|(index, _)| index).collect())
+}
+
+/// Repeats `round` until nothing fails in it, or what still fails counts as lost. A round reads
+/// again whatever has failed so far, and returns the files in which anything still does.
+pub(super) fn retry<D: ReadDisk>(
+    disk: &mut D,
+    patience: Patience,
+    mut round: impl FnMut(&mut D) -> Result<BTreeSet<FileId>, DiskError>,
+) -> Result<(), DiskError> {
+    let (mut retries, mut outage_pauses) = (0, 0);
+    loop {
+        let files = round(disk)?;
+        if files.is_empty() {
+            return Ok(());
         }
-        if !works(disk, file)? {
+        let mut out = None;
+        for file in files {
+            out = out.or((!works(disk, file)?).then_some(file));
+        }
+        if let Some(file) = out {
             if outage_pauses == OUTAGE_PAUSES_MAX {
                 let reason = std::io::Error::other("the disk fails other reads too");
                 return Err(DiskError::Failed { action: "read", name: file.to_string(), reason });
@@ -71,7 +90,7 @@ pub(crate) fn salvage(
             disk.pause(FIRST_PAUSE * (1 << retries));
             retries += 1;
         } else {
-            return Ok(failing.into_iter().map(|(index, _)| index).collect());
+            return Ok(());
         }
     }
 }
@@ -92,7 +111,7 @@ fn reads_any(disk: &mut impl ReadDisk, file: FileId, offsets: [u64; 3]) -> Resul
     Ok(false)
 }
 
-fn try_read(
+pub(super) fn try_read(
     disk: &mut impl ReadDisk,
     file: FileId,
     offset: u64,

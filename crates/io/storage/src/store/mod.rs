@@ -47,7 +47,7 @@ pub use self::query::PendingRead;
 pub(crate) use self::snapshot::Snapshot;
 use self::stacks::{LayerId, Stacks};
 use crate::chain::Chain;
-use crate::disk::{Disk, DiskError};
+use crate::disk::{Disk, DiskError, Patience, with_shared_wait};
 
 /// The store's state in memory. Its methods never touch the disk. They return objects, such as
 /// [`PendingRead`] and [`Hole`], that do the I/O on any thread.
@@ -202,6 +202,6 @@ impl FrozenStore {
 
     /// Writes the generation out, and makes it durable. It may be repeated if the disk is full.
     pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<NewSnapshot, DiskError> {
-        NewSnapshot::write(disk, self)
+        with_shared_wait(disk, Patience::Normal, |disk| NewSnapshot::write(disk, self))
     }
 }

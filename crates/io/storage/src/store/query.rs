@@ -13,7 +13,7 @@ use super::patches::Patches;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
 use super::{Generation, Store};
-use crate::disk::{DiskError, Patience, ReadDisk};
+use crate::disk::{DiskError, Patience, ReadDisk, with_shared_wait};
 
 /// The most spans that one `Query::Map` examines.
 const MAP_STEPS_MAX: usize = 4096;
@@ -72,6 +72,10 @@ impl PendingRead {
     }
 
     pub fn answer(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
+        with_shared_wait(disk, self.patience, |disk| self.look_up(disk))
+    }
+
+    fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
         let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot, self.patience);

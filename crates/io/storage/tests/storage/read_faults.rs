@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use twinsite_storage::{DiskError, FileId, Geometry, OpenError, ReadFault, SimDisk};
+use twinsite_storage::{Disk, DiskError, FileId, Geometry, OpenError, ReadFault, Shape, SimDisk};
 
 use crate::model::{Model, Op, SECTORS, Sector, any_op};
 use crate::rig::Rig;
@@ -115,6 +115,36 @@ fn an_unreadable_checkpoint_or_map_is_not_called_corrupt_and_is_left_as_it_is() 
         assert!(matches!(outcome, Err(OpenError::UnreadableCheckpoint)), "{outcome:?}");
         disk.set_unreadable(files[1], 0, false);
         assert_recovers_all(&mut disk, &rig.ops);
+    }
+}
+
+/// Every block of one kind of file has a bad sector. The volume's blocks were written one at a time
+/// and backwards, so that no two can be read together.
+fn with_many_bad_sectors(file: FileId) -> Rig {
+    let store = Shape { segments_per_file: 1 << 10, ..GEOMETRY.store };
+    let mut rig = Rig::new(Geometry { store, ..GEOMETRY });
+    for block in (0..SECTORS / 8).rev() {
+        rig.run([write(8 * block..8 * block + 8, 1)]);
+        rig.checkpoint();
+    }
+    let len = rig.disk.size(file).unwrap().unwrap();
+    (0..len).step_by(4096).for_each(|offset| rig.disk.set_unreadable(file, offset, true));
+    rig
+}
+
+/// A query holds up the next checkpoint but one, and a checkpoint holds up the journal.
+#[test]
+fn the_bad_sectors_of_one_query_or_checkpoint_share_one_wait() {
+    for file in [FileId::Data(0), FileId::Index(0)] {
+        let mut rig = with_many_bad_sectors(file);
+        assert!(rig.image().values().all(|sector| *sector == Sector::Lost));
+        let for_the_query = rig.disk.paused();
+        rig.run((0..SECTORS / 8).map(|block| write(8 * block + 3..8 * block + 4, 2)));
+        rig.checkpoint();
+        assert_eq!(rig.losses.len(), 1);
+        for paused in [for_the_query, rig.disk.paused() - for_the_query] {
+            assert_eq!(paused.as_secs(), 2, "{file}: {paused:?}");
+        }
     }
 }
 

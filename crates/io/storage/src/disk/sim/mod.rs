@@ -81,6 +81,7 @@ pub struct SimDisk {
     full: bool,
     sync_fails: bool,
     read_fault: Option<PendingReadFault>,
+    paused: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -241,6 +242,7 @@ impl ReadDisk for SimDisk {
     }
 
     fn pause(&mut self, length: Duration) {
+        self.paused += length;
         if let Some(fault) = &mut self.read_fault {
             fault.pause(length);
         }

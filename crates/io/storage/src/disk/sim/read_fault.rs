@@ -39,6 +39,11 @@ impl SimDisk {
         };
     }
 
+    /// How long readers have paused in all.
+    pub fn paused(&self) -> Duration {
+        self.paused
+    }
+
     /// Ends the fault, and returns whether it had begun.
     pub fn end_read_fault(&mut self) -> bool {
         self.read_fault.take().is_some_and(|fault| fault.sector.is_some())
