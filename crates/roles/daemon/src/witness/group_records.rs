@@ -44,7 +44,9 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
         if !dir.join(FILE).try_exists()? {
             create(dir)?;
         }
-        let database = Database::open(dir.join(FILE))?;
+        // Without the check, redb may trust the file, and panic in a damaged page.
+        let database =
+            Database::builder().set_check_integrity_on_open(true).open(dir.join(FILE))?;
         let mut known = Vec::new();
         for entry in database.begin_write()?.open_table(TABLE)?.iter()? {
             let (key, value) = entry?;
@@ -137,6 +139,21 @@ mod tests {
         }
     }
 
+    /// The file is copied while it is open, since a witness never closes it.
+    #[test]
+    fn no_flipped_bit_keeps_a_witness_from_starting_and_saving() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = dir.path().join(FILE);
+        let (_open, good) = (open(dir.path()), std::fs::read(file).unwrap());
+        let in_use = (0..good.len()).filter(|at| ![0, 0xff].contains(&good[*at]));
+        for at in in_use.step_by(16) {
+            let (dir, mut damaged) = (tempfile::tempdir().unwrap(), good.clone());
+            damaged[at] ^= 1;
+            std::fs::write(dir.path().join(FILE), damaged).unwrap();
+            open(dir.path()).0.save(batch(&[(1, Some("new"))])).unwrap();
+        }
+    }
+
     #[test]
     fn an_error_that_does_not_show_damage_leaves_the_records_in_place() {
         let dir = tempfile::tempdir().unwrap();
@@ -154,11 +171,15 @@ mod tests {
     #[test]
     fn a_damaged_group_record_is_left_out() {
         let dir = tempfile::tempdir().unwrap();
-        open(dir.path()).0.save(batch(&[(1, Some("to be damaged")), (2, Some("fine"))])).unwrap();
-        let mut bytes = std::fs::read(dir.path().join(FILE)).unwrap();
-        let at = bytes.windows(7).position(|window| window == b"damaged").unwrap();
-        bytes[at] ^= 1;
-        std::fs::write(dir.path().join(FILE), bytes).unwrap();
+        let (group_records, _) = open(dir.path());
+        group_records.save(batch(&[(2, Some("fine"))])).unwrap();
+        // The damage is done before redb takes its own checksums, which would otherwise find it.
+        let mut damaged = encode(&(GroupId(1), "to be damaged"));
+        damaged[5] ^= 1;
+        let transaction = group_records.database.begin_write().unwrap();
+        transaction.open_table(TABLE).unwrap().insert(1, &*damaged).unwrap();
+        transaction.commit().unwrap();
+        drop(group_records);
         assert_eq!(open(dir.path()).1, [(GroupId(2), "fine".to_owned())]);
     }
 }
