@@ -6,7 +6,7 @@ the node truncated the list at its next start, and the export had 1 of 20 extent
 **Cause.** Neither file had a checksum, and nothing said how much of the list had been durable, so damage passed for a torn end. A set whose list or key could not be read was also left out of the node's report, and so of the export.
 
 **Fix.** `V.sums` has a record for each extent, with a checksum of its data and one of itself, and a header with the number of durable records. The header is written after the records are synced.
-Reads use only this file, and verify everything. The text list is derived from it, and is written again if it differs, so damage to the list costs nothing. Data that has been saved is never overwritten.
+Reads use only this file, and verify everything. The text list is derived from it, and is written again if it differs, so damage to the list costs nothing. A list with more extents than the header shows that `V.sums` is old, which counts as damage. Data that has been saved is never overwritten.
 
 A set that cannot be opened is left untouched and is still listed, so its export fails. The key is stored twice. A node that cannot list the folder does not start.
 An export goes on with the other volumes after a failure, and also fails if it received fewer bytes than were listed.
@@ -16,3 +16,7 @@ An export goes on with the other volumes after a failure, and also fails if it r
 **Cost.** Each save makes one more sync. A node reads the checksums of its diverged data before it starts to serve. A node's folder has a new format, while an export's is the same.
 
 **What remains.** There is one copy of the data on each node, so damage to it is detected and not repaired. If both copies of the key are damaged, the node logs that and cannot report the set.
+If a resync has more to add to a set whose checksums are damaged, it waits, and so do the node's other resyncs that have diverged data to save, until the operator moves that set's files away and restarts the node.
+
+**Review.** An independent review rolled `V.sums` back alone. The node then cut the list down to match it, so an export would have been short with exit 0.
+That is fixed, and `an_old_file_of_checksums_is_damage_and_the_list_is_kept` tests it.

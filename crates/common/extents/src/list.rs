@@ -1,6 +1,7 @@
 //! The lines of the text file that lists the extents.
 
-use std::fmt;
+use std::path::Path;
+use std::{fmt, fs};
 
 use twinsite_protocol::types::extent::{Content, Extent, Piece, VOLUME_SIZE_MAX};
 
@@ -36,6 +37,19 @@ pub(crate) fn merge(entries: impl IntoIterator<Item = Entry>, data_max: u64) -> 
         }
     }
     merged
+}
+
+/// The number of whole, well-formed lines in a list. One that cannot be read has none.
+pub(crate) fn count(path: &Path) -> u64 {
+    let is_entry = |line: &&str| match Vec::from_iter(line.split([' ', '\n']))[..] {
+        [offset, len, kind, ""] => {
+            [offset, len].iter().all(|number| number.parse::<u64>().is_ok())
+                && Kind::ALL.iter().any(|it| it.word() == kind)
+        }
+        _ => false,
+    };
+    let bytes = fs::read(path).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).split_inclusive('\n').filter(is_entry).count() as u64
 }
 
 impl Entry {

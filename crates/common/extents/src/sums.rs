@@ -2,7 +2,8 @@
 //!
 //! A header with the number of durable records is followed by the records, which have one size. The
 //! header is written once they are durable. So whatever lies beyond that number was torn by a crash,
-//! and a record within it that is missing or wrong has been damaged.
+//! and a record within it that is missing or wrong has been damaged. Only the list can show that the
+//! whole file has been rolled back.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
@@ -11,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use twinsite_protocol::types::extent::Extent;
 use twox_hash::XxHash3_64;
 
-use crate::list::{Entry, Kind};
+use crate::list::{self, Entry, Kind};
 use crate::{Place, image, sync_folder};
 
 /// The header has a block to itself, so that no write of records can tear it.
@@ -54,9 +55,14 @@ pub(crate) fn read(
     place: &Place,
     from: u64,
 ) -> io::Result<impl Iterator<Item = io::Result<(Record, u64)>> + use<>> {
+    // The list is written after the header and read before it, so it is never the longer one.
+    let listed = if from == 0 { list::count(&place.list()) } else { 0 };
     let mut file = File::open(place.sums())?;
     let [first, second] = HEADER_OFFSETS.map(|offset| read_header(&file, offset));
     let count = first?.or(second?).ok_or_else(|| damaged("its header"))?;
+    if count < listed {
+        return Err(damaged(&format!("its header, which counts {count} of {listed} extents")));
+    }
     file.seek(SeekFrom::Start(offset_of(from.min(count))))?;
     let mut reader = BufReader::new(file);
     Ok((from..count).map(move |index| {

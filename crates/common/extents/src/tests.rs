@@ -120,6 +120,19 @@ fn damage_to_any_file_gives_every_extent_or_an_error() {
 }
 
 #[test]
+fn an_old_file_of_checksums_is_damage_and_the_list_is_kept() {
+    let (place, _folder) = place();
+    let mut writer = Writer::open(place.clone()).unwrap();
+    writer.add(&[data(0, 512)]).unwrap();
+    let old = fs::read(place.sums()).unwrap();
+    writer.add(&[data(1024, 512)]).unwrap();
+    fs::write(place.sums(), old).unwrap();
+    assert!(Writer::open(place.clone()).is_err());
+    assert!(place.read(0, u64::MAX).is_err());
+    assert_eq!(fs::read_to_string(place.list()).unwrap(), "0 512 data\n1024 512 data\n");
+}
+
+#[test]
 fn data_that_comes_again_with_more_keeps_its_checksum() {
     let (place, _folder) = place();
     let mut writer = Writer::open(place.clone()).unwrap();
