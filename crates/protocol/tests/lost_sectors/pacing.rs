@@ -40,3 +40,19 @@ fn a_move_that_one_site_outpaces_ends_and_starves_neither_site() {
         }
     }
 }
+
+#[test]
+fn hosts_that_keep_trimming_do_not_keep_their_group_on_one_site() {
+    let mut cluster = Cluster::in_sync();
+    cluster.cut_link();
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..8, 1);
+    cluster.heal_link();
+    let (start, mut trimmed) = (cluster.now, 0);
+    while cluster.serving_members() != Some([A, B].into()) {
+        assert!(cluster.now.since(start) < Duration::from_secs(10), "site b is not admitted");
+        trimmed += 32_768;
+        cluster.submit(Site::A, trimmed..trimmed + 16_384, 0);
+        cluster.step();
+    }
+}

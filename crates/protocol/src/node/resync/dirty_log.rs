@@ -15,13 +15,16 @@ use serde::{Deserialize, Serialize};
 use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
 use crate::mutants::{self, Mutant};
-use crate::types::extent::{Content, Extent, Piece};
+use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::VolumeId;
 use crate::types::log::{Applied, Log};
 use crate::types::store::Digests;
 use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{Basis, ChunkId, ResumePoint, StagingId};
 use crate::wire::validate::{self, SPAN_MAX, Validate, Validity, require};
+
+/// About how many bytes a range of zeros takes in a chunk.
+const RANGE_BYTES: u64 = 16;
 
 /// The most runs of unwritten sectors that a dirty log remembers.
 const UNWRITTEN_RUNS_MAX: usize = 4096;
@@ -108,6 +111,18 @@ impl DirtyLog {
     /// The bytes of data that remain to be staged, which excludes zeros.
     pub(super) fn data_bytes(&self) -> u64 {
         self.dirty.of(BlockKind::Data).bytes() + self.in_flight_bytes[BlockKind::Data as usize]
+    }
+
+    /// About how many bytes it takes to send what remains. Zeros are sent as ranges without data.
+    pub(super) fn bytes_to_send(&self) -> u64 {
+        let zeros = self.dirty.of(BlockKind::Zeros);
+        // At worst each block is a range. Counting them is worth its time only for large trims.
+        let worst = zeros.bytes() / BLOCK;
+        let counted = (1 << 12..1 << 24).contains(&worst).then(|| zeros.run_count(64)).flatten();
+        let in_flight = self.in_flight.values().filter(|chunk| chunk.kind == BlockKind::Zeros);
+        let in_flight: usize = in_flight.map(|chunk| chunk.extents.len()).sum();
+        let ranges = counted.map_or(worst, |runs| runs as u64) + in_flight as u64;
+        self.data_bytes() + ranges * RANGE_BYTES
     }
 
     pub(super) fn next_to_compare(&self) -> Option<(VolumeId, u64)> {

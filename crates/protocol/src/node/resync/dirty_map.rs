@@ -94,6 +94,15 @@ impl DirtyMap {
         self.blocks -= spans.map(|(_, bitmap)| bitmap.len()).sum::<u64>();
     }
 
+    /// The number of runs of blocks, unless it is above `limit`.
+    pub(super) fn run_count(&self, limit: usize) -> Option<usize> {
+        let runs = self.spans.values().flat_map(|bitmap| {
+            let mut blocks = bitmap.iter();
+            std::iter::from_fn(move || blocks.next_range())
+        });
+        Some(runs.take(limit + 1).count()).filter(|count| *count <= limit)
+    }
+
     /// The blocks of this map that are not in `other`.
     pub(super) fn without(&self, other: &DirtyMap) -> DirtyMap {
         let mut rest = DirtyMap::default();

@@ -267,7 +267,7 @@ impl Source {
         if dirty_log.dirty.bytes() == 0 && !comparing {
             self.end_pass(dirty_log.data_bytes());
         }
-        self.auto_converge.update(remaining, freeze_bytes, comparing);
+        self.auto_converge.update(dirty_log.bytes_to_send(), freeze_bytes, comparing);
         let is_complete = frozen && remaining == 0 && self.sent.is_empty();
         self.transfer_maps(cx, is_complete);
         self.blocked_by = self.find_blocker(cx);
