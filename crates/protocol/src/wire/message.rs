@@ -405,6 +405,8 @@ pub enum ResyncMessage {
         id: ChunkId,
         room: u64,
     },
+    /// The next answer waits until diverged data has been saved, which is taking long.
+    Delayed,
     MapPartStored,
     Sealed(Seal),
 }

@@ -247,6 +247,7 @@ impl Validate for ResyncMessage {
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),
             ResyncMessage::AskRoom
+            | ResyncMessage::Delayed
             | ResyncMessage::MapPartStored
             | ResyncMessage::Readmit(_)
             | ResyncMessage::Room(_)

@@ -1,6 +1,7 @@
 //! The joiner's side of a resync: it stages the chunks that the source sends.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::diverged_export::{DivergedExport, has_lost_volumes};
 use super::{StagingStep, digest_compare};
@@ -13,12 +14,16 @@ use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::log::Index;
 use crate::types::scrub::LostSectors;
 use crate::types::store::Answer;
+use crate::types::time::Instant;
 use crate::wire::message::{
     Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
 };
 
 /// The most surveys that may wait for the store. A source asks for one at a time in each attempt.
 const SURVEYS_MAX: usize = 256;
+
+/// How long an answer may wait for an export before the source is told so.
+const DELAY: Duration = Duration::from_secs(1);
 
 /// The joiner's state for the current attempt.
 struct CurrentAttempt {
@@ -28,6 +33,9 @@ struct CurrentAttempt {
     /// their number.
     answers: VecDeque<(Lsn, ResyncMessage)>,
     diverged_export: DivergedExport,
+    /// Since when the first answer has waited for the export.
+    waiting_since: Option<Instant>,
+    has_told_of_delay: bool,
 }
 
 /// The state of a replica as the target of a resync.
@@ -97,7 +105,14 @@ impl Joiner {
             let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
             self.handle_message(cx, source, attempt, begin);
         }
-        let Some(CurrentAttempt { source, attempt, answers, diverged_export }) = &mut self.current
+        let Some(CurrentAttempt {
+            source,
+            attempt,
+            answers,
+            diverged_export,
+            waiting_since,
+            has_told_of_delay,
+        }) = &mut self.current
         else {
             return;
         };
@@ -111,6 +126,14 @@ impl Joiner {
             answers.pop_front_if(|(lsn, it)| cx.is_synced(*lsn) && is_exported(it))
         {
             send(cx, *source, *attempt, it);
+            (*waiting_since, *has_told_of_delay) = (None, false);
+        }
+        if answers.front().is_some_and(|(_, it)| !is_exported(it)) && !*has_told_of_delay {
+            let since = *waiting_since.get_or_insert(cx.now);
+            *has_told_of_delay = cx.has_passed(since + DELAY);
+            if *has_told_of_delay {
+                send(cx, *source, *attempt, ResyncMessage::Delayed);
+            }
         }
     }
 
@@ -248,6 +271,13 @@ impl CurrentAttempt {
             diverged_export.add_volumes_other_than(cx, volumes);
         }
         let diverged_export = diverged_export.unwrap_or_else(DivergedExport::salvage);
-        Some(CurrentAttempt { source, attempt, answers, diverged_export })
+        Some(CurrentAttempt {
+            source,
+            attempt,
+            answers,
+            diverged_export,
+            waiting_since: None,
+            has_told_of_delay: false,
+        })
     }
 }

@@ -69,6 +69,7 @@ struct PendingChunk {
     kind: BlockKind,
     volume: VolumeId,
     extents: Vec<Extent>,
+    /// What it takes of the node's window, which is nothing once the joiner has reported a delay.
     cost: u64,
     began: Instant,
     pieces: Option<Vec<Piece>>,
@@ -194,6 +195,11 @@ impl Source {
 
     fn is_idle(&self) -> bool {
         self.reading.is_empty() && self.sent.is_empty() && self.comparison.is_none()
+    }
+
+    /// Whether chunks that the joiner has delayed are still unanswered. No more are read meanwhile.
+    fn is_delayed(&self) -> bool {
+        self.sent.front().is_some_and(|pending| pending.cost == 0)
     }
 
     fn is_yielding(&self) -> bool {
@@ -370,7 +376,7 @@ impl Source {
             Urgency::Frozen => Rank::Frozen,
             _ => Rank::Live(Reverse(cx.durable.layout.resync.priority), group.share, own.share),
         };
-        let free = self.blocked_by.is_none() && !self.is_yielding();
+        let free = self.blocked_by.is_none() && !self.is_yielding() && !self.is_delayed();
         (self.phase == Phase::Copying && free && has_work).then_some(rank)
     }
 
@@ -495,6 +501,9 @@ impl Source {
         let path = cx.shared.resync.path(self.joiner);
         path.crosses_link = site != Some(cx.durable.placement.site);
         path.enqueue(chunk);
+        if self.is_delayed() {
+            cx.shared.resync.window.cancel(std::mem::take(&mut pending.cost));
+        }
         self.sent.push_back(pending);
     }
 
@@ -526,7 +535,9 @@ impl Source {
                 let path = cx.shared.resync.path(self.joiner);
                 path.room = room;
                 let took = cx.now.since(pending.began).saturating_sub(path.throttle.round_trip());
-                cx.shared.resync.window.complete(pending.cost, took);
+                if pending.cost > 0 {
+                    cx.shared.resync.window.complete(pending.cost, took);
+                }
                 let upto = ResumePoint { attempt: self.attempt, chunk: id };
                 self.record(cx, DirtyLogStep::Staged { upto, payload: pending.payload });
                 self.auto_converge.in_lockstep = self.lockstep.is_some();
@@ -535,6 +546,11 @@ impl Source {
                     pending.payload,
                     self.dirty_log(cx).data_bytes(),
                 );
+            }
+            // The window is the whole node's, so one joiner that waits must not hold it.
+            (Phase::Copying, ResyncMessage::Delayed) => {
+                let costs = self.sent.iter_mut().map(|pending| std::mem::take(&mut pending.cost));
+                cx.shared.resync.window.cancel(costs.sum());
             }
             (Phase::Copying, ResyncMessage::MapPartStored) => self.map_transfer.handle_stored(),
             (Phase::Sealing(ours), ResyncMessage::Sealed(seal)) if seal == ours => {

@@ -165,3 +165,27 @@ fn a_repair_dirties_only_what_the_joiner_was_sent_as_lost() {
         assert_eq!(cx.durable.dirty_logs[&OTHER].remaining_bytes(), BLOCK);
     });
 }
+
+#[test]
+fn a_joiner_that_cannot_save_diverged_data_gives_the_window_back() {
+    as_survivor(|cx, _| {
+        let dirty = &mut cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty;
+        dirty.add(blocks::BlockKind::Data, VOLUME, Extent::of_blocks(0..1 << 20));
+        let view_nonce = cx.shared.new_view_nonce();
+        let mut source = Source::start(cx, OTHER, view_nonce);
+        let begun = ResyncMessage::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: true };
+        source.handle_message(cx, begun);
+        let mut last = ChunkId(0);
+        while cx.shared.resync.window.has_room() {
+            last.0 += 1;
+            source.take_turn(cx);
+            source.handle_answer(cx, SourceQuery::Chunk(last), the_block());
+        }
+        source.handle_message(cx, ResyncMessage::Delayed);
+        assert!(cx.shared.resync.window.has_room() && source.rank(cx).is_none());
+        for id in (1..=last.0).map(ChunkId) {
+            source.handle_message(cx, ResyncMessage::Staged { id, room: u64::MAX });
+        }
+        assert!(source.rank(cx).is_some());
+    });
+}

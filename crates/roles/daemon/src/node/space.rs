@@ -108,9 +108,10 @@ impl Space {
         *self.last_seen.lock().expect("nothing panics while it is held")
     }
 
-    /// Fails as a write would if only the reserve is left, or if a test has asked for a full disk.
-    pub(super) fn check_not_full(&self) -> io::Result<()> {
-        let full = self.faults().full || self.last_seen().is_some_and(|disk| disk.refuses_writes);
+    /// Fails as a write would if `bytes` more would not leave the reserves free, or if a test has asked
+    /// for a full disk. It measures afresh, so it may wait for the disk.
+    pub(super) fn check_room_for(&self, bytes: u64) -> io::Result<()> {
+        let full = self.faults().full || self.measure()?.0.free_bytes < bytes;
         if full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 
@@ -155,5 +156,22 @@ impl Space {
     fn faults(&self) -> DiskFaults {
         let json = self.faults_file.as_ref().and_then(|path| std::fs::read(path).ok());
         json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_is_measured_when_it_is_asked_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let faults_file = folder.path().join("faults.json");
+        let faults = DiskFaults { capacity_bytes: Some(16 << 20), ..DiskFaults::default() };
+        std::fs::write(&faults_file, serde_json::to_vec(&faults).unwrap()).unwrap();
+        let (dir, faults_file) = (folder.path().to_owned(), Some(faults_file));
+        let space = Space { dir, journal_bytes: 1 << 20, faults_file, last_seen: Arc::default() };
+        assert!(space.check_room_for(8 << 20).is_ok());
+        assert!(space.check_room_for(14 << 20).is_err());
     }
 }

@@ -55,7 +55,7 @@ impl DivergedHandle {
                 store,
                 jobs: to_do,
                 status: publish,
-                check_not_full: Box::new(move || space.check_not_full()),
+                check_room_for: Box::new(move |bytes| space.check_room_for(bytes)),
                 saved: Box::new(saved),
             };
             saver.run();

@@ -25,7 +25,7 @@ pub(super) struct Saver {
     pub store: DivergedStore,
     pub jobs: Receiver<Job>,
     pub status: watch::Sender<Vec<DivergedStatus>>,
-    pub check_not_full: Box<dyn Fn() -> io::Result<()>>,
+    pub check_room_for: Box<dyn Fn(u64) -> io::Result<()>>,
     pub saved: Box<dyn Fn(GiveUpId)>,
 }
 
@@ -71,7 +71,7 @@ impl Saver {
             sets.entry(set).or_insert((*key, Vec::new())).1.extend(pieces);
         }
         sets.into_iter().try_for_each(|(set, (key, pieces))| {
-            (self.check_not_full)()?;
+            (self.check_room_for)(pieces.iter().map(|piece| piece.payload()).sum())?;
             self.store.add(set, key, pieces)
         })
     }
@@ -145,12 +145,12 @@ mod tests {
         let full = Arc::new(AtomicBool::new(true));
         let (store, is_full) = (DivergedStore::load(root.clone()).unwrap(), full.clone());
         std::thread::spawn(move || {
-            let check_not_full = Box::new(move || match is_full.load(SeqCst) {
+            let check_room_for = Box::new(move |_| match is_full.load(SeqCst) {
                 true => Err(io::ErrorKind::StorageFull.into()),
                 false => Ok(()),
             });
             let saved = Box::new(move |id| answer.send(id).unwrap());
-            Saver { store, jobs, status, check_not_full, saved }.run();
+            Saver { store, jobs, status, check_room_for, saved }.run();
         });
 
         for (id, offset) in [(1, 0), (2, 8192), (3, 0)] {

@@ -1,0 +1,15 @@
+# H15: saving diverged data filled the disk, and one joiner that waited stopped all of a node's resyncs
+
+**How it showed.** A former survivor with 192 MiB free and 300 MiB to save filled its disk to the last byte, fell out of its other groups, and hung in recovery after a restart.
+While it could not save, a group between two healthy nodes stayed queued for good.
+
+**Cause.** The saver checked a measurement of the free space that nothing ever took. The chunks that a joiner had not answered held the source node's one resync window, with no time limit.
+
+**Fix.** The saver measures the free space before each save, and leaves the same reserves as staging. A joiner whose answer has waited a second for the saver tells its source,
+which gives those chunks' share of the window back, and reads no more for that attempt until they are answered.
+
+**Test.** `room_is_measured_when_it_is_asked_for` and `a_joiner_that_cannot_save_diverged_data_gives_the_window_back`.
+
+**Cost.** One `statvfs` for each save, and one new message.
+
+**What remains.** A node saves diverged data in one queue. While that is stuck, its other groups that have something to save wait too, and a resync that lacks room for diverged data shows as a warning and not as `no-room`.
