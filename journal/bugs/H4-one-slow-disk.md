@@ -8,7 +8,7 @@ and no write succeeded for 26 s. The node stayed a member both times.
 **Fix.** The journal has a deficit, by the same rule as a path ([H1](H1-link-passes-only-heartbeats.md)). It is measured in the state machine, from the records that go out to the syncs that come back,
 so it includes any wait for a checkpoint. A node whose disk has failed asks to be removed, as a full one does, but only from shards in which the other members, or those of the other
 site, have had quick disks for 5 s. Its peers suspect it, so the witness does not wait for its answer. It times test syncs until the deficit is gone, and is not admitted before.
-Resync goes on meanwhile, but no host waits for it.
+Its peers time their own disks too, since an idle one would look quick however slow it is. Resync goes on meanwhile, but no host waits for it.
 
 **Test.** `one_disk_is_slow` and `all_disks_are_slow` in the simulator's family `slowness`. The first fails with the planted bug `IgnoreDeficit`, and the second demands that nobody is removed.
 

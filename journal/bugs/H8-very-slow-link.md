@@ -7,7 +7,7 @@
 **Fix.** A path that has a queue must carry 256 KiB/s, by the rule of [H1](H1-link-passes-only-heartbeats.md). No write waits for the resync of a copy whose path or disk has failed.
 A message was at first overdue only after a second. That missed this case, because the gateway shrinks its window until the queue is a quarter of a second long, and its hosts wait in the gateway instead.
 
-**Test.** `link_trickles` in the simulator's family `slowness`, and `only_the_rate_decides_however_long_the_queue_is`.
+**Test.** `link_trickles` and `link_is_overloaded`, which must remove nobody, in the simulator's family `slowness`, and `only_the_rate_decides_however_long_the_queue_is`.
 
 **Cost.** A pair of nodes that has a queue and gets less than 2 Mb/s of the link for several seconds now splits its groups.
 

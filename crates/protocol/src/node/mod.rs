@@ -229,7 +229,7 @@ impl Node {
         {
             self.wake_all(now);
         }
-        if self.shared.journal.pace.wants_probe() {
+        if self.shared.journal.pace.wants_probe(now) {
             self.record(Record::Flush);
         }
     }

@@ -46,6 +46,8 @@ pub(crate) struct DiskPace {
     /// How long the present sync has taken so far.
     spent: Duration,
     slow_until: Instant,
+    /// Until when the disk is tested although it has not failed.
+    probes_until: Instant,
 }
 
 impl DiskPace {
@@ -56,8 +58,14 @@ impl DiskPace {
 
     /// Whether to write a record just to time its sync. Only syncs can show that a disk that has
     /// failed is quick again.
-    pub(crate) fn wants_probe(&self) -> bool {
-        self.pace.failed && self.awaited <= self.synced
+    pub(crate) fn wants_probe(&self, now: Instant) -> bool {
+        (self.pace.failed || now < self.probes_until) && self.awaited <= self.synced
+    }
+
+    /// Tests the disk for some seconds, because another has been judged too slow beside it. An idle
+    /// disk has no deficit, however slow it is.
+    pub(crate) fn compare(&mut self, now: Instant) {
+        self.probes_until = now + DEFICIT_MAX;
     }
 
     /// Notes a record that is not lazy.
@@ -122,6 +130,24 @@ mod tests {
             disk.tick(now, TICK);
             disk.verdict(now).has_failed.then_some(TICK * tick)
         })
+    }
+
+    #[test]
+    fn an_idle_disk_that_is_compared_with_another_shows_that_it_is_slow() {
+        let mut disk = DiskPace::default();
+        disk.compare(Instant(0));
+        let is_found_slow = (0..160).any(|tick| {
+            let now = Instant(0) + TICK * tick;
+            if tick % 12 == 0 {
+                disk.note_synced(now, disk.awaited);
+            }
+            if disk.wants_probe(now) {
+                disk.note_record(Lsn(u64::from(tick) + 1), 0);
+            }
+            disk.tick(now, TICK);
+            disk.verdict(now).is_slow
+        });
+        assert!(is_found_slow);
     }
 
     #[test]

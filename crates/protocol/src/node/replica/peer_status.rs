@@ -76,6 +76,9 @@ impl Replica {
             return;
         };
         cx.shared.connections.note_incarnation(peer.id(), peer_status.view_nonce.incarnation);
+        if peer_status.disk == DiskSpeed::TooSlow {
+            cx.shared.journal.pace.compare(cx.now);
+        }
         peer.hear(cx.now, peer_status);
         if asks {
             self.repeat_peer_status(cx, from);

@@ -8,7 +8,7 @@ use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 use super::{Action, Demand, Outage, WITNESS, Writer};
 use crate::agenda::{Time, ms};
 use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::scenario::{Load, Scenario};
 use crate::world::{DiskHealth, Obstacle};
 
 /// The promise, for the requests that meet the fault.
@@ -18,10 +18,11 @@ const PROMISED: Duration = ms(10_000);
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 8] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 9] = [
         link_drops_large_packets,
         one_path_drops_large_packets,
         link_trickles,
+        link_is_overloaded,
         distant_link_is_reset,
         one_disk_is_slow,
         all_disks_are_slow,
@@ -62,6 +63,16 @@ fn link_drops_large_packets(rng: &mut Rng) -> Scenario {
 /// The hosts write several times as much as the link carries.
 fn link_trickles(rng: &mut Rng) -> Scenario {
     Writer::new(rng, 1, 1).lose_the_link_to(Obstacle::Trickle(1500))
+}
+
+/// Long writes queue for seconds, but the link keeps up twice the minimum rate.
+fn link_is_overloaded(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 1);
+    let since = script.now;
+    script.begin(Outage::BadLink(Obstacle::Trickle(512 << 10)));
+    script.wait(20_000..=20_000);
+    script.script.demands.push(Demand::ChangesAtMost(0, since..script.now));
+    Scenario { load: Load::Bulk, ..script.finish() }
 }
 
 /// With two copies a site, one node has the fault on its paths across the link.
