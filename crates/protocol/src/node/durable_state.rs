@@ -487,6 +487,7 @@ mod tests {
             founded: false,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
+            given_up_volumes: Vec::new(),
             fences: Vec::new(),
             verify: 0,
             scrub_period: crate::types::scrub::DEFAULT_PERIOD,

@@ -48,6 +48,9 @@ pub struct Layout {
     /// Volumes to create or grow. Absence from this list deletes nothing.
     pub volumes: Vec<VolumeSpec>,
     pub deleted_volumes: Vec<VolumeId>,
+    /// Volumes of which no image could be found. A log that lacks one records it as deleted, so that
+    /// no older layout creates it again. A log that has one keeps it, for it may be the last image.
+    pub given_up_volumes: Vec<VolumeId>,
     /// For the volumes whose policy is not the default. Absence from this list lifts nothing.
     pub fences: Vec<(VolumeId, FencePolicy)>,
     /// A counter that the manager raises to have the copies compared.
@@ -160,7 +163,8 @@ impl Layout {
         {
             return Err(InvalidLayout::RepeatedNode(placement.node));
         }
-        let mut ids = BTreeSet::from_iter(&self.deleted_volumes);
+        let mut ids =
+            BTreeSet::from_iter(self.deleted_volumes.iter().chain(&self.given_up_volumes));
         for volume in &self.volumes {
             if !ids.insert(&volume.id) {
                 return Err(InvalidLayout::RepeatedVolume(volume.id));
@@ -190,6 +194,7 @@ impl Layout {
             founded: _,
             volumes: _,
             deleted_volumes: _,
+            given_up_volumes: _,
             fences: _,
         } = *self;
         let (placements, vacating) =

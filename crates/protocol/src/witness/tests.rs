@@ -26,6 +26,7 @@ impl Rig {
             founded: true,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
+            given_up_volumes: Vec::new(),
             fences: Vec::new(),
             verify: 0,
             scrub_period: Duration::MAX,

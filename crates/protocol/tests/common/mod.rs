@@ -28,6 +28,7 @@ pub(crate) fn layout() -> Layout {
         founded: false,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
+        given_up_volumes: Vec::new(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,

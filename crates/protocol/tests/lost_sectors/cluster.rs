@@ -123,6 +123,12 @@ impl Cluster {
         }
     }
 
+    /// Gives [`A`] and [`B`] a changed layout.
+    pub(crate) fn change_layout(&mut self, change: impl FnOnce(&mut Layout)) {
+        change(&mut self.layout);
+        self.place(&[A, B], &[]);
+    }
+
     pub(crate) fn tell(&mut self, node: NodeId, input: NodeInput) {
         self.hosts[node.0 as usize].node.handle(self.now, Event::Local(input));
     }

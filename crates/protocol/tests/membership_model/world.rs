@@ -46,6 +46,7 @@ impl World {
             founded: false,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
+            given_up_volumes: Vec::new(),
             verify: 0,
             fences: Vec::new(),
             scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,

@@ -36,6 +36,7 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
         founded: false,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
+        given_up_volumes: Vec::new(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: crate::types::scrub::DEFAULT_PERIOD,

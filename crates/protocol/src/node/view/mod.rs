@@ -378,7 +378,12 @@ impl OpenView {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
             .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
-        let to_delete = layout.deleted_volumes.iter().filter(|volume| !log.is_deleted(**volume));
+        let given_up = layout.given_up_volumes.iter().filter(|it| !log.volumes().contains_key(*it));
+        let to_delete = layout
+            .deleted_volumes
+            .iter()
+            .chain(given_up)
+            .filter(|volume| !log.is_deleted(**volume));
         let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
         // Fences come first, so that a volume that is created exclusive is never shared.
         for entry in fences.chain(resizes).chain(deletions).collect::<Vec<_>>() {

@@ -41,7 +41,8 @@ impl Group {
         }
         let volumes = self.volumes.iter().map(|volume| volume.spec).collect();
         let deleted_volumes = self.deleted_volumes.iter().map(|(id, _)| *id).collect();
-        Layout { volumes, deleted_volumes, ..self.layout() }.check()?;
+        Layout { volumes, deleted_volumes, given_up_volumes: Vec::new(), ..self.layout() }
+            .check()?;
 
         let is_placed = |shard| self.placements.iter().any(|placement| placement.shard.0 == shard);
         let last_shard = self.options.shards.checked_sub(1);

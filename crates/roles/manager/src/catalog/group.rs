@@ -44,6 +44,10 @@ pub(crate) struct Group {
     /// The deleted volumes, which are kept so that nodes and gateways that were offline learn of
     /// them.
     pub deleted_volumes: Vec<(VolumeId, Name)>,
+    /// Of the volumes that are deleted or being deleted, those that were given up for want of an
+    /// image. A copy that turns up with one does not erase it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub given_up: BTreeSet<VolumeId>,
     /// For each site, how many of its lost arbitrations the operator has acknowledged with `group
     /// resume`.
     pub acknowledged: [u32; 2],
@@ -115,6 +119,7 @@ impl Group {
             founded: false,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
+            given_up: BTreeSet::new(),
             acknowledged: [0; 2],
             verify: 0,
             scrub_period_seconds: None,
@@ -190,6 +195,9 @@ impl Group {
         let (deleting, kept): (Vec<_>, Vec<_>) =
             confirmed.partition(|volume| volume.deleted_in.is_some());
         let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
+        let deleted = deleted.chain(deleting.iter().map(|volume| volume.spec.id));
+        let (given_up_volumes, deleted_volumes) =
+            deleted.partition(|id| self.given_up.contains(id));
         // Unconfirmed volumes keep their fences. An old fence policy is harmless, and a promoted
         // copy needs the fences before it serves, which is before it can confirm a volume.
         let fenced = self.volumes.iter().filter(|it| it.deleted_in.is_none());
@@ -204,7 +212,8 @@ impl Group {
             placements: self.placements.clone(),
             founded: self.founded,
             volumes: kept.iter().map(|volume| volume.spec).collect(),
-            deleted_volumes: deleted.chain(deleting.iter().map(|volume| volume.spec.id)).collect(),
+            deleted_volumes,
+            given_up_volumes,
             fences: fenced.map(|volume| (volume.spec.id, volume.fence.clone())).collect(),
             verify: self.verify,
             scrub_period: self.scrub_period(),

@@ -225,6 +225,21 @@ fn a_commit_that_failed_does_not_appear_after_a_restart() {
 }
 
 #[test]
+fn a_volume_that_was_given_up_is_never_ordered_to_be_deleted() {
+    let mut group = Group::new("g".parse().unwrap(), Site::A, Default::default(), Vec::new());
+    let volume = group.add_volume("v".parse().unwrap(), Default::default(), 512);
+    volume.deleted_in = Some(1);
+    let (id, name) = (volume.spec.id, volume.name.clone());
+    group.given_up.insert(id);
+    let committed =
+        Group { volumes: Vec::new(), deleted_volumes: vec![(id, name)], ..group.clone() };
+    for layout in [group.layout(), committed.layout()] {
+        assert_eq!((layout.deleted_volumes, layout.given_up_volumes), (vec![], vec![id]));
+        assert_eq!(layout.volumes, []);
+    }
+}
+
+#[test]
 fn a_commit_that_took_too_long_is_undone() {
     let folder = TempDir::new().unwrap();
     let mut catalog = Embedded::open(folder.path()).unwrap();

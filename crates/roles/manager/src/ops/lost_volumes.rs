@@ -3,7 +3,8 @@
 //!
 //! Such a shard restarts on an empty copy. An empty copy creates every volume that its layout
 //! lists, and would serve the lost volumes as zeros. So the copy is named to the witness only after
-//! it has reported a layout in which those volumes are deleted.
+//! it has reported a layout in which those volumes are given up. Unlike a deletion, that
+//! erases nothing at a copy that turns up with them.
 
 use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
@@ -46,7 +47,10 @@ pub(super) async fn give_up(
         let mut group = revisions::next_without(state, old, &lost)?;
         let (revision, mut names) = (group.revision, Vec::new());
         for volume in group.volumes.iter_mut().filter(|it| lost.contains(&it.spec.shard)) {
-            volume.deleted_in.get_or_insert(revision);
+            if volume.deleted_in.is_none() {
+                volume.deleted_in = Some(revision);
+                group.given_up.insert(volume.spec.id);
+            }
             names.push(volume.name.clone());
         }
         Ok((vec![group.into()], (revision, names)))

@@ -54,10 +54,13 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
 pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     let planned = name.clone();
     let plan = move |state: &State| {
-        revise(state, &planned, |volume, revision| {
+        let mut group = revise(state, &planned, |volume, revision| {
             volume.deleted_in.get_or_insert(revision);
             Ok(())
-        })
+        })?;
+        // A volume that was given up stays if its copies return before the group is promoted.
+        group.given_up.remove(&state.wanted.volume(&planned)?.1.spec.id);
+        Ok(group)
     };
     change(&manager, &name, plan, format!("volume {name} deleted")).await
 }

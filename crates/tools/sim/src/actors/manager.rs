@@ -143,7 +143,7 @@ impl Manager {
             let is_lost = |placement: Placement| evidence.harmed.contains(&(placement.node, group));
             if is_scripted && layout.placements_in(*shard).all(is_lost) {
                 for volume in layout.volumes.extract_if(.., |volume| volume.shard == *shard) {
-                    layout.deleted_volumes.push(volume.id);
+                    layout.given_up_volumes.push(volume.id);
                     evidence.history.volume_mut(volume.id).deleted = true;
                 }
                 self.publish(world, evidence, group);

@@ -60,6 +60,7 @@ pub(crate) fn layout(address: VolumeAddress, placements: Vec<Placement>) -> Layo
         founded: false,
         volumes: Vec::new(),
         deleted_volumes: Vec::new(),
+        given_up_volumes: Vec::new(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: Duration::from_secs(2),

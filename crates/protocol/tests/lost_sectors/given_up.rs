@@ -1,0 +1,28 @@
+//! A volume that was given up is kept by the copies that have it, and is never created again.
+
+use twinsite_protocol::types::ids::{Site, VolumeId};
+use twinsite_protocol::types::layout::VolumeSpec;
+
+use crate::cluster::{A, B, Cluster};
+
+#[test]
+fn copies_that_turn_up_with_a_volume_that_was_given_up_keep_it() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    cluster.change_layout(|layout| layout.given_up_volumes.push(layout.volumes.remove(0).id));
+    cluster.run_for(2000);
+    assert!(cluster.holds(A, 0..8, 1) && cluster.holds(B, 0..8, 1));
+}
+
+#[test]
+fn copies_that_lack_a_volume_that_was_given_up_never_create_it() {
+    let (mut cluster, id) = (Cluster::in_sync(), VolumeId(99));
+    cluster.change_layout(|layout| layout.given_up_volumes.push(id));
+    cluster.run_for(2000);
+    cluster.change_layout(|layout| {
+        layout.given_up_volumes.clear();
+        layout.volumes.push(VolumeSpec { id, ..layout.volumes[0] });
+    });
+    cluster.run_for(2000);
+    assert_eq!(cluster.status(A).unwrap().volumes.len(), 1);
+}

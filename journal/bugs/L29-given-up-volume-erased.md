@@ -1,0 +1,15 @@
+# L29: A volume that was given up was erased, and not kept, when its nodes returned
+
+**How it showed.** Both nodes of a shard were cut off from everything but each other, and the operator gave up its volume. They returned, and heard the manager before the witness. Neither kept anything for `group diverged`.
+
+**Cause.** Giving up a volume was an ordinary deletion in the layout. The two nodes committed it in their old timeline, before they had learned of the promotion.
+
+**Fix.** The layout lists such volumes apart. A log that lacks one records it as deleted, which keeps an older layout from creating it as zeros. A log that has one leaves it alone, so the resync after the promotion saves it as diverged data.
+Leaving the volume out of the layout altogether was rejected, because the restarted shard needs the record of the deletion.
+
+**Test.** `copies_that_turn_up_with_a_volume_that_was_given_up_keep_it`, `copies_that_lack_a_volume_that_was_given_up_never_create_it` and `a_volume_that_was_given_up_is_never_ordered_to_be_deleted`.
+
+**Cost.** A new field of the layout, on the wire and in a node's folder.
+
+**What remains.** If the promotion does not happen and the copies return, the volume keeps its data and serves, but stays listed as pending, and cannot be grown. Taking the order back by itself would be unsafe: a promotion that was
+still on its way could then start the shard on an empty copy with the volume in its layout.
