@@ -15,7 +15,7 @@ use crate::catalog::{Edit, Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::unlisted;
-use crate::state::{Directories, State};
+use crate::state::{Directories, REPORT_TTL, State};
 
 pub(crate) async fn adopt(manager: Manager) -> Result<Restored, Error> {
     let _fast_reports = manager.request_fast_reports();
@@ -44,9 +44,11 @@ async fn ask_gateways(manager: &Manager) -> Result<Directories, Error> {
     let all_answered = |state: &State| {
         let (directories, mut gateways) =
             (state.directories.as_ref()?, state.reports.gateways(state.now));
-        gateways.all(|(gateway, _)| directories.has_answered(gateway)).then_some(())
+        // A manager that has just started does not know every gateway yet.
+        let knows_all = state.now >= REPORT_TTL * 2;
+        (knows_all && gateways.all(|(gateway, _)| directories.has_answered(gateway))).then_some(())
     };
-    manager.wait_until(manager.command_timeout() / 2, all_answered).await;
+    manager.wait_until(REPORT_TTL * 2 + manager.command_timeout() / 2, all_answered).await;
     Ok(manager.state().directories.take().expect("only this command takes the answers"))
 }
 
