@@ -10,6 +10,7 @@ an old copy that a promotion would need. `node remove` applies it, unless a lost
 a lease after the command began. The runbook and its drill use that command, and the runbook keeps the old folder until the new copy has been verified.
 
 **Test.** `a_lost_node_with_the_only_current_copy_is_removed_only_if_the_loss_is_accepted` and `a_disk_may_be_emptied_only_if_its_node_is_stopped_and_its_groups_serve_without_it`.
+The reproduction of the runbook's fault has the old check written into it, so unmodified it still loses 100 of 100 writes. An adapted version, which stops the node and runs `node check`, is stopped by that check and loses none.
 
 **Cost.** One new command, route and flag. The lost nodes of a group that does not serve are removed only with the flag.
 

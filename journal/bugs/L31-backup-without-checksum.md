@@ -9,5 +9,6 @@ every real configuration, so that `status` hid the writes at risk. An edit that 
 An operator whose only backup is damaged uses [`catalog adopt`](L6-forgotten-groups.md).
 
 **Test.** `a_backup_with_a_flipped_bit_is_refused` flips a bit in every letter and digit of a backup. `a_backup_deletes_no_volume_that_is_in_service` computes the checksum anew after its edit.
+The reproduction that flips a bit in the term cannot find it, unmodified, now that a backup's keys are sorted, and so has no result. In an adapted version that finds it, the restore is refused.
 
 **Cost.** The format of a backup is 3, and older ones are refused.
