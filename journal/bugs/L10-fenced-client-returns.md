@@ -8,7 +8,7 @@
 
 | The way | What was forgotten | Now |
 |---|---|---|
-| A firewall reset QEMU's connection | A reset counted as a close by the client. | A session is dropped only after a close with nothing unanswered, and over TCP only after `NBD_CMD_DISC`. |
+| A firewall reset QEMU's connection | A reset counted as a close by the client. | A session is dropped only after a close with nothing unanswered, and over TCP only after `NBD_CMD_DISC`, or if it wrote while a newer client that is still there was connected. Without that exception, a guest whose source was killed after a migration could not migrate back. |
 | A client closed after a refusal, connected again and resent | The same. | A connection whose last write failed counts as lost however it ends. |
 | `qemu-img info` ran after a gateway's restart | The probe took the lost session's place, and closed it. | A new session only copies the rank. The lost one stays until the new one writes. |
 | The volume became exclusive while a gateway was down | Connections to a shared volume had no session. | A connection registers a session when it begins to write, on a shared volume too. |
@@ -25,6 +25,7 @@ Each connection that writes to an exclusive volume costs a change of the catalog
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
 - A fenced client closes with no write failed or unanswered, or leaves its connection open, and connects again. A guest that migrates back does the same.
 - A host leaves a newer connection open with its first write unanswered, and writes through an older one. In a live migration the source writes and then the destination.
+- A proxy closes the connection of a guest that had written while another client's newer connection was open, and the guest connects again. A migration whose source is killed, and that then goes back, does the same.
 - Another host without a certificate writes and closes at the gateway where a client was lost. The lost client itself might have done that.
 
 Two more could be closed, at a price. The manager may not have saved a takeover when the survivor is lost, and a write would have to wait for it, although it is never on the path of I/O. A connection to a shared volume that has never

@@ -91,6 +91,9 @@ pub enum Ending {
     ByClient,
     /// That is not known, so the client may reconnect and send its unanswered writes again.
     Lost,
+    /// It was closed over TCP with nothing unanswered, but without `NBD_CMD_DISC`. A proxy may have
+    /// done that, so it counts as lost unless it looks like the source of a live migration.
+    WithoutDisconnect,
     /// Its handshake failed or was given up, so the table goes back to what it was before.
     Unused,
 }
@@ -111,13 +114,23 @@ struct Session {
     rank: Rank,
     /// It has the rank of a session that was lost, and takes its place once it has written.
     resumed: bool,
+    /// The rank of the newest session when this one last wrote.
+    newest_at_write: Rank,
     lost: bool,
     fenced: Option<Fenced>,
 }
 
 impl Session {
     fn new(id: SessionId, host: &Option<String>, rank: Rank) -> Session {
-        Session { id, host: host.clone(), rank, resumed: false, lost: false, fenced: None }
+        Session {
+            id,
+            host: host.clone(),
+            rank,
+            resumed: false,
+            newest_at_write: Rank::OLDEST,
+            lost: false,
+            fenced: None,
+        }
     }
 
     fn was_lost_by(&self, gateway: GatewayId, host: &Option<String>) -> bool {
@@ -198,10 +211,11 @@ impl SessionTable {
 
     /// A session that writes takes the place of one that its client has lost, unless that is fenced.
     pub(super) fn note_write(&mut self, id: SessionId) {
-        let Some(session) = self.sessions.iter_mut().find(|it| it.id == id && it.resumed) else {
+        let Some(session) = self.sessions.iter_mut().find(|it| it.id == id) else { return };
+        session.newest_at_write = self.newest;
+        if !std::mem::take(&mut session.resumed) {
             return;
-        };
-        session.resumed = false;
+        }
         let (host, rank) = (session.host.clone(), session.rank);
         let is_replaced = |it: &Session| {
             it.was_lost_by(id.gateway, &host) && it.fenced.is_none() && it.rank == rank
@@ -213,12 +227,28 @@ impl SessionTable {
 
     pub(super) fn close(&mut self, id: SessionId, ending: Ending) {
         let Some(at) = self.sessions.iter().position(|session| session.id == id) else { return };
-        if ending == Ending::Lost {
+        let is_lost = match ending {
+            Ending::Lost => true,
+            Ending::WithoutDisconnect => !self.has_destination(&self.sessions[at]),
+            Ending::ByClient | Ending::Unused => false,
+        };
+        if is_lost {
             self.sessions[at].lost = true;
             self.drop_redundant();
         } else {
             self.sessions.remove(at);
         }
+    }
+
+    /// Whether `source` went on writing after another client, which is still connected, had opened a
+    /// newer session. The source of a live migration does, and a guest that has been cut off cannot.
+    fn has_destination(&self, source: &Session) -> bool {
+        self.unfenced().any(|it| {
+            !it.lost
+                && it.writer() != source.writer()
+                && source.rank < it.rank
+                && it.rank <= source.newest_at_write
+        })
     }
 
     fn insert(&mut self, new: Session) {

@@ -395,6 +395,25 @@ fn a_connection_that_only_reads_does_not_hide_a_client_that_was_lost() {
 }
 
 #[test]
+fn a_close_without_a_disconnect_is_trusted_only_of_the_source_of_a_migration() {
+    for (migrates, verdict) in [(true, Ok(())), (false, RECONNECTED)] {
+        for closes_first in [false, true] {
+            let mut scene = Scene::new(Access::Exclusive);
+            let (old, new) = (scene.writer(A), scene.open(B));
+            if migrates {
+                scene.write(old).unwrap();
+            }
+            if !closes_first {
+                scene.write(new).unwrap();
+            }
+            scene.close(old, Ending::WithoutDisconnect);
+            scene.write(new).unwrap();
+            assert_eq!(scene.try_open(A, None).1, verdict);
+        }
+    }
+}
+
+#[test]
 fn lost_sessions_do_not_fill_the_table() {
     let mut scene = Scene::new(Access::Exclusive);
     for _ in 0..3 {

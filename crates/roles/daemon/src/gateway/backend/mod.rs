@@ -273,7 +273,11 @@ impl Backend for NbdBackend {
         // Many programs close without `NBD_CMD_DISC`. On a shared volume that is not held against
         // them, or it would fence their gateway whenever the volume is made exclusive.
         let is_shared = handle.access.get().access() == Access::Shared;
-        handle.end(if by_client || is_shared { Ending::ByClient } else { Ending::Lost });
+        handle.end(if by_client || is_shared {
+            Ending::ByClient
+        } else {
+            Ending::WithoutDisconnect
+        });
     }
 
     async fn permit(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> Permit {
