@@ -38,6 +38,13 @@ fn a_move_that_one_site_outpaces_ends_and_starves_neither_site() {
             }
             cluster.step();
         }
+
+        // What the source allowed during the move no longer limits anybody.
+        for site in Site::BOTH {
+            let start = cluster.now;
+            cluster.write(site, 0..4096, 3);
+            assert!(cluster.now.since(start) < Duration::from_millis(300), "{site:?} waits");
+        }
     }
 }
 

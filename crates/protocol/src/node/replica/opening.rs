@@ -40,6 +40,8 @@ impl Replica {
             self.left_view_unannounced = true;
             view.save_unfinished_repairs(&mut self.unrepaired);
             self.repairing = !self.unrepaired.is_empty();
+            // The message that would lift an allowance belongs to the view, and can no longer come.
+            self.allowances = Default::default();
             view.close(cx);
         }
         self.view_nonce = cx.shared.new_view_nonce();
