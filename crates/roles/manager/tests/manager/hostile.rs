@@ -135,11 +135,13 @@ fn a_configuration_of_impossible_size_is_not_kept() {
     config.id.epoch += 1;
     config.members = vec![config.members[1]; 2000].into_iter().collect();
     assert_eq!(post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies, Vec::new()))).0, 200);
+    eventually((true, true, None), || {
+        let group = lab.group();
+        let is_in_sync = group.copies.iter().all(|copy| copy.in_sync || copy.site == Site::A);
+        (group.serving_sites.contains(&Site::B), is_in_sync, group.at_risk)
+    });
     let (_, backup) = request(&lab, Role::Admin, "GET /v1/catalog", 0, &[]);
-    let group = lab.group();
-    assert!(backup.len() < 20_000 && group.serving_sites.contains(&Site::B), "{group:?}");
-    assert!(group.copies.iter().all(|copy| copy.in_sync || copy.site == Site::A));
-    assert_eq!(group.at_risk, None);
+    assert!(backup.len() < 20_000);
 }
 
 /// None of these bodies is sent, so a manager that waited for one would not answer.
