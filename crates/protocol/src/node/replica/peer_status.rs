@@ -244,9 +244,10 @@ impl Replica {
             Image::Stale => Fitness::Stale,
             Image::Current => self.trust,
         };
-        let shutting_down = self.shutting_down
-            || self.leaves_for_lack_of_room(cx)
-            || self.disk_speed(cx.durable, cx.shared) == DiskSpeed::TooSlow;
+        let hands_over = self.shutting_down || self.leaves_for_lack_of_room(cx);
+        // A copy with a slow disk may be removed before it has answered, so its exit is never clean.
+        let shutting_down =
+            hands_over || self.disk_speed(cx.durable, cx.shared) == DiskSpeed::TooSlow;
         let report = Report {
             placement: cx.durable.placement,
             incarnation: cx.shared.incarnation,
@@ -277,7 +278,7 @@ impl Replica {
             joiners: self.sources.offers(),
             backlog: self.sources.backlog(),
             shutting_down,
-            clean_exit: shutting_down && may_exit_cleanly(cx.durable),
+            clean_exit: hands_over && may_exit_cleanly(cx.durable),
             target: target.filter(|_| !self.needs_every_member(cx.durable)),
         };
         self.proposer_client.report(cx, &report);
