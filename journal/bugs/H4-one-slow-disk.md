@@ -10,9 +10,12 @@ so it includes any wait for a checkpoint. A node whose disk has failed asks to b
 site, have had quick disks for 5 s. Its peers suspect it, so the witness does not wait for its answer. It times test syncs until the deficit is gone, and is not admitted before.
 Its peers time their own disks too, since an idle one would look quick however slow it is. Resync goes on meanwhile, but no host waits for it.
 
+At first a sync was allowed 0.15 s and the time for its bytes as well. A full window of writes then put the removal off until 12 s, and requests failed before it. A sync is now allowed the longer of the two.
+
 **Test.** `one_disk_is_slow` and `all_disks_are_slow` in the simulator's family `slowness`. The first fails with the planted bug `IgnoreDeficit`, and the second demands that nobody is removed.
 
 **Cost.** A copy's status for its peers and for the manager has one more field. With one copy a site, a slow disk now puts its groups on one site, where before they stayed mirrored and failed their hosts.
 The site leaves as it does at a cut, so `--resume manual` holds its hosts afterwards.
 
 **What remains.** A disk whose syncs take less than 0.15 s stays in, and one just above that takes long to be removed: 16 s at 0.2 s. A disk that is slow only to read is not judged, unless that holds up its journal.
+`events` describes the removal as that of a node that was shutting down, as it does for a full disk.

@@ -7,11 +7,11 @@ use super::{Pace, time_for};
 use crate::types::ids::Lsn;
 use crate::types::time::{DISK_TIMEOUT, Instant};
 
-/// How long a sync may take, apart from the time for its bytes. It is the latency at which the
+/// How long a sync may take, however little it writes. It is the latency at which the
 /// windows of writes begin to shrink.
 const SYNC_MAX: Duration = Duration::from_millis(150);
 
-/// The least that a journal must write beyond that, in bytes a second.
+/// The least that a longer sync must write, in bytes a second.
 const RATE_MIN: u64 = 16 << 20;
 
 /// The deficit at which a disk has failed. It is reached just after a disk that hangs is noticed.
@@ -78,8 +78,9 @@ impl DiskPace {
         self.synced = lsn;
         let done = std::iter::from_fn(|| self.unsynced.pop_front_if(|(last, _)| *last <= lsn));
         let earned = time_for(done.map(|(_, bytes)| bytes).sum(), RATE_MIN);
-        let unused = SYNC_MAX.saturating_sub(std::mem::take(&mut self.spent));
-        self.pace.account(now, Duration::ZERO, earned + unused, DEFICIT_MAX);
+        // The ticks have charged all but the first part of this sync.
+        let uncharged = std::mem::take(&mut self.spent).min(SYNC_MAX);
+        self.pace.account(now, Duration::ZERO, earned.max(SYNC_MAX) - uncharged, DEFICIT_MAX);
     }
 
     /// Accounts for the `span` since the last tick.
@@ -153,7 +154,8 @@ mod tests {
     #[test]
     fn long_syncs_count_only_if_they_write_little() {
         assert!(failure_at(12, 4096).is_some_and(|at| at < Duration::from_millis(8500)));
-        assert_eq!(failure_at(12, 4 << 20), None);
+        assert_eq!(failure_at(12, 1 << 20), failure_at(12, 4096));
+        assert_eq!(failure_at(12, 5 << 20), None);
         assert_eq!(failure_at(6, 0), None);
     }
 }
