@@ -124,6 +124,12 @@ pub enum Mutant {
     VouchForOtherWitness,
     /// A survivor does not count the writes that were under way at the split as being at risk.
     ForgetWritesInDoubt,
+    /// A survivor commits an entry before any other process has saved its position.
+    CommitUnrecorded,
+    /// A survivor has a stale copy save its position, although no witness knows that it may.
+    UseUnlistedRecorder,
+    /// A survivor that has restarted does not wait for the witnesses other than its own.
+    HearOneWitness,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
     /// A group that needs both sites serves with only another shard's lease, which no promotion ends.
@@ -180,6 +186,9 @@ impl Mutant {
         Mutant::ReuseViewNumber,
         Mutant::KeepOmitted,
         Mutant::TrustOmitted,
+        Mutant::HearOneWitness,
+        Mutant::UseUnlistedRecorder,
+        Mutant::CommitUnrecorded,
         Mutant::ForgetWritesInDoubt,
         Mutant::VouchForOtherWitness,
         Mutant::PromoteResigned,

@@ -20,7 +20,7 @@ use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
 use crate::types::ids::{GroupId, NodeId, VolumeId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
-use crate::types::log::{Applied, Entry, Index, Log, Tail, View};
+use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, ImageId, Unencoded};
 use crate::util::tables::{Map, SmallVec};
@@ -67,6 +67,8 @@ pub enum Step {
     Staging(StagingStep),
     /// The log has turned out to be short of the witness's watermark, so it has lost entries.
     FellShort,
+    /// This copy is out, and saves how far the members' log has got.
+    Watermark(Timeline, Position),
     /// The store has lost blocks of this copy, so the copy is owed a pass of the scrub.
     BlocksLost,
 }
@@ -256,6 +258,8 @@ pub(super) struct DurableReplica {
     pub(super) omitted: SmallVec<NodeId>,
     /// The view number in the last [`Step::PromiseView`].
     pub(super) promised_view: u32,
+    /// The furthest position that a survivor has had this copy save.
+    pub(super) watermark: Option<(Timeline, Position)>,
     pub(super) staging: Option<Staging>,
     /// The entries that the latest commit refused, for the leader that has to answer them.
     #[serde(skip)]
@@ -283,6 +287,7 @@ impl DurableReplica {
             dirty_logs: BTreeMap::new(),
             omitted: SmallVec::new(),
             promised_view: 0,
+            watermark: None,
             staging: None,
             refused: Vec::new(),
         })
@@ -312,6 +317,11 @@ impl DurableReplica {
                 step => self.acceptor.apply(step),
             },
             Step::Probe => {}
+            Step::Watermark(timeline, position) => {
+                let both = self.watermark.into_iter().chain([(*timeline, *position)]);
+                self.watermark =
+                    both.max_by_key(|(timeline, position)| (*timeline, position.index));
+            }
             Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAcceptance),
             Step::Vouched => self.damage = LogDamage::None,
             Step::Repair(volume, pieces) => {

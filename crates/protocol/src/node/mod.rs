@@ -118,9 +118,11 @@ impl Node {
 
     /// Creates the replica for `group` if the node has a copy without one, and makes it reconcile.
     fn wake(&mut self, now: Instant, group: GroupId) {
-        if self.durable_state.replica(group).is_some() && !self.replicas.contains_key(&group) {
-            self.replicas
-                .insert(group, Box::new(Replica::new(&mut self.shared, self.shutdown.is_some())));
+        if let Some(durable) = self.durable_state.replica(group)
+            && !self.replicas.contains_key(&group)
+        {
+            let replica = Replica::new(durable, &mut self.shared, self.shutdown.is_some());
+            self.replicas.insert(group, Box::new(replica));
             self.with(now, group, Replica::meet_peers);
         }
         self.touch(now, group, |replica, _| replica.request_reconcile());

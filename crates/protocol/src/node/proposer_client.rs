@@ -24,8 +24,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// How long our witness may be connected but unable to decide before we also turn to the others.
 const INDECISION: Duration = Duration::from_secs(3);
 
-/// How often progress is reported while the shard's members lie in one site. A rollback of that
-/// site by less than this may go unnoticed.
+/// How often progress is reported while the shard's members lie in one site, so that the count
+/// of the writes at risk is recent.
 const PROGRESS_PERIOD_EXPOSED: Duration = Duration::from_millis(100);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 

@@ -276,6 +276,13 @@ impl Log {
         self.unapplied().next_back().map_or(self.tail.base, |(position, _)| position)
     }
 
+    /// The position of the entry at `index`, or of the last committed one if that is later.
+    pub(crate) fn position_at(&self, index: Index) -> Position {
+        let offset = index.0.checked_sub(self.tail.base.index.0 + 1);
+        let entry = offset.and_then(|offset| self.tail.entries.get(offset as usize));
+        entry.map_or(self.tail.base, |(view, _)| Position { view: *view, index })
+    }
+
     /// Our tail, without the entries that a log which ends with `last_entry` is known to have.
     pub(crate) fn suffix_after(&self, last_entry: Position) -> Tail {
         let is_shared = last_entry.index > self.tail.base.index && self.contains(last_entry);

@@ -80,6 +80,10 @@ pub enum GroupMessage {
     Progress(Progress),
     Announcement(Box<Announcement>),
 
+    // Between a member and a witness or a stale copy. Each request is answered once.
+    AskWatermark(GroupKey, Box<WatermarkRequest>),
+    Watermark(Box<Watermark>),
+
     // Between the copies of a shard.
     /// The sender's status. If `asks` is set, the receiver sends its own in return.
     PeerStatus {
@@ -101,7 +105,9 @@ impl GroupMessage {
     /// is taken only from peers that the receiver's configuration or layout names.
     pub fn group_key(&self) -> Option<GroupKey> {
         match self {
-            GroupMessage::Report(key, _) | GroupMessage::Active { key, .. } => Some(*key),
+            GroupMessage::Report(key, _)
+            | GroupMessage::AskWatermark(key, _)
+            | GroupMessage::Active { key, .. } => Some(*key),
             _ => None,
         }
     }
@@ -179,6 +185,39 @@ pub struct Progress {
     /// Left out by a member that is not yet trusted, which would be vouching for its own disk.
     pub committed: Option<Index>,
     pub at_risk: Exposure,
+}
+
+/// A member's request to a recorder. See `node/replica/watermark.rs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatermarkRequest {
+    pub id: u32,
+    pub config: ConfigId,
+    /// What to save first, if anything.
+    pub raise: Option<Raise>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Raise {
+    /// The last entry that is durable at every member.
+    pub position: Position,
+    /// The stale copies that the member may ask to save later positions.
+    pub recorders: SmallVec<NodeId>,
+}
+
+/// What a recorder knows of a shard's log, in the timeline of the request.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Watermark {
+    pub id: u32,
+    /// Whether the request's [`Raise`] has been saved.
+    pub is_raised: bool,
+    /// A witness's configuration, if it is newer than the request's.
+    pub newer: Option<Config>,
+    /// How far every member's log must reach.
+    pub index: Option<Index>,
+    /// The last position that was saved by a [`Raise`].
+    pub position: Option<Position>,
+    /// The stale copies that may have saved a later one.
+    pub recorders: SmallVec<NodeId>,
 }
 
 /// A copy's status, as sent to the other copies of its shard.
@@ -260,6 +299,8 @@ pub enum QuorumState {
 pub enum Credit {
     /// It is known to have lost records.
     Damaged,
+    /// The node has restarted, and has yet to hear a witness or a stale copy that may know better.
+    Unchecked,
     /// It looks whole, but the node has restarted and its disk may have been rolled back.
     Unvouched,
     Trusted,

@@ -18,7 +18,8 @@ use serde::de::DeserializeOwned;
 use super::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
 use super::message::{
     Basis, ChunkId, GroupMessage, MemberState, Message, Opening, PART_MAX, PeerStatus, Progress,
-    Reached, Reply, Request, ResumePoint, ResyncMessage, ViewMessage, ViewNonce,
+    Raise, Reached, Reply, Request, ResumePoint, ResyncMessage, ViewMessage, ViewNonce, Watermark,
+    WatermarkRequest,
 };
 use crate::gateway::Outcome;
 use crate::membership::{Announcement, Omissions, Report};
@@ -146,12 +147,18 @@ impl GroupMessage {
                 Request::Session { update, .. } => sender == Peer::Gateway(update.origin.gateway),
             },
             GroupMessage::Announcement(it) => sender == Peer::Witness(it.term.witness),
+            GroupMessage::Watermark(it) => {
+                let is_a_copys = it.newer.is_none() && it.recorders.is_empty();
+                matches!(sender, Peer::Witness(_))
+                    || (matches!(sender, Peer::Node(_)) && is_a_copys)
+            }
             GroupMessage::Report(_, report) => is_node(report.placement.node),
             GroupMessage::PeerStatus { peer_status, .. } => is_node(peer_status.placement.node),
             GroupMessage::Route(_)
             | GroupMessage::Reply(..)
             | GroupMessage::Active { .. }
             | GroupMessage::Progress(_)
+            | GroupMessage::AskWatermark(..)
             | GroupMessage::Open(_)
             | GroupMessage::InView(..)
             | GroupMessage::Resync(..)
@@ -186,6 +193,18 @@ impl Validate for GroupMessage {
                 committed.validate().and(at_risk.validate())
             }
             GroupMessage::Announcement(announcement) => announcement.validate(),
+            GroupMessage::AskWatermark(_, request) => {
+                let WatermarkRequest { id: _, config: _, raise } = &**request;
+                raise.iter().try_for_each(|Raise { position, recorders }| {
+                    position.validate().and(at_most(recorders.len(), SHARD_MEMBERS_MAX))
+                })
+            }
+            GroupMessage::Watermark(watermark) => {
+                let Watermark { id: _, is_raised: _, newer, index, position, recorders } =
+                    &**watermark;
+                per_copy(recorders).and(newer.validate())?;
+                index.validate().and(position.validate())
+            }
             GroupMessage::PeerStatus { peer_status, asks: _ } => peer_status.validate(),
             GroupMessage::Open(opening) => opening.validate(),
             GroupMessage::InView(view, message) => view.validate().and(message.validate()),

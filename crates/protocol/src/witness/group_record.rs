@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use crate::membership::Proposer;
 use crate::types::config::{Config, LogPoint};
 use crate::types::ids::{GroupKey, NodeId, ShardIndex};
-use crate::types::log::Index;
+use crate::types::log::{Index, Position};
 use crate::types::status::Exposure;
-use crate::util::tables::SmallMap;
-use crate::wire::message::Progress;
+use crate::util::tables::{SmallMap, SmallVec};
+use crate::wire::message::{Progress, Raise, Watermark, WatermarkRequest};
 
 /// A witness's durable record of one group: the active configuration and each shard's progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,9 +21,13 @@ pub struct GroupRecord {
     shards: SmallMap<ShardIndex, ShardProgress, 1>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct ShardProgress {
     committed: Option<Index>,
+    /// The furthest position that a survivor has asked to have saved.
+    position: Option<Position>,
+    /// Each stale copy that may have saved a later position, with the member that may have asked it to.
+    recorders: SmallVec<(NodeId, NodeId), 1>,
     at_risk: Exposure,
 }
 
@@ -78,7 +82,11 @@ impl GroupRecord {
         {
             let exposed = self.active_config.continues_exposure_of(&older.active_config, shard);
             let at_risk = if exposed { old.at_risk } else { Exposure::default() };
-            self.shards.get_or_insert_with(shard, Default::default).raise(old.committed, at_risk);
+            let progress = self.shards.get_or_insert_with(shard, Default::default);
+            progress.raise(old.committed, at_risk);
+            if exposed && progress.position.is_none() {
+                (progress.position, progress.recorders) = (old.position, old.recorders.clone());
+            }
         }
     }
 
@@ -91,6 +99,35 @@ impl GroupRecord {
             .get_or_insert_with(shard, Default::default)
             .raise(progress.committed, progress.at_risk);
         true
+    }
+
+    /// Carries out a member's request in memory. Its answer may go out once this record is durable.
+    pub(super) fn answer(&mut self, node: NodeId, request: WatermarkRequest) -> Watermark {
+        let WatermarkRequest { id, config, raise } = request;
+        let active_config = &self.active_config;
+        if active_config.id > config {
+            return Watermark { id, newer: Some(active_config.clone()), ..Watermark::default() };
+        }
+        let is_related = active_config.id.timeline == config.timeline;
+        let Some(shard) = self.shard_of(node).filter(|_| is_related) else {
+            return Watermark { id, ..Watermark::default() };
+        };
+        let progress = self.shards.get_or_insert_with(shard, Default::default);
+        let raise = raise.filter(|_| active_config.id == config && active_config.has(node));
+        let is_raised = raise.is_some();
+        if let Some(Raise { position, recorders }) = raise {
+            progress.raise(Some(position.index), Exposure::default());
+            progress.position =
+                progress.position.into_iter().chain([position]).max_by_key(|it| it.index);
+            // The position covers whatever a former member has committed.
+            progress.recorders.retain(|(_, member)| *member != node && active_config.has(*member));
+            progress.recorders.extend(recorders.into_iter().map(|copy| (copy, node)));
+        }
+        let mut recorders: SmallVec<_> = progress.recorders.iter().map(|(copy, _)| *copy).collect();
+        recorders.sort();
+        recorders.dedup();
+        let ShardProgress { committed: index, position, .. } = *progress;
+        Watermark { id, is_raised, newer: None, index, position, recorders }
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.

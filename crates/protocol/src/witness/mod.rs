@@ -3,12 +3,13 @@
 //! The rules are in [`crate::membership`]. This module runs one proposer for each group, and adds
 //! connections, timers and the disk. When a group's active configuration changes, the witness saves
 //! its [`GroupRecord`], and sends no announcement about the group until that save is durable. The
-//! shards' progress is saved periodically, and nothing waits for that.
+//! shards' progress is saved periodically, and nothing waits for that. A survivor does wait for its
+//! position to be saved: see `node/replica/watermark.rs`.
 //!
 //! Members stop committing when they accept a change, and go on only once the witness has saved it.
 //! So the witness keeps testing its disk, and starts no change for a group in sync while a save is
 //! overdue. If the disk has hung, it tells those groups that it cannot decide, and they go on as if
-//! it were down. A survivor keeps its lease, which needs no disk.
+//! it were down. A survivor keeps its lease, so that it can read, and write if it has another recorder.
 
 mod group_record;
 mod quota;
@@ -35,7 +36,7 @@ use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
 use crate::util::timers::Timers;
-use crate::wire::message::GroupMessage;
+use crate::wire::message::{GroupMessage, Watermark};
 use crate::{Effect, Event, Machine};
 
 /// A save that takes this long marks the disk as slow. No admission then begins, and the copies
@@ -174,8 +175,7 @@ impl Witness {
         };
         for (group, state) in &mut self.groups {
             if state.proposer.concerns(node) {
-                state.proposer.lose(node);
-                state.told.remove(node);
+                state.lose(node);
                 self.pending.push(*group);
             }
         }
@@ -211,6 +211,20 @@ impl Witness {
                 self.save_group_record(now, group, None);
                 self.pending.push(group);
             }
+            GroupMessage::AskWatermark(_, request) => match self.groups.get_mut(&group) {
+                Some(state) => {
+                    state.requests.insert(node, *request);
+                    self.pending.push(group);
+                }
+                None => {
+                    let nothing = Box::new(Watermark { id: request.id, ..Watermark::default() });
+                    self.connections.send(
+                        Peer::Node(node),
+                        group,
+                        GroupMessage::Watermark(nothing),
+                    );
+                }
+            },
             GroupMessage::Progress(progress) => {
                 let noted =
                     self.groups.get_mut(&group).is_some_and(|state| state.note(node, progress));
@@ -357,6 +371,7 @@ impl Witness {
         }
         self.save_group_record(now, group, rule);
         let state = self.groups.get_mut(&group)?;
+        state.answer_requests(now, group, &mut self.disk, &mut self.connections);
         match state.shown {
             None => state.announce(group, &mut self.connections),
             Some(_) if is_slow => state.step_aside(group, &mut self.connections),
@@ -378,7 +393,7 @@ impl Witness {
             GroupRecord::updated(state.group_record.as_ref(), state.key, &state.proposer)?;
         let config = group_record.active_config().clone();
         let news = rule.map(|rule| Arbitration { group, at: self.wall, config, rule });
-        state.save = self.disk.save_announcement(now, group, group_record.clone(), news);
+        state.save = self.disk.save_awaited(now, group, Some(group_record.clone()), news);
         let replaced = state.group_record.replace(group_record);
         state.shown.get_or_insert(replaced);
         Some(())

@@ -8,7 +8,7 @@ use crate::types::ids::GroupId;
 use crate::types::status::Arbitration;
 use crate::types::time::Instant;
 
-/// A save that a group's announcements wait for.
+/// A save that a group's announcements or answers wait for.
 struct Held {
     save: SaveId,
     group: GroupId,
@@ -18,6 +18,7 @@ struct Held {
 #[derive(Default)]
 pub(super) struct Saves {
     last: SaveId,
+    durable: SaveId,
     /// When the disk last finished something, if it has more to do.
     busy_since: Option<Instant>,
     /// When the last batch became durable, and how long it took.
@@ -35,14 +36,14 @@ impl Saves {
     }
 
     /// Saves a group record, and outputs the `news` only once the record is durable.
-    pub(super) fn save_announcement(
+    pub(super) fn save_awaited(
         &mut self,
         now: Instant,
         group: GroupId,
-        group_record: GroupRecord,
+        group_record: Option<GroupRecord>,
         news: Option<Arbitration>,
     ) -> SaveId {
-        self.save(now, group, Some(group_record));
+        self.save(now, group, group_record);
         self.held.push_back(Held { save: self.last, group, news });
         self.last
     }
@@ -56,6 +57,7 @@ impl Saves {
         saved: SaveId,
     ) -> Vec<GroupId> {
         (self.finished, self.last_took) = (now, self.waited(now, awake_since));
+        self.durable = saved;
         self.busy_since = (saved < self.last).then_some(now);
         let mut groups = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.save <= saved) {
@@ -63,6 +65,10 @@ impl Saves {
             self.outputs.extend(held.news.map(WitnessOutput::Arbitration));
         }
         groups
+    }
+
+    pub(super) fn is_durable(&self, save: SaveId) -> bool {
+        save <= self.durable
     }
 
     pub(super) fn is_idle(&self) -> bool {

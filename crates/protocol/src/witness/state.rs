@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::quota::Charges;
+use super::saves::Saves;
 use super::{GroupRecord, SaveId};
 use crate::connections::Connections;
 use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
@@ -11,7 +12,7 @@ use crate::types::config::Term;
 use crate::types::ids::{GroupId, GroupKey, NodeId, Peer};
 use crate::types::time::Instant;
 use crate::util::tables::SmallMap;
-use crate::wire::message::{GroupMessage, Progress};
+use crate::wire::message::{GroupMessage, Progress, Watermark, WatermarkRequest};
 
 /// How long the preferred site has to answer a health check once the other site suspects it.
 const HEAD_START: Duration = Duration::from_millis(700);
@@ -36,6 +37,11 @@ pub(super) struct GroupState {
     timed: Option<((Term, HealthCheck, u32), Instant)>,
     /// The last announcement sent on each open connection.
     pub(super) told: SmallMap<NodeId, Announcement>,
+    /// Each node's request for the watermark, until the earlier answers have gone out.
+    pub(super) requests: SmallMap<NodeId, WatermarkRequest, 1>,
+    /// The answers that wait for `answers_due` to be durable.
+    answers: SmallMap<NodeId, Watermark, 1>,
+    answers_due: SaveId,
 }
 
 impl GroupState {
@@ -63,6 +69,44 @@ impl GroupState {
             return true;
         }
         group_record.note(node, progress)
+    }
+
+    /// Forgets what was said on a connection that has closed.
+    pub(super) fn lose(&mut self, node: NodeId) {
+        self.proposer.lose(node);
+        self.told.remove(node);
+        self.requests.remove(node);
+        self.answers.remove(node);
+    }
+
+    /// Answers the requests for the watermark. One save serves all that arrived during the last.
+    pub(super) fn answer_requests(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        disk: &mut Saves,
+        connections: &mut Connections,
+    ) {
+        while disk.is_durable(self.answers_due) {
+            for (node, answer) in std::mem::take(&mut self.answers).iter() {
+                let message = GroupMessage::Watermark(Box::new(answer.clone()));
+                connections.send(Peer::Node(node), group, message);
+            }
+            for (node, request) in std::mem::take(&mut self.requests).iter() {
+                let nothing = Watermark { id: request.id, ..Watermark::default() };
+                let record = self.group_record.as_mut();
+                self.answers
+                    .insert(node, record.map_or(nothing, |it| it.answer(node, request.clone())));
+            }
+            if self.answers.values().next().is_none() {
+                return;
+            }
+            // An answer may also reveal a configuration, which must be durable first.
+            self.answers_due = match self.answers.values().any(|answer| answer.is_raised) {
+                true => disk.save_awaited(now, group, self.group_record.clone(), None),
+                false => self.save,
+            };
+        }
     }
 
     fn waiting_since(&self, awake_since: Instant) -> Option<Instant> {

@@ -6,3 +6,4 @@ mod cluster;
 mod common;
 mod dropped_replica;
 mod standby;
+mod survivor;

@@ -120,6 +120,21 @@ impl Cluster {
         self.nodes[index(node)] = start(id, disk, witnesses, self.now);
     }
 
+    /// Starts another process on a copy of the node's disk, and returns the first as it is.
+    pub(crate) fn replace_by_clone(&mut self, node: Peer) -> (Node, Disk) {
+        self.stop(node);
+        self.stopped.remove(&node);
+        let (id, witnesses) = (NodeId(index(node) as u32), self.witnesses.len() as u8);
+        let clone = start(id, self.disk(node), witnesses, self.now);
+        std::mem::replace(&mut self.nodes[index(node)], clone)
+    }
+
+    /// Lets a process that was replaced run again, in the place of its clone.
+    pub(crate) fn wake(&mut self, node: Peer, process: (Node, Disk)) {
+        self.in_flight.retain(|(from, to), _| *from != node && *to != node);
+        self.nodes[index(node)] = process;
+    }
+
     pub(crate) fn restart_witness(&mut self, witness: Peer, disk: WitnessDisk) {
         self.stop(witness);
         self.stopped.remove(&witness);

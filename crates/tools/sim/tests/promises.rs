@@ -140,6 +140,9 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::StandbySkipsMember
             | Mutant::PromoteOmitted
             | Mutant::PromoteResigned
+            | Mutant::CommitUnrecorded
+            | Mutant::UseUnlistedRecorder
+            | Mutant::HearOneWitness
             | Mutant::VouchForOtherWitness
             | Mutant::TrustLoneDisk
             | Mutant::OmitWithoutConsent

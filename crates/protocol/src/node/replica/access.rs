@@ -46,7 +46,7 @@ impl Replica {
     /// Whether `behind` holds for the peers outside this site whose leases the shard needs.
     ///
     /// A shard whose members all lie in one site needs a lease from the witness or the other site's
-    /// copy of the shard, so that a promotion stops it. If its site lacks some other shard, it
+    /// copy of the shard, so that a promotion stops it. That peer must also be one of its recorders. If its site lacks some other shard, it
     /// needs one from any node across the link as well, since each site would otherwise serve its
     /// own part of the group through a split.
     fn is_seen_from_outside(
@@ -67,6 +67,7 @@ impl Replica {
             .announcement_on(config)
             .map(|announcement| announcement.term.witness);
         let mut outsiders = self.peers.iter().filter(|peer| peer.placement.site != site);
+        let behind = |peer| behind(peer) && self.recorders.can_use(peer);
         witness.is_some_and(|witness| behind(Peer::Witness(witness)))
             || outsiders.any(|peer| {
                 peer.member_state(config) == Some(MemberState::Out) && behind(peer.id())
@@ -173,7 +174,12 @@ impl Replica {
         let absent = self.peers.members(config);
         let absent =
             absent.filter(|m| !matches!(m.member_state(config), Some(MemberState::Member { .. })));
-        let absent: Vec<_> = absent.map(|peer| peer.placement.node).collect();
+        let mut absent: Vec<_> = absent.map(|peer| peer.placement.node).collect();
+        for recorder in self.unheard_recorders(durable, shared) {
+            if let (Peer::Node(node), Fitness::Unvouched) = (recorder, self.trust) {
+                absent.push(node);
+            }
+        }
         let is_linked =
             self.other_site(durable.placement.site).any(|peer| shared.connections.is_up(peer));
         ReplicaState::Waiting(match self.trust {

@@ -12,9 +12,11 @@ mod peer_status;
 mod slowness;
 mod space;
 mod trust;
+mod watermark;
 
 use self::omission::Omission;
 use self::space::WritePolicy;
+use self::watermark::{Answers, Recorders};
 use super::durable_state::DurableReplica;
 use super::other_shards::OtherShards;
 use super::peers::{PeerReplica, PeerReplicas};
@@ -26,7 +28,7 @@ use crate::connections::Change;
 use crate::membership::Fitness;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId};
-use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
+use crate::types::ids::{Lsn, NodeId, Peer, VolumeId, WitnessId};
 use crate::types::log::View;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
@@ -56,6 +58,10 @@ pub(super) struct Replica {
     suspects_a_peer: bool,
     other_shards: OtherShards,
     proposer_client: ProposerClient,
+    /// The witness that this copy had promised last when it started.
+    witness_at_start: Option<WitnessId>,
+    recorders: Recorders,
+    watermark_answers: Answers,
     omission: Omission,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
@@ -92,7 +98,11 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub(super) fn new(shared: &mut Shared, shutting_down: bool) -> Replica {
+    pub(super) fn new(
+        durable: &DurableReplica,
+        shared: &mut Shared,
+        shutting_down: bool,
+    ) -> Replica {
         Replica {
             needs_reconcile: true,
             report_due: None,
@@ -100,6 +110,9 @@ impl Replica {
             suspects_a_peer: false,
             other_shards: OtherShards::default(),
             proposer_client: ProposerClient::new(),
+            witness_at_start: durable.acceptor.promised.map(|term| term.witness),
+            recorders: Recorders::default(),
+            watermark_answers: Answers::default(),
             omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
@@ -151,6 +164,8 @@ impl Replica {
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.durable);
         self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+        self.ask_recorders(cx);
+        self.send_watermarks(cx);
     }
 
     fn completeness(&self, durable: &DurableReplica) -> Completeness {
@@ -224,10 +239,14 @@ impl Replica {
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
         let quorum = cx.durable.log.quorums().next();
-        view.commit(cx, &self.peers);
+        let everywhere = view.commit(cx, &self.peers, self.recorders.commit_limit(cx.durable));
+        self.recorders.note_durable_everywhere(everywhere);
         self.needs_reconcile |= view.is_established() != was_established;
         self.needs_reconcile |= cx.durable.log.quorums().next() != quorum;
-        self.tail_in_doubt &= !view.is_established();
+        if self.tail_in_doubt && view.is_established() {
+            let next = cx.durable.log.unapplied().next();
+            self.tail_in_doubt = next.is_some_and(|(position, _)| position.view < view.id());
+        }
         view.serve(cx, may_serve);
         view.repair_in_background(cx, |cx| {
             self.unrepaired.pop().or_else(|| self.sources.next_unconfirmed(cx))
@@ -347,6 +366,9 @@ impl Replica {
 
     /// Returns whether the change concerns this replica.
     pub(super) fn handle_change(&mut self, cx: &mut Cx, change: Change) -> bool {
+        if let Change::Down(peer) = change {
+            self.recorders.lose(peer);
+        }
         match change {
             Change::Up(Peer::Witness(_)) => self.proposer_client.repeat_progress(),
             Change::Down(Peer::Witness(witness)) => self.proposer_client.lose(witness),
@@ -388,6 +410,7 @@ impl Replica {
                 }
                 self.request_reconcile();
             }
+            (_, GroupMessage::Watermark(answer)) => self.handle_watermark(cx, from, *answer),
             (Peer::Node(node), message) if self.peers.get(node).is_some() => {
                 self.handle_peer(cx, node, message);
             }
@@ -400,6 +423,7 @@ impl Replica {
             GroupMessage::PeerStatus { peer_status, asks } => {
                 self.handle_peer_status(cx, from, *peer_status, asks)
             }
+            GroupMessage::AskWatermark(_, request) => self.record_watermark(cx, from, *request),
             GroupMessage::Open(opening) => self.handle_opening(cx, *opening),
             // This may overtake the opening of its view, which comes from a third member.
             GroupMessage::InView(view, ViewMessage::Reached(reached)) => {

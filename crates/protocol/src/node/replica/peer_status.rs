@@ -30,6 +30,7 @@ impl Replica {
         }
         self.self_vouched &= config.exposure_of(cx.durable.placement.shard).is_some();
         self.joiner.stop();
+        self.recorders = Default::default();
         self.peers.turn_over(cx);
         self.proposer_client.persist(cx, step);
         self.meet_peers(cx);
@@ -78,6 +79,10 @@ impl Replica {
         cx.shared.connections.note_incarnation(peer.id(), peer_status.view_nonce.incarnation);
         if peer_status.disk == DiskSpeed::TooSlow {
             cx.shared.journal.pace.compare(cx.now);
+        }
+        // A copy that asks may be new, and so may never have had our last request.
+        if asks {
+            self.recorders.lose(peer.id());
         }
         peer.hear(cx.now, peer_status);
         if asks {
@@ -169,6 +174,7 @@ impl Replica {
         let credit = match self.trust {
             Fitness::Trusted => Credit::Trusted,
             _ if cx.durable.damage.exists() => Credit::Damaged,
+            _ if !self.has_heard_recorders(cx) => Credit::Unchecked,
             _ => Credit::Unvouched,
         };
         let next_view = promise.map(|(number, _)| number);

@@ -2,7 +2,8 @@
 //!
 //! Its disk may have been rolled back, and nothing on that disk could show it. So it waits until a
 //! witness has confirmed the configuration, and has given the **watermark**: the highest commit
-//! index that the witness knows of. Then it compares its log with the other members', after a view
+//! index that the witness knows of. Unless a trusted member vouches for it, it also waits for the
+//! other [recorders](super::watermark) that may know of a higher one. Then it compares its log with the other members', after a view
 //! has made them equal if need be. The first row that applies decides:
 //!
 //! | The other members                                        | Its own log            | It is     |
@@ -58,23 +59,43 @@ enum Evidence {
 }
 
 impl Replica {
+    fn is_promoted(&self, cx: &Cx) -> bool {
+        let timeline = cx.membership().map(|config| config.id.timeline);
+        self.promotion.is_some_and(|(id, _)| Some(id.timeline) == timeline)
+    }
+
+    /// Nobody can know better than a copy that this very run has had promoted.
+    pub(super) fn has_heard_recorders(&self, cx: &Cx) -> bool {
+        self.is_promoted(cx) || self.unheard_recorders(cx.durable, cx.shared).is_empty()
+    }
+
     pub(super) fn seek_trust(&mut self, cx: &mut Cx) {
+        // Another process may have gone on from a copy of this one's disk, or its memory may have gone back.
+        let meets_recorders = self.recorders.are_met_by(&cx.durable.log);
+        let is_exposed = cx.durable.at_risk.is_exposed();
+        if self.trust == Fitness::Trusted && is_exposed && !meets_recorders {
+            self.trust = Fitness::Unvouched;
+            self.leave_view(cx);
+        }
         let wanting = self.trust != Fitness::Trusted && self.proposer_client.is_confirmed();
         let Some(config) = cx.membership().filter(|_| wanting) else { return };
         let timeline = config.id.timeline;
         let known = self.proposer_client.watermark(timeline);
-        let watermark = known.flatten();
+        let watermark = known.flatten().max(self.recorders.highest());
         let evidence = self.evidence(cx, config, watermark);
-        if known.is_none() && evidence != Evidence::Vouched {
+        let long_enough =
+            Some(cx.durable.log.end().index) >= watermark && (meets_recorders || !is_exposed);
+        let is_informed = known.is_some() && (self.has_heard_recorders(cx) || !long_enough);
+        if !is_informed && evidence != Evidence::Vouched {
             return;
         }
-        let long_enough = Some(cx.durable.log.end().index) >= watermark;
         if !long_enough && !cx.durable.damage.exists() {
             cx.record(Step::FellShort);
         }
         self.trust = match evidence {
             _ if mutants::active(Mutant::TrustOwnDisk) => Fitness::Trusted,
-            Evidence::Vouched => Fitness::Trusted,
+            Evidence::Vouched if meets_recorders || !is_exposed => Fitness::Trusted,
+            Evidence::Vouched => Fitness::Doubtful,
             Evidence::Lacking => Fitness::Unvouched,
             Evidence::Inconclusive => Fitness::Doubtful,
             _ if !long_enough => Fitness::Doubtful,
@@ -84,10 +105,9 @@ impl Replica {
             }
             Evidence::Corroborated | Evidence::Unrivalled { .. } => Fitness::Trusted,
         };
-        let promoted = self.promotion.is_some_and(|(id, _)| id.timeline == timeline);
         self.self_vouched = self.trust == Fitness::Trusted
             && matches!((evidence, watermark), (Evidence::Unrivalled { .. }, None))
-            && !promoted;
+            && !self.is_promoted(cx);
         if self.trust == Fitness::Trusted && cx.durable.damage.exists() {
             cx.record(Step::Vouched);
         }
@@ -108,6 +128,7 @@ impl Replica {
                 Some(MemberState::Member { log_end, .. }) if log_end > cx.durable.log.end() => {
                     outdone = true
                 }
+                Some(MemberState::Member { credit: Credit::Unchecked, .. }) => unheard = true,
                 Some(MemberState::Member { credit, log_end, quorum, .. }) => {
                     if credit == Credit::Trusted && quorum == QuorumState::All {
                         return Evidence::Vouched;

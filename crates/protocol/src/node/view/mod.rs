@@ -35,7 +35,7 @@ use super::shared::Cx;
 use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
-use crate::types::log::{Entry, Index, Quorum, Tail, View, Write};
+use crate::types::log::{Entry, Index, Position, Quorum, Tail, View, Write};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
 use crate::types::time::Instant;
@@ -268,18 +268,28 @@ impl OpenView {
 
     /// Applies the entries that are durable at every member, or that another member reports as
     /// committed. Then tells the others what has become durable here.
-    pub(super) fn commit(&mut self, cx: &mut Cx, peers: &PeerReplicas) {
+    ///
+    /// It commits nothing beyond `recorded` by itself, and returns the last entry that is durable at
+    /// every member.
+    pub(super) fn commit(
+        &mut self,
+        cx: &mut Cx,
+        peers: &PeerReplicas,
+        recorded: Index,
+    ) -> Option<Position> {
         let synced = |lsn| cx.is_synced(lsn) || mutants::active(Mutant::AckBeforeSync);
         let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
         let newly_durable = durable.last().map(|(_, index)| index);
         self.durable = newly_durable.or(self.durable);
-        let Some(ours) = self.durable else { return };
+        let ours = self.durable?;
 
         let theirs = || self.others.iter().map(|node| peers.get(*node)?.reached_in(self.id));
         let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
         let committed_elsewhere = theirs().flatten().map(|it| it.committed.min(ours)).max();
         self.established |= everywhere.is_some();
-        let mut limit = everywhere.max(committed_elsewhere).unwrap_or_default();
+        self.service.release(cx, everywhere.unwrap_or_default());
+        let mut limit =
+            everywhere.map(|it| it.min(recorded)).max(committed_elsewhere).unwrap_or_default();
         if mutants::active(Mutant::CommitAlone) {
             limit = ours;
         }
@@ -296,6 +306,7 @@ impl OpenView {
             let reached = Reached { durable, committed: cx.durable.log.committed().index };
             self.others.iter().for_each(|node| self.send(cx, *node, ViewMessage::Reached(reached)));
         }
+        everywhere.map(|index| cx.durable.log.position_at(index))
     }
 
     /// Applies entries up to `limit`. It stops after a `Compare` entry, so that every member reads

@@ -82,6 +82,8 @@ pub(super) struct Service {
     uncommitted: [u64; 2],
     /// The admitted writes that have an index, and wait for it to commit.
     numbered: VecDeque<(Index, Admitted)>,
+    /// How many of those are durable at every member, and so no longer count against the node's windows.
+    released: usize,
     /// Reads with their barriers. A barrier never moves, so later writes cannot starve a read.
     parked: Vec<(Index, Read)>,
     /// The other members' fetches that have not been answered.
@@ -125,7 +127,12 @@ impl Service {
     }
 
     pub(super) fn close(self, cx: &mut Cx) {
-        self.numbered.into_iter().for_each(|(_, admitted)| admitted.cancel(cx));
+        for (at, (_, admitted)) in self.numbered.into_iter().enumerate() {
+            match at < self.released {
+                true => cx.reply(admitted.caller, Reply::Retry),
+                false => admitted.cancel(cx),
+            }
+        }
         for QueuedWrite { caller, .. } in
             self.new_writes.into_iter().flat_map(FairQueue::into_items)
         {
@@ -152,11 +159,12 @@ impl Service {
         Some(next)
     }
 
-    fn acknowledge(&mut self, cx: &mut Cx) {
-        let committed = cx.durable.log.committed().index;
+    /// Gives the node's windows back what the writes up to `durable` took. The windows are for the disk
+    /// and the link, so a survivor's wait for its recorder must neither fill nor shrink them.
+    pub(super) fn release(&mut self, cx: &mut Cx, durable: Index) {
         let is_local = cx.durable.at_risk.is_exposed();
-        while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
-            self.uncommitted[done.class] -= done.cost;
+        while let Some((_, done)) = self.numbered.get(self.released).filter(|it| it.0 <= durable) {
+            self.released += 1;
             match done.class {
                 Class::Small => {
                     cx.shared.writes.small.complete(done.cost, cx.now.since(done.at));
@@ -167,6 +175,15 @@ impl Service {
                 Class::Bulk if is_local => cx.shared.writes.bulk.complete_local(cx.now, done.cost),
                 Class::Bulk => cx.shared.writes.bulk.complete(cx.now, done.cost, done.at),
             }
+        }
+    }
+
+    fn acknowledge(&mut self, cx: &mut Cx) {
+        let committed = cx.durable.log.committed().index;
+        self.release(cx, committed);
+        while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
+            self.released -= 1;
+            self.uncommitted[done.class] -= done.cost;
             let reply = match done.refusal {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
                 Some(failure) => Reply::Failed(failure),

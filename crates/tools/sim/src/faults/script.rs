@@ -33,6 +33,7 @@ impl Nemesis {
                     swap_disk(world, evidence, node, snapshot);
                 }
             }
+            Action::RollBack(node) => swap_disk(world, evidence, node, self.snapshots.last()),
             Action::Wipe(node) => swap_disk(world, evidence, node, None),
             Action::ReplaceWitnessDisk(disk) => {
                 let snapshot = self.snapshots.len().checked_sub(1).filter(|_| disk == Disk::Old);

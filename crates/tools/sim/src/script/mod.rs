@@ -41,6 +41,8 @@ pub(crate) enum Action {
     Snapshot,
     /// Stops a node and gives it another disk, unless it holds a shard's only current copy.
     ReplaceSpareDisk(NodeId, Disk),
+    /// Gives a stopped node its disk from the latest snapshot, whatever that loses.
+    RollBack(NodeId),
     /// Stops a node and empties its disk, whatever that loses.
     Wipe(NodeId),
     /// Stops the witness and gives it another disk.
@@ -57,7 +59,10 @@ impl Action {
     pub(crate) fn replaces_a_disk(self) -> bool {
         matches!(
             self,
-            Action::ReplaceSpareDisk(..) | Action::Wipe(_) | Action::ReplaceWitnessDisk(_)
+            Action::ReplaceSpareDisk(..)
+                | Action::RollBack(_)
+                | Action::Wipe(_)
+                | Action::ReplaceWitnessDisk(_)
         )
     }
 }

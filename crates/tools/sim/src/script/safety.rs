@@ -10,7 +10,7 @@ use crate::world::Death;
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 13] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 15] = [
         witness_forgets_a_survivor,
         witness_forgets_a_split,
         site_returns_with_an_old_disk,
@@ -24,6 +24,8 @@ pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
         omitted_copy_is_promoted,
         resyncing_member_is_promoted,
         each_site_reaches_one_witness,
+        survivor_is_rolled_back,
+        survivor_is_rolled_back,
     ];
     rng.one_of(&scripts)(rng)
 }
@@ -274,6 +276,49 @@ fn each_site_reaches_one_witness(rng: &mut Rng) -> Scenario {
     }
     script.begin(Outage::LinkCut);
     script.wait(7000..=8000);
+    script.finish()
+}
+
+/// Every disk of a survivor goes back, by as little as one batch. Its last writes may have rested on a
+/// standby or on the stale copy, and that may be out of reach when it starts again.
+fn survivor_is_rolled_back(rng: &mut Rng) -> Scenario {
+    let copies = rng.one_of(&[1, 1, 2]);
+    let mut script = Writer::new(rng, 1, copies);
+    script.topology.witnesses = script.rng.one_of(&[1, 1, 2]);
+    let site = script.layout.prefer;
+    let survivors = script.nodes_of(0, site);
+    survivors.iter().for_each(|node| script.act(Action::PauseResync(*node, true)));
+    let cut = script.begin(Outage::LinkCut);
+    script.wait(3000..=3500);
+    let mut steps = vec![0, 1];
+    let mut outages = Vec::new();
+    while !steps.is_empty() && script.rng.chance(0.8) {
+        match steps.swap_remove(script.rng.within(0..=steps.len() - 1)) {
+            0 => script.end(cut),
+            _ => outages.push(script.lose(WITNESS)),
+        }
+        script.wait(500..=2500);
+    }
+    script.act(Action::Snapshot);
+    script.now += script.rng.spread(ms(1)..=ms(3000));
+    outages.extend(survivors.iter().map(|node| script.stop(Peer::Node(*node))).collect::<Vec<_>>());
+    survivors.iter().for_each(|node| script.act(Action::RollBack(*node)));
+    if script.rng.chance(0.6) {
+        script.begin(Outage::LinkCut);
+    }
+    if script.topology.witnesses == 2 && script.rng.chance(0.6) {
+        script.stop(Peer::Witness(WitnessId(1)));
+    }
+    script.wait(10..=1000);
+    script.end_each(outages);
+    script.wait(3000..=5000);
+    script.end_each(script.open.clone());
+    let promoted = script.any_site();
+    for _ in 0..2 {
+        script.wait(4000..=4000);
+        survivors.iter().for_each(|node| script.act(Action::PauseResync(*node, false)));
+        script.act(Action::Promote(promoted));
+    }
     script.finish()
 }
 

@@ -1,0 +1,227 @@
+//! Having another process save a survivor's position before anything depends on it.
+//!
+//! While a shard's members lie in one site, their disks can go back together, and nothing on those
+//! disks would show it. So an entry commits only once a **recorder** has durably saved its position
+//! as the shard's watermark. Acknowledgements, reads and resyncs see only committed entries, so a log
+//! that reaches the watermark lacks nothing that anybody has seen.
+//!
+//! Any one recorder will do, so a member that has restarted must hear them all. Every listed witness
+//! is a recorder. So is the shard's stale copy at the other site, which lets a survivor outlive the
+//! witness. But a survivor cannot always wait for that copy, whose site may be gone. It therefore uses
+//! only the copies that a witness has saved as its recorders, and has them taken off that list when it
+//! loses them.
+//!
+//! `journal/bugs/L12-survivor-loses-newest-writes.md` shows why the list is needed.
+
+use super::Replica;
+use crate::membership::Fitness;
+use crate::mutants::{self, Mutant};
+use crate::node::Step;
+use crate::node::durable_state::DurableReplica;
+use crate::node::shared::{Cx, Shared};
+use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
+use crate::types::log::{Index, Log, Position};
+use crate::util::tables::{SmallMap, SmallVec};
+use crate::wire::message::{GroupMessage, MemberState, Raise, Watermark, WatermarkRequest};
+
+/// What a member has asked of the recorders and heard from them, under one configuration.
+#[derive(Default)]
+pub(super) struct Recorders {
+    all: SmallMap<Peer, Recorder, 1>,
+    /// The last entry that is durable at every member, once a view has shown it.
+    target: Option<Position>,
+    /// Entries may commit up to this index.
+    saved: Index,
+    /// The highest watermark in any answer.
+    highest: Option<Index>,
+}
+
+#[derive(Default)]
+struct Recorder {
+    /// The one request that is unanswered on the present connection.
+    awaited: Option<WatermarkRequest>,
+    /// Whether it has answered on the present connection.
+    is_in_touch: bool,
+    /// What it was last asked to save on the present connection.
+    told: Option<Raise>,
+    last_answer: Option<Watermark>,
+    /// The stale copies that this witness is sure to list as our recorders.
+    allows: SmallVec<NodeId>,
+}
+
+/// A stale copy's answers to the members, each waiting for a journal record to be durable.
+pub(super) type Answers = SmallMap<NodeId, (Lsn, Watermark), 1>;
+
+impl Recorders {
+    pub(super) fn lose(&mut self, peer: Peer) {
+        if let Some(recorder) = self.all.get_mut(peer) {
+            (recorder.awaited, recorder.is_in_touch, recorder.told) = (None, false, None);
+        }
+    }
+
+    pub(super) fn note_durable_everywhere(&mut self, position: Option<Position>) {
+        self.target = position.or(self.target);
+    }
+
+    /// How far entries may commit.
+    pub(super) fn commit_limit(&self, durable: &DurableReplica) -> Index {
+        match is_exposed(durable) && !mutants::active(Mutant::CommitUnrecorded) {
+            true => self.saved,
+            false => Index(u64::MAX),
+        }
+    }
+
+    pub(super) fn highest(&self) -> Option<Index> {
+        self.highest
+    }
+
+    /// Whether `log` has every entry that a recorder has saved the position of.
+    pub(super) fn are_met_by(&self, log: &Log) -> bool {
+        let mut positions = self.answers().filter_map(|answer| answer.position);
+        self.highest <= Some(log.end().index) && positions.all(|it| log.contains(it))
+    }
+
+    /// Whether `peer` would save our position now, and has told us on this connection what it has.
+    pub(super) fn can_use(&self, peer: Peer) -> bool {
+        self.all.get(peer).is_some_and(|it| it.is_in_touch) && self.is_allowed(peer)
+    }
+
+    fn is_allowed(&self, peer: Peer) -> bool {
+        let Peer::Node(node) = peer else { return true };
+        self.all.values().any(|it| it.allows.contains(&node))
+            || mutants::active(Mutant::UseUnlistedRecorder)
+    }
+
+    fn has_heard(&self, peer: Peer) -> bool {
+        self.all.get(peer).is_some_and(|it| it.last_answer.is_some())
+    }
+
+    fn answers(&self) -> impl Iterator<Item = &Watermark> {
+        self.all.values().filter_map(|it| it.last_answer.as_ref())
+    }
+
+    /// Asks `peer` for its watermark on a new connection, and after that to save `raise` if it is news.
+    fn ask(&mut self, cx: &mut Cx, peer: Peer, raise: Option<Raise>) {
+        let Some(config) = cx.membership().map(|config| config.id) else { return };
+        let recorder = self.all.get_or_insert_with(peer, Recorder::default);
+        let raise = raise.filter(|it| recorder.is_in_touch && recorder.told.as_ref() != Some(it));
+        if recorder.awaited.is_some() || (recorder.is_in_touch && raise.is_none()) {
+            return;
+        }
+        if let Some(raise) = &raise {
+            recorder.allows.retain(|node| raise.recorders.contains(node));
+            recorder.told = Some(raise.clone());
+        }
+        let request = WatermarkRequest { id: cx.shared.rng.next_u32(), config, raise };
+        recorder.awaited = Some(request.clone());
+        let message = GroupMessage::AskWatermark(cx.durable.layout.key, Box::new(request));
+        cx.shared.connections.send(peer, cx.group, message);
+    }
+}
+
+fn is_exposed(durable: &DurableReplica) -> bool {
+    let config = durable.acceptor.membership();
+    config.is_some_and(|config| config.exposure_of(durable.placement.shard).is_some())
+}
+
+impl Replica {
+    /// The recorders that may know better than this copy's disk, and that it has not heard since it
+    /// started. In a shard that seems to have both sites, that is the witness that the copy had
+    /// promised last, which may have let the other members go on alone.
+    pub(super) fn unheard_recorders(
+        &self,
+        durable: &DurableReplica,
+        shared: &Shared,
+    ) -> SmallVec<Peer> {
+        let is_needed = |witness: &&WitnessId| match is_exposed(durable) {
+            true => shared.witnesses.len() == 1 || !mutants::active(Mutant::HearOneWitness),
+            false => shared.witnesses.len() > 1 && Some(**witness) == self.witness_at_start,
+        };
+        let witnesses = shared.witnesses.iter().filter(is_needed).map(|id| Peer::Witness(*id));
+        let listed = self.recorders.answers().flat_map(|answer| &answer.recorders);
+        // A copy that has lost its placement will never answer.
+        let copies = listed.filter_map(|node| Some(self.peers.get(*node)?.id()));
+        let copies = copies.filter(|_| is_exposed(durable));
+        witnesses.chain(copies).filter(|peer| !self.recorders.has_heard(*peer)).collect()
+    }
+
+    /// Sends each recorder that is within reach what it should be asked next.
+    pub(super) fn ask_recorders(&mut self, cx: &mut Cx) {
+        let is_trusted = self.trust == Fitness::Trusted;
+        let is_needed = is_exposed(cx.durable) || (!is_trusted && cx.shared.witnesses.len() > 1);
+        let Some(config) = cx.membership().filter(|_| is_needed) else { return };
+        // A copy that has sent its status is connected, and knows the group.
+        let outsiders = self.peers.iter().filter(|peer| {
+            peer.placement.site != cx.durable.placement.site
+                && peer.peer_status.is_some()
+                && (!is_trusted || peer.member_state(config) == Some(MemberState::Out))
+                && !config.has(peer.placement.node)
+        });
+        let copies: SmallVec<_> = outsiders.map(|peer| peer.placement.node).collect();
+        let target = self.recorders.target.filter(|_| is_trusted);
+        let witnesses = cx.shared.witnesses.iter().map(|id| Peer::Witness(*id));
+        let reachable: SmallVec<_, 4> = witnesses
+            .filter(|witness| cx.shared.connections.is_up(*witness))
+            .chain(copies.iter().copied().map(Peer::Node))
+            .collect();
+        for peer in reachable {
+            let target = target.filter(|_| self.recorders.is_allowed(peer));
+            let raise = target.map(|position| Raise { position, recorders: copies.clone() });
+            self.recorders.ask(cx, peer, raise);
+        }
+    }
+
+    pub(super) fn handle_watermark(&mut self, cx: &mut Cx, from: Peer, mut answer: Watermark) {
+        let Some(recorder) = self.recorders.all.get_mut(from) else { return };
+        let Some(request) = recorder.awaited.take_if(|it| it.id == answer.id) else { return };
+        if let Some(config) = answer.newer.take() {
+            return self.learn(cx, &config);
+        }
+        self.needs_reconcile |= !std::mem::replace(&mut recorder.is_in_touch, true);
+        if let Some(raise) = request.raise.filter(|_| answer.is_raised) {
+            self.recorders.saved = self.recorders.saved.max(raise.position.index);
+            if matches!(from, Peer::Witness(_)) && recorder.allows != raise.recorders {
+                (recorder.allows, self.needs_reconcile) = (raise.recorders, true);
+            }
+        }
+        self.recorders.highest = self.recorders.highest.max(answer.index);
+        recorder.last_answer = Some(answer);
+        self.needs_reconcile |= !self.recorders.are_met_by(&cx.durable.log);
+    }
+
+    /// As a stale copy, saves a member's position if asked to, and prepares the answer.
+    pub(super) fn record_watermark(
+        &mut self,
+        cx: &mut Cx,
+        from: NodeId,
+        request: WatermarkRequest,
+    ) {
+        let WatermarkRequest { id, config, raise } = request;
+        let known = cx.durable.acceptor.active_config.as_ref();
+        let is_from_member = known.is_some_and(|it| it.id == config && it.has(from));
+        let raise = raise.filter(|_| is_from_member && cx.membership().is_none());
+        let lsn = match &raise {
+            Some(raise) => cx.record_and_wait(Step::Watermark(config.timeline, raise.position)),
+            None => Lsn(0),
+        };
+        let position = cx.durable.watermark.filter(|(timeline, _)| *timeline == config.timeline);
+        let position = position.map(|(_, position)| position);
+        let answer = Watermark {
+            id,
+            is_raised: raise.is_some(),
+            index: position.map(|position| position.index),
+            position,
+            ..Watermark::default()
+        };
+        self.watermark_answers.insert(from, (lsn, answer));
+    }
+
+    pub(super) fn send_watermarks(&mut self, cx: &mut Cx) {
+        for (node, (lsn, answer)) in std::mem::take(&mut self.watermark_answers).iter() {
+            match cx.is_synced(*lsn) {
+                true => cx.send(node, GroupMessage::Watermark(Box::new(answer.clone()))),
+                false => self.watermark_answers.insert(node, (*lsn, answer.clone())),
+            }
+        }
+    }
+}

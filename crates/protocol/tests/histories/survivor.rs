@@ -1,0 +1,130 @@
+//! A survivor whose disk or memory goes back. A volume's creation stands in for a host's write.
+
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, VolumeId};
+use twinsite_protocol::types::layout::{Layout, ResyncLimit, VolumeSpec};
+use twinsite_protocol::types::status::{ReplicaState, Wait};
+
+use crate::cluster::{Cluster, STANDBY, WITNESS};
+use crate::common::layout;
+
+const A: Peer = Peer::Node(NodeId(0));
+const B: Peer = Peer::Node(NodeId(1));
+
+/// Site a has won a split, and will not resync site b.
+fn split(witnesses: u8) -> Cluster {
+    let mut cluster = Cluster::new(&layout(), witnesses);
+    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+    let paused = ResyncLimit { paused: true, bytes_per_second: None };
+    cluster.tell_node(A, NodeInput::ResyncLimit(paused));
+    cluster.cut(&[A], &[B]);
+    cluster.run_for(3000);
+    assert_eq!(cluster.serving_nodes(), [A]);
+    cluster
+}
+
+/// Has site a log the creation of one more volume, and stops as soon as that has committed.
+#[track_caller]
+fn commit(cluster: &mut Cluster) {
+    let count = |cluster: &Cluster| cluster.status(A).unwrap().volumes.len() as u64;
+    let wanted = count(cluster) + 1;
+    let volume = |id| VolumeSpec { id: VolumeId(id), shard: ShardIndex(0), size: 4096 };
+    let volumes = (0..wanted).map(volume).collect();
+    let layout = Layout { revision: 1 + wanted, founded: true, volumes, ..layout() };
+    cluster.tell_node(A, NodeInput::Layout(layout));
+    cluster.run_until("the entry has committed", |it| count(it) == wanted);
+}
+
+fn state_after_a_while(cluster: &mut Cluster) -> ReplicaState {
+    cluster.run_for(8000);
+    cluster.status(A).unwrap().state
+}
+
+#[test]
+fn the_loss_of_its_very_last_entry_is_noticed() {
+    let mut cluster = split(1);
+    commit(&mut cluster);
+    let old = cluster.disk(A);
+    commit(&mut cluster);
+    cluster.restart(A, old);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
+}
+
+#[test]
+fn it_restarts_on_its_own_disk_while_the_other_site_is_away() {
+    let mut cluster = split(1);
+    cluster.heal(&[A], &[B]);
+    cluster.run_for(1000);
+    commit(&mut cluster);
+    cluster.stop(B);
+    cluster.run_for(2000);
+    cluster.restart(A, cluster.disk(A));
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+}
+
+#[test]
+fn what_it_committed_with_the_stale_copy_alone_is_not_lost_in_silence() {
+    let mut cluster = split(1);
+    cluster.heal(&[A], &[B]);
+    cluster.run_for(1000);
+    cluster.stop(WITNESS);
+    cluster.run_for(2000);
+    let old = cluster.disk(A);
+    commit(&mut cluster);
+    cluster.stop(B);
+    cluster.restart(A, old);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    let waits_for_b = ReplicaState::Waiting(Wait::Members(vec![NodeId(1)]));
+    assert_eq!(state_after_a_while(&mut cluster), waits_for_b);
+    cluster.restart(B, cluster.disk(B));
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
+}
+
+#[test]
+fn what_it_committed_with_the_standby_is_not_lost_in_silence() {
+    let mut cluster = split(2);
+    cluster.stop(WITNESS);
+    let old = cluster.disk(A);
+    cluster.run_for(3000);
+    commit(&mut cluster);
+    cluster.stop(STANDBY);
+    cluster.restart(A, old);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    assert_ne!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+    cluster.restart_witness(STANDBY, cluster.witness_disk(STANDBY));
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
+}
+
+/// Neither site's disk shows the split, and nor does the first witness's.
+#[test]
+fn a_split_that_only_the_standby_knows_of_is_not_forgotten() {
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    let old = cluster.disk(A);
+    cluster.cut(&[A, B], &[WITNESS]);
+    cluster.run_for(3000);
+    cluster.stop(B);
+    cluster.run_for(3000);
+    commit(&mut cluster);
+    cluster.stop(STANDBY);
+    cluster.heal(&[A, B], &[WITNESS]);
+    cluster.restart(A, old);
+    cluster.restart(B, cluster.disk(B));
+    cluster.run_for(8000);
+    assert_eq!(cluster.serving_nodes(), []);
+}
+
+#[test]
+fn a_process_that_was_replaced_does_not_serve_when_it_wakes() {
+    let mut cluster = split(1);
+    commit(&mut cluster);
+    let sleeper = cluster.replace_by_clone(A);
+    commit(&mut cluster);
+    cluster.wake(A, sleeper);
+    for _ in 0..1000 {
+        cluster.run_for(5);
+        assert_eq!(cluster.serving_nodes(), []);
+    }
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
+}

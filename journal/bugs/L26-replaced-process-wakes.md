@@ -1,0 +1,14 @@
+# L26: A process that had been replaced was still trusted when it woke
+
+**How it showed.** A survivor hung, and was started elsewhere from a copy of its disk. The copy acknowledged 20 writes. The first process then woke, read the old data, and resynced the other site from it.
+
+**Cause.** A trusted member never looked at the watermark again.
+
+**Fix.** On each new connection a survivor asks its [recorder](L12-survivor-loses-newest-writes.md) what it has saved, and serves on that recorder's lease only after the answer. If its log lacks that entry, it is no longer trusted. The
+position names the view that numbered the entry, so a different entry with the same index does not pass.
+
+**Test.** `a_process_that_was_replaced_does_not_serve_when_it_wakes`. There is no planted bug, because neither the simulator nor the model can run a node twice.
+
+**Cost.** One more round trip to the witness before a survivor serves.
+
+**What remains.** Two processes with one credential that run at the same time, and that each reach a different recorder, can both serve.
