@@ -37,6 +37,7 @@ use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
 use crate::util::timers::Timers;
 use crate::wire::message::{GroupMessage, Watermark};
+use crate::wire::validate::Validate;
 use crate::{Effect, Event, Machine};
 
 /// A save that takes this long marks the disk as slow. No admission then begins, and the copies
@@ -53,6 +54,11 @@ const PROBE_PERIOD: Duration = Duration::from_secs(1);
 /// How often the shards' progress is saved.
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
 
+/// How long a witness that has started waits for the manager's [`WitnessInput::Recall`]. The longer
+/// wait is for a group with no trusted member, whose nodes may be starting along with the manager.
+const RECALL_WAIT: Duration = Duration::from_millis(500);
+const RECALL_WAIT_UNTRUSTED: Duration = Duration::from_secs(3);
+
 newtype! {
     /// Counts the [`WitnessOutput::Save`]s of one run, from 1.
     SaveId(u64)
@@ -68,6 +74,8 @@ pub enum WitnessInput {
     /// The operator's order to promote a site. It is answered by one [`WitnessOutput::Promotion`].
     Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
+    /// The newest configurations that the manager has heard of, which this witness's disk may lack.
+    Recall(Vec<(GroupId, GroupKey, Config)>),
 }
 
 /// What a witness asks of its driver, apart from network operations.
@@ -97,6 +105,8 @@ pub struct Witness {
     progressed: Set<GroupId>,
     next_progress_save: Instant,
     disk: Saves,
+    /// When the witness started, while it waits for the manager.
+    awaits_recall: Option<Instant>,
     disk_state: DiskState,
 }
 
@@ -132,8 +142,15 @@ impl Witness {
             progressed: Set::default(),
             next_progress_save: now,
             disk: Saves::default(),
+            awaits_recall: None,
             disk_state: DiskState::default(),
         }
+    }
+
+    /// Makes the witness wait briefly for [`WitnessInput::Recall`] before it decides anything. If its
+    /// disk and a survivor's have both gone back, only the manager can show that.
+    pub fn awaiting_recall(self, now: Instant) -> Witness {
+        Witness { awaits_recall: Some(now), ..self }
     }
 
     pub fn status(&self) -> Vec<GroupStatus> {
@@ -211,7 +228,8 @@ impl Witness {
                 self.save_group_record(now, group, None);
                 self.pending.push(group);
             }
-            GroupMessage::AskWatermark(_, request) => match self.groups.get_mut(&group) {
+            GroupMessage::AskWatermark(key, request) => match self.groups.get_mut(&group) {
+                Some(state) if state.key != key => {}
                 Some(state) => {
                     state.requests.insert(node, *request);
                     self.pending.push(group);
@@ -313,6 +331,16 @@ impl Witness {
                 self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
                 self.pending.push(group);
             }
+            WitnessInput::Recall(configs) => {
+                for (group, key, config) in configs.into_iter().filter(|it| it.2.validate().is_ok())
+                {
+                    let new = || Box::new(GroupState::new(key, Default::default()));
+                    self.groups.entry(group).or_insert_with(new).proposer.learn(&config);
+                    self.save_group_record(now, group, None);
+                }
+                self.awaits_recall = None;
+                self.groups.keys().for_each(|group| self.pending.push(*group));
+            }
             WitnessInput::DeleteGroup(group) => {
                 if let Some(state) = self.groups.swap_remove(&group) {
                     self.quotas.refund(&state.charges);
@@ -337,6 +365,14 @@ impl Witness {
     }
 
     fn advance(&mut self, now: Instant, group: GroupId) -> Option<()> {
+        if let Some(started) = self.awaits_recall.filter(|it| now < *it + RECALL_WAIT_UNTRUSTED) {
+            let is_trusted = self.groups.get(&group)?.proposer.hears_a_trusted_copy();
+            let due = started + if is_trusted { RECALL_WAIT } else { RECALL_WAIT_UNTRUSTED };
+            if now < due {
+                self.timers.set(group, due);
+                return None;
+            }
+        }
         let DiskState { is_slow, has_hung, .. } = self.disk_state;
         let state = self.groups.get_mut(&group)?;
         state.proposer.hold_admissions(is_slow || has_hung);

@@ -4,6 +4,7 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit, VolumeSpec};
 use twinsite_protocol::types::status::{ReplicaState, Wait};
+use twinsite_protocol::witness::WitnessInput;
 
 use crate::cluster::{Cluster, STANDBY, WITNESS};
 use crate::common::layout;
@@ -127,4 +128,39 @@ fn a_process_that_was_replaced_does_not_serve_when_it_wakes() {
         assert_eq!(cluster.serving_nodes(), []);
     }
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
+}
+
+#[test]
+fn the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten() {
+    for is_witness_empty in [false, true] {
+        let mut cluster = Cluster::new(&layout(), 1);
+        cluster.run_for(2000);
+        let (old, mut witness_disk) = (cluster.disk(A), cluster.witness_disk(WITNESS));
+        witness_disk.retain(|_, _| !is_witness_empty);
+        cluster.stop(B);
+        cluster.run_for(3000);
+        commit(&mut cluster);
+        let recall =
+            WitnessInput::Recall(vec![(layout().group, layout().key, cluster.newest_config())]);
+        cluster.restart(A, old);
+        cluster.restart(B, cluster.disk(B));
+        cluster.restart_managed_witness(WITNESS, witness_disk);
+        cluster.run_for(2500);
+        assert_eq!(cluster.serving_nodes(), []);
+        cluster.tell_witness(WITNESS, recall);
+        cluster.run_for(8000);
+        assert_eq!(cluster.serving_nodes(), []);
+    }
+}
+
+#[test]
+fn a_witness_does_not_wait_long_for_a_manager_that_is_down() {
+    let mut cluster = split(1);
+    cluster.restart_managed_witness(WITNESS, cluster.witness_disk(WITNESS));
+    cluster.run_for(1000);
+    assert_eq!(cluster.serving_nodes(), [A]);
+    cluster.restart(A, cluster.disk(A));
+    cluster.restart_managed_witness(WITNESS, cluster.witness_disk(WITNESS));
+    cluster.run_for(4000);
+    assert_eq!(cluster.serving_nodes(), [A]);
 }

@@ -142,6 +142,13 @@ impl Cluster {
         self.witnesses[index(witness)] = (Witness::new(id, self.now.0, records, self.now), disk);
     }
 
+    /// Restarts a witness as its daemon does, so that it waits for the manager.
+    pub(crate) fn restart_managed_witness(&mut self, witness: Peer, disk: WitnessDisk) {
+        self.restart_witness(witness, disk);
+        let (fresh, disk) = self.witnesses.remove(index(witness));
+        self.witnesses.insert(index(witness), (fresh.awaiting_recall(self.now), disk));
+    }
+
     pub(crate) fn tell_node(&mut self, node: Peer, input: NodeInput) {
         self.nodes[index(node)].0.handle(self.now, Event::Local(input));
     }

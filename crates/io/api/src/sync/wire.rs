@@ -9,7 +9,8 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
@@ -152,4 +153,7 @@ pub enum GatewayOrder {
 pub enum WitnessOrder {
     Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
+    /// The last known configuration of each group that has had a change. It is the first order that a
+    /// witness gets from a manager.
+    Recall(Vec<(GroupId, GroupKey, Config)>),
 }

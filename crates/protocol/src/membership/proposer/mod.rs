@@ -30,7 +30,7 @@ mod stable;
 mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
-use super::{Announcement, HealthCheck, Report};
+use super::{Announcement, Fitness, HealthCheck, Report};
 use crate::types::config::{Config, ConfigId, LogPoint, Term};
 use crate::types::ids::{Incarnation, NodeId, WitnessId};
 use crate::types::status::Rule;
@@ -158,7 +158,8 @@ impl Proposer {
         }
     }
 
-    fn learn(&mut self, config: &Config) -> bool {
+    /// Takes in that `config` has been active, and returns whether that is news.
+    pub(crate) fn learn(&mut self, config: &Config) -> bool {
         let news = Some(config.id) > self.active_config.as_ref().map(|known| known.id);
         if news {
             self.active_config = Some(config.clone());
@@ -256,6 +257,10 @@ impl Proposer {
         nodes.sort();
         nodes.dedup();
         nodes
+    }
+
+    pub(crate) fn hears_a_trusted_copy(&self) -> bool {
+        self.replicas.values().any(|it| it.live && it.report.fitness == Fitness::Trusted)
     }
 
     pub fn concerns(&self, node: NodeId) -> bool {

@@ -55,8 +55,13 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let saver = Saver::start(move |batch| group_records.save(batch))?;
     let manager = follow_manager(&manager, settings.id, sender);
     let environment = WitnessEnvironment { saver, mailbox, manager, monitor };
-    drive(Witness::new(settings.id, rand::random(), known, clock::now()), network, environment)
-        .await
+    drive(
+        Witness::new(settings.id, rand::random(), known, clock::now())
+            .awaiting_recall(clock::now()),
+        network,
+        environment,
+    )
+    .await
 }
 
 fn follow_manager(
@@ -69,6 +74,7 @@ fn follow_manager(
         for order in orders {
             sender.order(match order {
                 WitnessOrder::Promote(group, promotion) => WitnessInput::Promote(group, promotion),
+                WitnessOrder::Recall(configs) => WitnessInput::Recall(configs),
                 WitnessOrder::DeleteGroup(group) => WitnessInput::DeleteGroup(group),
             });
         }

@@ -185,8 +185,19 @@ impl Role for Witnesses {
 
     fn orders(state: &State, id: WitnessId, version: u64) -> (Vec<WitnessOrder>, u64) {
         let feed = &state.orders.witnesses;
-        let mine = feed.since(version).filter(|(to, _)| to.is_none_or(|to| to == id));
-        (mine.map(|(_, order)| order.clone()).collect(), feed.version())
+        // The recall counts as the first version, so that it is sent once even if the feed is empty.
+        let recall = (version == 0).then(|| {
+            let known =
+                state.last_known_states.iter().filter(|(_, it)| it.config.id != Default::default());
+            let configs = known.filter_map(|(group, it)| {
+                Some((*group, state.wanted.get(*group)?.key, it.config.clone()))
+            });
+            WitnessOrder::Recall(configs.collect())
+        });
+        let mine =
+            feed.since(version.saturating_sub(1)).filter(|(to, _)| to.is_none_or(|to| to == id));
+        let orders = recall.into_iter().chain(mine.map(|(_, order)| order.clone()));
+        (orders.collect(), feed.version() + 1)
     }
 }
 

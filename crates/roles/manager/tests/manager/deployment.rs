@@ -148,7 +148,7 @@ impl Deployment {
         let witness = sync::witness(&contact, WitnessId(0), status, move |orders| {
             let Some(witness) = own_handle.lock().unwrap().upgrade() else { return };
             let mut world = told.lock().unwrap();
-            for order in orders {
+            for order in orders.into_iter().filter(|it| !matches!(it, WitnessOrder::Recall(_))) {
                 world.witness_orders.push(order.clone());
                 if let WitnessOrder::Promote(group, promotion) = order {
                     witness.promotion(group, world.promote(promotion.site));
