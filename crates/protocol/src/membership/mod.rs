@@ -74,6 +74,8 @@ pub struct Report {
     pub answered: HealthCheck,
     /// The members of the copy's shard that it cannot work with.
     pub suspects: SmallVec<NodeId>,
+    /// If the copy is out, the trusted members that it is connected to. They may serve on its lease.
+    pub trusted_members: SmallVec<NodeId>,
     /// Whether the copy is connected to any of the group's copies at the other site. It finds that
     /// out only while it has suspects, or some site has only part of the group.
     pub reaches_other_site: bool,

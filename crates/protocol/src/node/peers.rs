@@ -10,7 +10,9 @@ use crate::types::layout::Placement;
 use crate::types::log::View;
 use crate::types::time::{Instant, LEASE, with_drift};
 use crate::util::tables::SmallVec;
-use crate::wire::message::{DiskSpeed, MemberState, PeerStatus, Reached, Readiness, ViewNonce};
+use crate::wire::message::{
+    Credit, DiskSpeed, MemberState, PeerStatus, Reached, Readiness, ViewNonce,
+};
 
 /// How long a member may be silent or unconfirmed before it is suspected.
 const SUSPICION: Duration = Duration::from_secs(1);
@@ -209,6 +211,16 @@ impl PeerReplicas {
         config: &'a Config,
     ) -> impl Iterator<Item = &'a PeerReplica> {
         self.all.iter().filter(|peer| config.has(peer.placement.node))
+    }
+
+    pub(super) fn trusted_in<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = NodeId> {
+        let is_trusted = |peer: &&PeerReplica| {
+            matches!(
+                peer.member_state(config),
+                Some(MemberState::Member { credit: Credit::Trusted, .. })
+            )
+        };
+        self.members(config).filter(is_trusted).map(|peer| peer.placement.node)
     }
 
     /// Notes the leases outstanding as a view ends. Later ones do not cover that view.

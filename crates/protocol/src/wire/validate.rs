@@ -371,6 +371,7 @@ impl Validate for Report {
             sealed,
             answered: _,
             suspects,
+            trusted_members,
             reaches_other_site: _,
             met,
             joiners,
@@ -382,6 +383,7 @@ impl Validate for Report {
         for len in [omitted.len(), reconnected.len(), suspects.len(), met.len(), joiners.len()] {
             at_most(len, 2 * SHARD_MEMBERS_MAX)?;
         }
+        at_most(trusted_members.len(), SHARD_MEMBERS_MAX)?;
         placement.validate().and(log_point.validate())?;
         sealed.map(|(_, log_point)| log_point).validate().and(lost.validate())?;
         active_config.validate().and(accepted.validate()).and(target.validate())

@@ -1,10 +1,10 @@
 //! A survivor whose disk or memory goes back. A volume's creation stands in for a host's write.
 
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, VolumeId};
+use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit, VolumeSpec};
 use twinsite_protocol::types::status::{ReplicaState, Wait};
-use twinsite_protocol::witness::WitnessInput;
+use twinsite_protocol::witness::{Promotion, WitnessInput};
 
 use crate::cluster::{Cluster, STANDBY, WITNESS};
 use crate::common::layout;
@@ -163,4 +163,41 @@ fn a_witness_does_not_wait_long_for_a_manager_that_is_down() {
     cluster.restart_managed_witness(WITNESS, cluster.witness_disk(WITNESS));
     cluster.run_for(4000);
     assert_eq!(cluster.serving_nodes(), [A]);
+}
+
+fn promote_b(cluster: &mut Cluster, witness: Peer) {
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::B, known, accept_older: false, emptied };
+    cluster.tell_witness(witness, WitnessInput::Promote(layout().group, promotion));
+    cluster.run_for(4000);
+}
+
+#[test]
+fn no_copy_is_promoted_while_it_hears_the_survivor() {
+    let mut cluster = split(1);
+    cluster.heal(&[A], &[B]);
+    cluster.run_for(1000);
+    cluster.cut(&[A], &[WITNESS]);
+    cluster.run_for(3000);
+    promote_b(&mut cluster, WITNESS);
+    assert_eq!(cluster.serving_nodes(), [A]);
+    cluster.stop(A);
+    cluster.run_for(2000);
+    promote_b(&mut cluster, WITNESS);
+    assert_eq!(cluster.serving_nodes(), [B]);
+}
+
+#[test]
+fn it_does_not_return_beside_a_site_that_the_standby_has_promoted() {
+    let mut cluster = split(2);
+    cluster.stop(A);
+    cluster.stop(WITNESS);
+    cluster.run_for(3000);
+    promote_b(&mut cluster, STANDBY);
+    cluster.cut(&[A], &[STANDBY]);
+    cluster.cut(&[B], &[WITNESS]);
+    cluster.restart(A, cluster.disk(A));
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    cluster.run_for(8000);
+    assert_eq!(cluster.serving_nodes(), [B]);
 }

@@ -272,6 +272,7 @@ impl Node {
             suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             has_sole_witness: self.run.witness_has_decided || !self.has_standby,
             omissions: self.omissions(),
+            trusted_members: Default::default(),
             reaches_other_site: false,
             met: peers.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),

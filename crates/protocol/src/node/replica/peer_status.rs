@@ -250,6 +250,8 @@ impl Replica {
             Image::Stale => Fitness::Stale,
             Image::Current => self.trust,
         };
+        let outside_of = acceptor.active_config.iter().filter(|_| cx.membership().is_none());
+        let trusted_members = outside_of.flat_map(|config| self.peers.trusted_in(config)).collect();
         let hands_over = self.shutting_down || self.leaves_for_lack_of_room(cx);
         // A copy with a slow disk may be removed before it has answered, so its exit is never clean.
         let shutting_down =
@@ -279,6 +281,7 @@ impl Replica {
             is_replaced: cx.membership().is_none() && cx.durable.is_replaced(),
             answered: self.proposer_client.answered(),
             suspects,
+            trusted_members,
             reaches_other_site,
             met,
             joiners: self.sources.offers(),

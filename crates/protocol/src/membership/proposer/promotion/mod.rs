@@ -85,6 +85,13 @@ impl Proposer {
             return Err(PromotionRefused::CurrentCopyReachable(placement.node));
         }
 
+        // A survivor that only its stale copies hear is still running, whatever the operator believes.
+        let copies = base.absent.iter().filter_map(|placement| self.live(placement.node));
+        let mut running = copies.flat_map(|report| &report.trusted_members);
+        if let Some(node) = running.find(|it| base.has(**it) && !(context.connected)(**it)) {
+            return Err(PromotionRefused::CurrentCopyReachable(*node));
+        }
+
         let candidates = self.candidates(base, site, context.watermarks);
         if candidates.is_empty() {
             return Err(PromotionRefused::NoImage);
