@@ -10,6 +10,10 @@
 //! To take a statement back, the grantor sends a message with `Connections::revoke`. Its later
 //! heartbeats extend the lease only once that message has arrived.
 //!
+//! A lease rests on the holder's clock, which stands still while a hypervisor pauses its machine. A
+//! **lease check** does not. The holder numbers it and sends it in a heartbeat, and the peer echoes
+//! the number at once. The echo shows that the lease held at some moment after the check began.
+//!
 //! Heartbeats and other messages travel on separate streams, called lanes. Two lost packets in a
 //! row make TCP stall a stream for most of a lease. So while echoes are late, each heartbeat is
 //! also sent on the data lane.
@@ -29,7 +33,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::pace::PathPace;
-use crate::types::ids::{GroupId, Incarnation, Peer};
+use crate::types::ids::{GroupId, Incarnation, Peer, newtype};
 use crate::types::time::{Instant, LEASE, with_drift};
 use crate::util::rng::Rng;
 use crate::window::cost;
@@ -61,6 +65,11 @@ const LINGER: Duration = Duration::from_secs(5);
 /// The length of a [`Message::Padding`], which is more than the largest packet.
 const PADDING_LEN: usize = 16 << 10;
 
+newtype! {
+    /// Numbers a process's lease checks.
+    LeaseCheck(u64)
+}
+
 /// The periodic message that shows a process to be alive and renews its peer's lease.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -74,6 +83,9 @@ pub struct Heartbeat {
     sent: u64,
     /// How many of those messages must have arrived for the echo to count as a lease.
     barrier: u64,
+    /// The sender's latest lease check, and the receiver's latest that the sender has received.
+    check: LeaseCheck,
+    check_echo: LeaseCheck,
     /// Whether the sender holds copies out because of the path from the receiver.
     holds_out: bool,
     /// Whether that path has failed, and has delivered all that it was given.
@@ -123,8 +135,9 @@ struct Connection {
     /// connection opened.
     echoed: Instant,
     lease_until: Instant,
-    /// A number of messages, and the end of a lease that becomes valid once they have arrived.
-    lease_deferred: Option<(u64, Instant)>,
+    /// A number of messages, and a lease and a check that become valid once they have arrived.
+    lease_deferred: Option<(u64, Instant, LeaseCheck)>,
+    checks: Checks,
     round_trip: Option<Duration>,
     sent: u64,
     barrier: u64,
@@ -136,9 +149,24 @@ struct Connection {
     owes_padding: bool,
 }
 
+/// The latest lease check on one connection that has got so far.
+#[derive(Default)]
+struct Checks {
+    wanted: LeaseCheck,
+    sent: LeaseCheck,
+    echoed: LeaseCheck,
+    /// Its echo counted as a lease.
+    passed: LeaseCheck,
+    /// The peer's own.
+    received: LeaseCheck,
+}
+
 impl Connection {
     fn handle_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
         self.peer_clock = Some((heartbeat.clock, now));
+        self.checks.received = self.checks.received.max(heartbeat.check);
+        let check = heartbeat.check_echo.min(self.checks.sent);
+        self.checks.echoed = self.checks.echoed.max(check);
         (self.announced, self.owes_padding) = (heartbeat.sent, heartbeat.wants_padding);
         if heartbeat.sent > self.received {
             self.data_stalled_since.get_or_insert(now);
@@ -148,15 +176,17 @@ impl Connection {
         self.round_trip = Some(now.since(echo).saturating_sub(heartbeat.echo_held));
         if heartbeat.barrier <= self.received {
             self.lease_until = self.lease_until.max(echo + LEASE);
+            self.checks.passed = self.checks.passed.max(check);
         } else {
-            self.lease_deferred.get_or_insert((heartbeat.barrier, echo + LEASE));
+            self.lease_deferred.get_or_insert((heartbeat.barrier, echo + LEASE, check));
         }
     }
 
     fn count_message(&mut self) {
         self.received += 1;
         self.data_stalled_since = None;
-        if let Some((_, until)) = self.lease_deferred.take_if(|(due, _)| *due <= self.received) {
+        if let Some((_, until, check)) = self.lease_deferred.take_if(|it| it.0 <= self.received) {
+            self.checks.passed = self.checks.passed.max(check);
             self.lease_until = self.lease_until.max(until);
         }
     }
@@ -207,6 +237,7 @@ pub(crate) struct Connections {
     peers: BTreeMap<Peer, PeerState>,
     last_tick: Instant,
     next_round: Instant,
+    last_check: LeaseCheck,
     /// When this process last started, resumed from a pause, withdrew or came back.
     awake_since: Instant,
     withdrawn: bool,
@@ -224,6 +255,7 @@ impl Connections {
             peers: BTreeMap::new(),
             last_tick: now,
             next_round: now,
+            last_check: LeaseCheck(0),
             awake_since: now,
             withdrawn: false,
             changes: Vec::new(),
@@ -394,6 +426,26 @@ impl Connections {
         self.connection(peer).is_some_and(|connection| now < connection.lease_until)
     }
 
+    /// Numbers a check that no heartbeat has carried yet.
+    pub(crate) fn begin_check(&mut self) -> LeaseCheck {
+        self.last_check.0 += 1;
+        self.last_check
+    }
+
+    /// Sends `peer` the latest check, at once unless an earlier one is unanswered.
+    pub(crate) fn send_check(&mut self, now: Instant, peer: Peer) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        let Some(Connection { checks, up: true, .. }) = &mut state.connection else { return };
+        checks.wanted = self.last_check;
+        if checks.echoed == checks.sent && checks.sent < checks.wanted {
+            state.heartbeat(now, peer, &mut self.outgoing);
+        }
+    }
+
+    pub(crate) fn has_passed_check(&self, peer: Peer, check: LeaseCheck) -> bool {
+        self.connection(peer).is_some_and(|connection| connection.checks.passed >= check)
+    }
+
     /// When every lease given to `peer` so far will have run out.
     pub(crate) fn granted_until(&self, peer: Peer) -> Instant {
         self.peers.get(&peer).map(|state| state.granted_until).unwrap_or_default()
@@ -468,7 +520,8 @@ impl Connections {
         if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;
         }
-        let first = connection.peer_clock.is_none();
+        let is_urgent =
+            connection.peer_clock.is_none() || heartbeat.check > connection.checks.received;
         // Only a new echo counts as hearing the peer, because its heartbeats still arrive when the
         // link is cut in the other direction alone.
         if heartbeat.echo > Some(connection.echoed) || (heartbeat.echo.is_some() && !connection.up)
@@ -480,7 +533,7 @@ impl Connections {
         state.peer_holds_out = heartbeat.holds_out;
         if now + ROUND_EARLY_MAX >= self.next_round {
             self.heartbeat_round(now);
-        } else if first {
+        } else if is_urgent {
             state.heartbeat(now, peer, &mut self.outgoing);
         }
         if heartbeat.echo.is_some() {
@@ -548,12 +601,15 @@ impl PeerState {
         }
         let echo = connection.peer_clock.map(|(clock, _)| clock);
         let echo_held = connection.peer_clock.map_or(Duration::ZERO, |(_, at)| now.since(at));
+        connection.checks.sent = connection.checks.wanted;
         let heartbeat = Heartbeat {
             clock: now,
             echo,
             echo_held,
             sent: connection.sent,
             barrier: connection.barrier,
+            check: connection.checks.sent,
+            check_echo: connection.checks.received,
             holds_out: self.pace.holds_out(now),
             wants_padding: self.pace.has_failed() && connection.received >= connection.announced,
         };

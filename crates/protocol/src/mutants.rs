@@ -130,6 +130,10 @@ pub enum Mutant {
     UseUnlistedRecorder,
     /// A survivor that has restarted does not wait for the witnesses other than its own.
     HearOneWitness,
+    /// A read is answered on a lease from before it arrived, which a stopped clock prolongs.
+    ReadOnLease,
+    /// A group that needs both sites takes writes at each until their leases run out after a cut.
+    WriteCrossedOnLease,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
     /// A group that needs both sites serves with only another shard's lease, which no promotion ends.
@@ -186,6 +190,8 @@ impl Mutant {
         Mutant::ReuseViewNumber,
         Mutant::KeepOmitted,
         Mutant::TrustOmitted,
+        Mutant::WriteCrossedOnLease,
+        Mutant::ReadOnLease,
         Mutant::HearOneWitness,
         Mutant::UseUnlistedRecorder,
         Mutant::CommitUnrecorded,

@@ -406,7 +406,11 @@ impl Machine for Node {
                 self.handle_input(now, input);
                 self.handle_changes(now);
             }
-            None => {}
+            None => {
+                while let Some(group) = self.shared.checking.pop() {
+                    self.shared.touched.push(group);
+                }
+            }
         }
     }
 

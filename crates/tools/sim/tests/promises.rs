@@ -152,6 +152,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::TrustOmitted => Family::Counterexamples,
             Mutant::ServeCrossedInSplit
             | Mutant::ServeCrossedAfterPromotion
+            | Mutant::WriteCrossedOnLease
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             Mutant::IgnoreDeficit => Family::Slowness,
             _ => Family::Mixed,

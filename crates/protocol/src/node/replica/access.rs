@@ -10,9 +10,10 @@ use crate::node::shared::{Cx, Shared};
 use crate::node::view::OpenView;
 use crate::types::config::{Config, ExposedShard};
 use crate::types::ids::{Peer, ShardIndex, Site};
-use crate::types::layout::WhenStale;
+use crate::types::layout::{Placement, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
+use crate::util::tables::SmallVec;
 use crate::wire::message::{MemberState, Preference, QuorumState, Route};
 
 /// How long a copy that reaches neither its peers nor a witness keeps hosts waiting before it
@@ -32,6 +33,28 @@ impl Replica {
         let leased = |peer| cx.shared.connections.holds_lease(cx.now, peer) || ignore;
         cx.membership()
             .is_some_and(|config| self.is_backed(config, cx.durable.placement.shard, leased))
+    }
+
+    /// Lets the requests go on whose lease check every needed peer has echoed, and sends the check of
+    /// the others.
+    pub(super) fn check_leases(&mut self, cx: &mut Cx) {
+        let Placement { shard, site, .. } = cx.durable.placement;
+        while let Some(check) = self.view.as_ref().and_then(OpenView::awaited_check) {
+            let Some(config) = cx.membership() else { return };
+            let has_passed = |peer| cx.shared.connections.has_passed_check(peer, check);
+            if !self.needs_reconcile && self.is_backed(config, shard, has_passed) {
+                self.view.iter_mut().for_each(|view| view.pass_check(cx));
+                continue;
+            }
+            let mut peers: SmallVec<_, 4> = self.participants(config).map(|it| it.id()).collect();
+            if config.exposure_of(shard).is_some() {
+                let witness = self.proposer_client.announcement_on(config);
+                peers.extend(witness.map(|it| Peer::Witness(it.term.witness)));
+                peers.extend(self.other_site(site));
+            }
+            peers.into_iter().for_each(|peer| cx.shared.connections.send_check(cx.now, peer));
+            return cx.shared.checking.push(cx.group);
+        }
     }
 
     /// Whether this copy is trusted and in an established view, and `behind` holds for every peer

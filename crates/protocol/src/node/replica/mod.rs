@@ -232,6 +232,7 @@ impl Replica {
     }
 
     fn advance_view(&mut self, cx: &mut Cx) {
+        self.check_leases(cx);
         let may_serve = self.may_serve(cx);
         // A copy that has accepted a proposal commits nothing until a newer configuration is
         // active.

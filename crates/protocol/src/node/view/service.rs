@@ -3,7 +3,8 @@
 //! A write waits until the replica holds its leases and the windows have room. It is then
 //! **admitted**: sent to the log, and answered when it commits.
 //!
-//! A read also waits for the leases. It then gets a **barrier**, the index of the last uncommitted
+//! A read waits for a [check](crate::connections) of the leases that began after it arrived, and so
+//! does a write in a group that needs both sites. A read then gets a **barrier**, the index of the last uncommitted
 //! entry that overlaps it, and is answered from the store once that entry has committed. Another
 //! member may already have acknowledged that entry, so answering sooner could return stale data.
 
@@ -11,6 +12,7 @@ use std::collections::VecDeque;
 
 use super::fair_queue::FairQueue;
 use super::{OpenView, OutOfStep, ViewQuery, has_expired};
+use crate::connections::LeaseCheck;
 use crate::gateway::{Failure, Outcome};
 use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
@@ -76,6 +78,8 @@ enum Read {
 /// The requests that wait at one replica. Arrays are indexed by [`Class`].
 #[derive(Default)]
 pub(super) struct Service {
+    /// The requests that wait for a lease check, the oldest first.
+    unchecked: VecDeque<(LeaseCheck, Caller, Request)>,
     new_writes: [FairQueue<QueuedWrite>; 2],
     new_reads: Vec<Read>,
     /// The bytes of the admitted writes that are not yet answered.
@@ -127,6 +131,7 @@ impl Service {
     }
 
     pub(super) fn close(self, cx: &mut Cx) {
+        self.unchecked.into_iter().for_each(|(_, caller, _)| cx.reply(caller, Reply::Retry));
         for (at, (_, admitted)) in self.numbered.into_iter().enumerate() {
             match at < self.released {
                 true => cx.reply(admitted.caller, Reply::Retry),
@@ -213,12 +218,41 @@ impl Service {
 impl OpenView {
     /// Queues a gateway's request, or rejects it if it is malformed or the queues are full.
     pub(in crate::node) fn accept(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
-        let Service { new_writes, new_reads, parked, .. } = &mut self.service;
-        if new_writes.iter().map(FairQueue::len).sum::<usize>() + new_reads.len() + parked.len()
-            >= QUEUE_MAX
-        {
+        let Service { unchecked, new_writes, new_reads, parked, .. } = &mut self.service;
+        let writes: usize = new_writes.iter().map(FairQueue::len).sum();
+        if unchecked.len() + writes + new_reads.len() + parked.len() >= QUEUE_MAX {
             return cx.reply(caller, Reply::Retry);
         }
+        // A write cannot commit without its shard's members, but it can without the other shards'.
+        let needs_check = match request {
+            Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
+                !mutants::active(Mutant::ReadOnLease)
+            }
+            Request::Write { .. } | Request::Session { .. } => {
+                cx.durable.at_risk.is_exposed()
+                    && cx.membership().is_some_and(|config| config.is_crossed())
+                    && !mutants::active(Mutant::WriteCrossedOnLease)
+            }
+        };
+        match needs_check {
+            true => unchecked.push_back((cx.shared.connections.begin_check(), caller, request)),
+            false => self.enqueue(cx, caller, request),
+        }
+    }
+
+    /// The lease check that the oldest request waits for.
+    pub(in crate::node) fn awaited_check(&self) -> Option<LeaseCheck> {
+        self.service.unchecked.front().map(|(check, ..)| *check)
+    }
+
+    pub(in crate::node) fn pass_check(&mut self, cx: &mut Cx) {
+        if let Some((_, caller, request)) = self.service.unchecked.pop_front() {
+            self.enqueue(cx, caller, request);
+        }
+    }
+
+    fn enqueue(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
+        let Service { new_writes, new_reads, .. } = &mut self.service;
         let mut enqueue = |volume, entry: Entry, expires| {
             if entry.validate().is_err() {
                 return cx.reply(caller, Reply::Failed(Failure::OutOfRange));

@@ -1,7 +1,6 @@
 //! P5: at most one site goes on, with the whole group, and the other returns errors.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
@@ -9,12 +8,9 @@ use twinsite_protocol::types::layout::{Placement, Resume, WhenStale};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require};
-use crate::agenda::{Time, ms};
+use crate::agenda::Time;
 use crate::evidence::{Evidence, Request};
 use crate::world::{Route, World};
-
-/// Leases from before a cut have run out by then.
-const GRACE: Duration = ms(1000);
 
 /// Follows the time in which nothing passes between the two sites.
 #[derive(Default)]
@@ -44,11 +40,26 @@ impl Split {
         self.since.is_some_and(|since| since <= write.issued)
     }
 
+    /// A shard that needs both sites answers nothing that is issued in a split. It could do that only on
+    /// a lease from before the split, which lasts for as long as its clock stands still.
+    pub(crate) fn on_success(&self, evidence: &Evidence, request: &Request) -> Verdict {
+        let mut configs = evidence.membership(request.address.group).since(request.issued);
+        let needs_one_site = |config: &Config| {
+            config.exposure_of(request.address.shard).is_some() && !config.is_crossed()
+        };
+        require!(
+            !self.spans(request) || configs.any(needs_one_site),
+            "P5 an answer rested on a lease from before a split",
+            "{request}"
+        );
+        Ok(())
+    }
+
     /// A gateway reaches only its own site's nodes, so it is they that took the write. Only a
     /// promotion may move the group to the other site.
     pub(crate) fn on_acknowledgement(&mut self, evidence: &Evidence, write: &Request) -> Verdict {
         let group = write.address.group;
-        if self.since.is_none_or(|since| write.issued < since + GRACE) {
+        if !self.spans(write) {
             return Ok(());
         }
         let timeline_began = evidence.membership(group).timeline_began();

@@ -1,0 +1,16 @@
+# L13: A node in a paused virtual machine served stale reads
+
+**How it showed.** A node's machine was paused, and its clock did not count the pause. The other site went on and wrote. After the resume the node answered reads with the old data for 0.6 s.
+
+**Cause.** A read needed only a lease that had not run out by the node's own clock. A node cannot tell "no time has passed" from "the clock stood still" without a message.
+
+**Fix.** A read waits for a **lease check** that began after it arrived, as with Raft's ReadIndex. The node sends a number in a heartbeat to each peer whose lease it needs, and they echo it at once. At most one check is unanswered on a connection, and it
+serves the reads of every group. Writes need none, since they commit only with every member, or with a [recorder](L12-survivor-loses-newest-writes.md).
+
+We did not take the cheaper rule, which asks for one check for each new connection of a gateway. It fails when the gateway is paused along with the node.
+
+**Test.** The simulator's P5 now requires that a shard which needs both sites answers nothing that is issued after a cut, and catches the planted bug `ReadOnLease`. It does not stop a clock. That check is stricter, since it allows no use of an old lease at all.
+
+**Cost.** Every read takes one or two round trips over the link longer, 1.5 to 3 ms at 40 km. At a survivor those are round trips to the witness, unless the stale copy is nearer. Heartbeats have two more fields.
+
+**What remains.** The expiry of a write that its gateway has given up on still rests on the clocks of that gateway and of the node.
