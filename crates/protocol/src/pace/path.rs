@@ -52,8 +52,10 @@ impl PathPace {
         self.incarnation.is_some()
     }
 
+    /// A stall that closes a connection can have a copy removed before the path counts as failed. If
+    /// nothing has been committed since, its resync tests nothing, so it must not be admitted at once.
     pub(crate) fn holds_out(&self, now: Instant) -> bool {
-        self.pace.holds_out(now)
+        self.pace.holds_out(now) || self.pace.deficit > DEFICIT_MAX / 2
     }
 
     pub(crate) fn note_announced(&mut self, now: Instant, sent: u64) {
