@@ -147,6 +147,7 @@ removed know nothing, so this looks like a group in which nothing happened. Memb
 old one. The model's walk with a standby leaves this history out (`forgets_lone_membership`), but only while neither the removed members nor that witness know of the configuration.
 
 ## Wrong guesses
+- **We let the two members of a site vouch for each other,** so that a site could return alone after a loss of power everywhere. Both disks can lose their last moments together, so [that rule is gone](bugs/L11-sites-disagree-after-a-rollback.md).
 - **We thought that one of two winners is always there to stop the other three.** It is, unless it is rolled back. a0 and a1 win, a0 forgets that, and a0, b0 and b1 omit a1. A witness that had been
   replaced could confirm a0, and so could its peers if the grant reached a1 late. Now a member omits only a peer that it has heard in its present run with no grant adopted, and that peer
   refuses a grant of two that is older than their connection.

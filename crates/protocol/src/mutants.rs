@@ -134,6 +134,8 @@ pub enum Mutant {
     ReadOnLease,
     /// A group that needs both sites takes writes at each until their leases run out after a cut.
     WriteCrossedOnLease,
+    /// Two restarted members of one site vouch for each other while the other site is silent.
+    TrustSibling,
     /// A group that needs both sites serves at each with only the witness's lease.
     ServeCrossedInSplit,
     /// A group that needs both sites serves with only another shard's lease, which no promotion ends.
@@ -190,6 +192,7 @@ impl Mutant {
         Mutant::ReuseViewNumber,
         Mutant::KeepOmitted,
         Mutant::TrustOmitted,
+        Mutant::TrustSibling,
         Mutant::WriteCrossedOnLease,
         Mutant::ReadOnLease,
         Mutant::HearOneWitness,

@@ -14,9 +14,10 @@ fn audit(name: &str) {
 }
 
 macro_rules! scenarios {
-    ($($name:ident,)*) => {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
         $(
             #[test]
+            $(#[$attribute])*
             fn $name() {
                 audit(stringify!($name));
             }
@@ -95,6 +96,8 @@ scenarios! {
     witness_then_node_lost,
     node_then_witness_lost,
     witness_and_node_lost_node_returns,
+    // It is expected to fail: journal/bugs/L11-sites-disagree-after-a-rollback.md says why.
+    #[should_panic]
     both_sites_dip_one_returns,
     both_sites_dip_one_returns_on_an_old_disk,
     fenced_writers,

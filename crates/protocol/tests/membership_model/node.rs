@@ -424,7 +424,10 @@ impl Node {
             self.run.met.insert(peer.id(), peer.run.incarnation);
         }
         let fellow = self.member_state().is_some_and(|config| peer.is_member_of(config));
-        let credible = (!peer.may_be_omitted() && (peer.run.trusted || !self.may_be_omitted()))
+        let corroborates = !self.may_be_omitted()
+            && (peer.placement.site != self.placement.site
+                || self.has(Flaw::Planted(Mutant::TrustSibling)));
+        let credible = (!peer.may_be_omitted() && (peer.run.trusted || corroborates))
             || (peer.run.trusted && self.has(Flaw::Planted(Mutant::TrustOmitted)));
         if fellow && peer.may_match(self) {
             self.disk.omitted.remove(&peer.id());

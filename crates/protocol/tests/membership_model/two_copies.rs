@@ -145,14 +145,6 @@ mod goes_on {
     }
 
     #[test]
-    fn one_site_returns_after_both_lost_power() {
-        ends_with(SITE_B, |it| {
-            it.restart(ALL, NodeDisk::Intact).talk(WITNESS, SITE_B).meet(SITE_B);
-            it.go_on_with(WITNESS, SITE_B);
-        });
-    }
-
-    #[test]
     fn a_site_is_lost_before_the_witness_returns() {
         ends_with(SITE_A, |it| _ = it.allow_omission().go_on_with(WITNESS, SITE_A));
     }
@@ -317,6 +309,15 @@ mod counterexamples {
     fn a_node_returns_alone_on_an_old_disk() {
         is_safe_but_for(Mutant::TrustLoneDisk, 1, |it| {
             it.back_up(0).write().restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0]);
+        });
+    }
+
+    /// To the site and the witness, this looks the same as a return on sound disks.
+    #[test]
+    fn a_site_returns_alone_with_both_disks_old() {
+        is_safe_but_for(Mutant::TrustSibling, 1, |it| {
+            it.back_up(0).back_up(1).write().restart(SITE_A, NodeDisk::Old);
+            it.talk(WITNESS, SITE_A).meet(SITE_A).go_on_with(WITNESS, SITE_A);
         });
     }
 

@@ -145,6 +145,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::HearOneWitness
             | Mutant::VouchForOtherWitness
             | Mutant::TrustLoneDisk
+            | Mutant::TrustSibling
             | Mutant::OmitWithoutConsent
             | Mutant::OmitWithoutLeaseWait
             | Mutant::ReuseViewNumber

@@ -16,9 +16,9 @@
 //! |                                                          | Damaged                | Doubtful  |
 //! |                                                          | Whole                  | Trusted   |
 //!
-//! A member **corroborates** if its log is whole, no newer, and meets the watermark. Both disks would
-//! then have had to be rolled back. The disks of one site may have been restored together, so a member
-//! in the same site corroborates only a whole log, against a known watermark, while none is newer.
+//! A member **corroborates** if it is at the other site, and its log is whole, no newer, and meets the
+//! watermark. Both sites would then have had to be rolled back. The disks of one site may have gone
+//! back together, by less than the watermark shows, so a member in the same site proves nothing.
 //!
 //! While the [quorum](super::omission) lets one member be omitted, each row needs one more log: two
 //! trusted peers, three whole logs, or two whole logs when every member has been heard. Without a
@@ -156,9 +156,10 @@ impl Replica {
                 _ => Evidence::Lacking,
             };
         }
-        let has_sibling = !whole.is_empty() || mutants::active(Mutant::TrustLoneDisk);
+        let trusts_own_site = (!whole.is_empty() && mutants::active(Mutant::TrustSibling))
+            || mutants::active(Mutant::TrustLoneDisk);
         if whole.iter().any(|site| *site != cx.durable.placement.site)
-            || (has_sibling && is_whole && watermark.is_some() && unheard && !outdone)
+            || (trusts_own_site && is_whole && watermark.is_some() && unheard && !outdone)
         {
             Evidence::Corroborated
         } else if is_unrivalled {

@@ -14,7 +14,7 @@ use crate::scenario::Scenario;
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 15] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 14] = [
         witness_then_nodes,
         witness_then_node_loses_the_link,
         node_then_witness,
@@ -24,7 +24,6 @@ pub(crate) fn draw(rng: &mut Rng) -> Scenario {
         both_pause_and_return_to_a_split,
         witness_returns_to_a_long_split,
         witness_loses_a_site_then_node_is_cut_off,
-        one_site_returns,
         witness_returns_to_one_site,
         witness_flaps_then_site,
         three_of_four_in_turn,
@@ -193,22 +192,6 @@ fn witness_loses_a_site_then_node_is_cut_off(rng: &mut Rng) -> Scenario {
     }
     script.wait(3000..=3000);
     script.demand_a_winner();
-    script.finish()
-}
-
-/// Both sites lose power, and one stays off.
-fn one_site_returns(rng: &mut Rng) -> Scenario {
-    let mut script = Writer::with_two_copies(rng);
-    let first = script.any_site();
-    let mut sites = vec![script.cut_power(first)];
-    script.wait(0..=300);
-    sites.push(script.cut_power(first.other()));
-    script.wait(10..=4000);
-    for outage in script.rng.pick(sites).unwrap_or_default() {
-        script.wait(0..=400);
-        script.end(outage);
-    }
-    script.demand_service_after(3000);
     script.finish()
 }
 

@@ -10,7 +10,7 @@ use crate::world::Death;
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 15] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 16] = [
         witness_forgets_a_survivor,
         witness_forgets_a_split,
         site_returns_with_an_old_disk,
@@ -24,6 +24,7 @@ pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
         omitted_copy_is_promoted,
         resyncing_member_is_promoted,
         each_site_reaches_one_witness,
+        one_site_returns_without_its_last_writes,
         survivor_is_rolled_back,
         survivor_is_rolled_back,
     ];
@@ -319,6 +320,21 @@ fn survivor_is_rolled_back(rng: &mut Rng) -> Scenario {
         survivors.iter().for_each(|node| script.act(Action::PauseResync(*node, false)));
         script.act(Action::Promote(promoted));
     }
+    script.finish()
+}
+
+/// Both sites lose power, and every disk of the one that returns first has lost its last moments.
+fn one_site_returns_without_its_last_writes(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 2);
+    let site = script.any_site();
+    script.act(Action::Snapshot);
+    script.wait(1..=500);
+    let outages = script.cut_power(site);
+    script.cut_power(site.other());
+    script.nodes_of(0, site).into_iter().for_each(|node| script.act(Action::RollBack(node)));
+    script.wait(10..=1000);
+    script.end_each(outages);
+    script.wait(4000..=6000);
     script.finish()
 }
 
