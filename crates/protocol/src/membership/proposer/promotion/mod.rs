@@ -76,6 +76,7 @@ impl Proposer {
         let crossed: Vec<_> =
             base.members.iter().copied().filter(|it| serves_crossed(*it)).collect();
         let needless = self.decides()
+            && self.choose(|_| true).is_some()
             && (Site::BOTH.into_iter().any(can_go_on)
                 || base.is_current_in(&crossed, |node| self.live(node)));
         let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);

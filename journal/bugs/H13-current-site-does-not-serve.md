@@ -1,0 +1,14 @@
+# H13: A site had a current copy of everything and reached the witness, yet nothing served
+
+**How it showed.** In two ways. With two shards and two copies a site, site b lost both copies of one shard and site a one copy of the other. Nothing served, and a promotion was refused because "a current copy is reachable". And with one copy a site, both sites
+lost power and returned while the link stayed cut.
+
+**Cause.** In the first, the witness could choose no members, but its test of whether a promotion is needless assumed that it could. In the second, only a node can vouch for a node.
+
+**Fix.** A promotion is needless only if the witness really can choose members.
+
+**Test.** `a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody`.
+
+**Cost.** None.
+
+**What remains.** Both cases still wait for the operator or for the missing nodes, and do not go on by themselves. For the second, the witness could vouch for the newer of the two logs that are reported to it. That has not been tried.
