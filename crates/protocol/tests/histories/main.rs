@@ -5,5 +5,6 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod dropped_replica;
+mod staged_faults;
 mod standby;
 mod survivor;

@@ -157,12 +157,23 @@ impl Replica {
     }
 
     fn most_suspected(&self, config: &Config, omitted: &[NodeId]) -> Option<NodeId> {
+        let has_witness = |peer: &PeerReplica| {
+            peer.peer_status.as_ref().is_some_and(|it| it.has_witness)
+                && !omitted.contains(&peer.placement.node)
+        };
         let suspects = || {
             // Ignore the suspicions of a member that was omitted before. It is behind already, so
             // it is the cheapest to go on without.
             let current =
                 self.peers.members(config).filter(|it| !omitted.contains(&it.placement.node));
             current.filter_map(|peer| match peer.member_state(config)? {
+                // Of two that cannot reach each other, keep the one that has a witness. If the other's
+                // site then fails, the witness can go on with this one's.
+                MemberState::Member { suspect: Some(suspect), .. }
+                    if !has_witness(peer) && self.peers.get(suspect).is_some_and(has_witness) =>
+                {
+                    Some(peer.placement.node)
+                }
                 MemberState::Member { suspect, .. } => suspect,
                 _ => None,
             })

@@ -1,0 +1,45 @@
+//! Several faults, after which one site still has a current copy of everything and reaches the witness.
+
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::ids::{GroupId, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::layout::{Layout, VolumeSpec};
+use twinsite_protocol::witness::{Promotion, WitnessInput};
+
+use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
+use crate::common::layout;
+
+#[test]
+fn a_site_that_fails_in_stages_does_not_stop_the_other() {
+    let mut cluster = Cluster::serving(1);
+    cluster.stop(STANDBY);
+    cluster.cut(&[A0, A1], &[WITNESS]);
+    cluster.run_for(3000);
+    // The witness is slower to act on the cut than the members are.
+    [B0, B1].into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
+    cluster.cut(&[A0], &[B1]);
+    cluster.run_until("three members serve", |it| it.serving_nodes().len() == 3);
+    let placements = cluster.newest_config().members.to_vec();
+    let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
+    let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
+    NODES.into_iter().for_each(|node| cluster.tell_node(node, NodeInput::Layout(layout.clone())));
+    cluster.run_until("they commit an entry", |it| !it.status(B0).unwrap().volumes.is_empty());
+    cluster.stop(A0);
+    cluster.stop(A1);
+    [B0, B1].into_iter().for_each(|node| cluster.release_notes(WITNESS, node));
+    cluster.run_for(8000);
+    assert_eq!(cluster.serving_nodes(), [B0, B1]);
+}
+
+/// Site b loses both copies of one shard, and site a one copy of the other.
+#[test]
+fn a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody() {
+    let mut cluster = Cluster::serving(2);
+    cluster.run_for(2000);
+    let lost = cluster.all_nodes()[4];
+    [B0, B1, lost].into_iter().for_each(|node| cluster.stop(node));
+    cluster.run_for(8000);
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::A, known, accept_older: false, emptied };
+    cluster.tell_witness(WITNESS, WitnessInput::Promote(GroupId(0), promotion));
+    cluster.run_until("site a serves", |it| it.serving_nodes() == [A0, A1]);
+}
