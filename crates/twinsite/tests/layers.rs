@@ -9,7 +9,7 @@ use serde_json::Value;
 const LAYERS: [&str; 6] = ["protocol", "common", "io", "roles", "tools", "twinsite"];
 
 /// None of these has a socket, a file, a thread or a clock.
-const PURE: [&str; 9] = [
+const PURE: [&str; 10] = [
     "bytes",
     "indexmap",
     "postcard",
@@ -19,6 +19,8 @@ const PURE: [&str; 9] = [
     "serde",
     "smallvec",
     "thiserror",
+    // Without its feature `random`.
+    "twox-hash",
 ];
 
 struct Crate {
