@@ -38,13 +38,15 @@ pub(crate) struct ClientSocket {
     taken: Cell<u64>,
     /// Whether the connection has taken every complete request that it has read, and waits for more.
     is_starved: Cell<bool>,
+    /// Whether the last read found nothing, so that TLS holds no request either.
+    is_read_out: Cell<bool>,
     failed: Cell<bool>,
 }
 
 impl ClientSocket {
     pub(crate) fn new(socket: WriteHalf) -> Rc<ClientSocket> {
-        let (sent, received, taken, is_starved, failed) = Default::default();
-        Rc::new(ClientSocket { socket, sent, received, taken, is_starved, failed })
+        let (sent, received, taken, is_starved, is_read_out, failed) = Default::default();
+        Rc::new(ClientSocket { socket, sent, received, taken, is_starved, is_read_out, failed })
     }
 
     /// Remembers a socket error. The kernel reports a timeout or a reset only once, and afterwards
@@ -72,6 +74,10 @@ impl ClientSocket {
 
     pub(crate) fn set_starved(&self, is_starved: bool) {
         self.is_starved.set(is_starved);
+    }
+
+    pub(crate) fn set_read_out(&self, is_read_out: bool) {
+        self.is_read_out.set(is_read_out);
     }
 
     /// How many bytes wait in the socket. If the kernel does not say, it counts as full.
@@ -143,7 +149,7 @@ impl PriorConnection {
     /// Waits until each of `connections` has ended or has had its backlog taken, and removes it.
     pub(crate) async fn wait_for_all(connections: &mut Vec<PriorConnection>) {
         loop {
-            connections.retain(|prior| prior.socket.upgrade().is_some_and(|it| prior.remains(&it)));
+            connections.retain_mut(PriorConnection::remains);
             // A client that takes no replies would hold the others up for ever. Only the last is
             // asked, because that takes a system call.
             while connections.pop_if(|prior| prior.takes_no_replies()).is_some() {}
@@ -154,7 +160,13 @@ impl PriorConnection {
         }
     }
 
-    fn remains(&self, socket: &ClientSocket) -> bool {
+    fn remains(&mut self) -> bool {
+        let Some(socket) = self.socket.upgrade() else { return false };
+        // The allowance for TLS is thousands of reads, so it is dropped as soon as that is possible.
+        let received = socket.received.get();
+        if received < self.end_of_backlog && socket.is_read_out.get() && socket.unread() == 0 {
+            self.end_of_backlog = received;
+        }
         socket.taken.get() < self.end_of_backlog && !socket.has_no_backlog()
     }
 

@@ -92,8 +92,9 @@ impl<'a, R: AsyncRead + Unpin> ReadAhead<'a, R> {
                 return Poll::Ready(None);
             }
             let mut piece = BytesMut::with_capacity(PIECE);
-            let read = ready!(std::pin::pin!(self.reader.read_buf(&mut piece)).poll(cx));
-            Poll::Ready(Some(read.map(|_| piece)))
+            let read = std::pin::pin!(self.reader.read_buf(&mut piece)).poll(cx);
+            self.socket.inspect(|socket| socket.set_read_out(read.is_pending()));
+            Poll::Ready(Some(ready!(read).map(|_| piece)))
         });
         match piece.await {
             None => {}
@@ -136,6 +137,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for ReadAhead<'_, R> {
             let read = Pin::new(&mut this.reader).poll_read(cx, out);
             if let Some(socket) = this.socket {
                 socket.set_starved(read.is_pending());
+                socket.set_read_out(read.is_pending());
                 socket.note_received(out.filled().len() - before);
             }
             let read = ready!(read);

@@ -206,6 +206,29 @@ fn a_connection_that_was_idle_when_the_next_one_opened_does_not_hold_it_up() {
     });
 }
 
+/// Its requests are short, as reads are, and it sends another for each reply.
+#[test]
+fn requests_that_a_connection_sends_later_do_not_hold_the_next_one_up() {
+    with_server(async |recorder, address| {
+        let mut short = Vec::new();
+        header(WRITE, 0, 512).encode(&mut short);
+        short.extend([OLD; 512]);
+        let mut old = connect(address).await;
+        old.write_all(&short.repeat(4)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        let mut new = connect(address).await;
+        new.write_all(&request(WRITE, NEW)).await.unwrap();
+        while !recorder.writes.borrow().contains(&NEW) {
+            assert!(recorder.writes.borrow().len() < 200, "the new write is still waiting");
+            for reply in recorder.held.take() {
+                old.write_all(&short).await.unwrap();
+                reply.send(Ok(Answer::Written));
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+}
+
 #[test]
 fn a_busy_client_does_not_keep_a_second_from_writing() {
     with_server(async |recorder, address| {
