@@ -151,7 +151,8 @@ impl Fixture {
             low_water: RequestId(0),
             fingerprint: Default::default(),
         };
-        let change = SessionChange::StartWriting { known: None, stamp: WriterStamp(stamp) };
+        let (token, stamp) = (FencingToken::default(), WriterStamp(stamp));
+        let change = SessionChange::StartWriting { token, known: None, stamp };
         let update =
             SessionUpdate { origin, volume: VolumeId(0), number: SessionNumber(0), change };
         self.apply(Entry::Session(update.into()));

@@ -8,9 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::gateway::{Description, Failure};
 use crate::mutants::{self, Mutant};
 use crate::types::extent::{Extent, Piece};
-use crate::types::fence::{
-    FencePolicy, Fences, FencingToken, SessionChange, SessionId, SessionNumber,
-};
+use crate::types::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionNumber};
 use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
 use crate::types::scrub::ScrubState;
 use crate::wire::message::Message;
@@ -477,19 +475,18 @@ impl Log {
     }
 
     fn apply_session(&mut self, update: &SessionUpdate) -> Result<(), Failure> {
-        let SessionUpdate { origin, volume, number, change } = update;
+        let SessionUpdate { origin, volume, .. } = update;
         if !self.volumes.contains_key(volume) {
             return Err(Failure::OutOfRange);
         }
-        let (fences, id) =
-            (self.fences.entry(*volume).or_default(), SessionId::of(*origin, *number));
+        let fences = self.fences.entry(*volume).or_default();
         let history = self.request_histories.entry(origin.gateway).or_default();
         let stamp_before = fences.stamp();
         if history.is_new(*origin)? {
             history.note(*origin);
-            fences.change_session(id, change);
+            fences.change_session(update);
         }
-        fences.outcome_of(id, change, stamp_before)
+        fences.outcome_of(update, stamp_before)
     }
 }
 

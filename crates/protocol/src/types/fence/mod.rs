@@ -31,7 +31,7 @@ pub use self::stamp::WriterStamp;
 pub(crate) use self::wanted::WantedFences;
 use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
-use crate::types::log::{Origin, View};
+use crate::types::log::{Origin, SessionUpdate, View};
 use crate::wire::validate::{Validate, Validity};
 
 /// Says on what authority a write is made. All but the stamp is fixed when the host connects.
@@ -187,7 +187,9 @@ impl Fences {
     }
 
     /// Applies a change to the table of sessions.
-    pub(crate) fn change_session(&mut self, id: SessionId, change: &SessionChange) {
+    pub(crate) fn change_session(&mut self, update: &SessionUpdate) {
+        let SessionUpdate { origin, number, change, .. } = update;
+        let id = SessionId::of(*origin, *number);
         match change {
             SessionChange::Open { host } => self.sessions.open(id, host),
             SessionChange::Register { host, since, writes } => {
@@ -200,7 +202,11 @@ impl Fences {
                     *writes,
                 );
             }
-            SessionChange::StartWriting { stamp, .. } => self.stamp = *stamp,
+            SessionChange::StartWriting { token, stamp, .. } => {
+                if self.check(*origin, *token).is_ok() {
+                    self.stamp = *stamp;
+                }
+            }
             SessionChange::Close(ending) => self.sessions.close(id, *ending),
         }
     }
@@ -209,12 +215,14 @@ impl Fences {
     /// stamp was `before` just before this entry.
     pub(crate) fn outcome_of(
         &self,
-        id: SessionId,
-        change: &SessionChange,
+        update: &SessionUpdate,
         before: WriterStamp,
     ) -> Result<(), Failure> {
+        let SessionUpdate { origin, number, change, .. } = update;
+        let id = SessionId::of(*origin, *number);
         match change {
-            SessionChange::StartWriting { known, stamp } => {
+            SessionChange::StartWriting { token, known, stamp } => {
+                self.check(*origin, *token).map_err(Failure::Fenced)?;
                 let is_unopposed = *known == Some(before) && *stamp == self.stamp;
                 if is_unopposed { Ok(()) } else { Err(Failure::OldStamp(self.stamp)) }
             }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessEpoch, Fenced, NameHash, Writer, WriterStamp};
+use super::{AccessEpoch, Fenced, FencingToken, NameHash, Writer, WriterStamp};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation, newtype};
 use crate::types::log::Origin;
@@ -65,8 +65,10 @@ pub enum SessionChange {
     },
     /// Gives the volume a new stamp, before a connection's first write. It needs no session. The
     /// connection may use `stamp` at once only if the one that it replaces is `known`, which is the
-    /// one that the connection could use so far. Otherwise the answer is `OldStamp`.
+    /// one that the connection could use so far. Otherwise the answer is `OldStamp`. If `token` is
+    /// fenced the stamp stays, so that a client which cannot write does not disturb those that can.
     StartWriting {
+        token: FencingToken,
         known: Option<WriterStamp>,
         stamp: WriterStamp,
     },

@@ -196,6 +196,15 @@ fn a_takeover_fences_the_writer_and_older_sessions_but_not_newer_ones() {
 }
 
 #[test]
+fn a_fenced_client_that_tries_to_write_leaves_the_stamp_alone() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (old, new) = (scene.writer(A), scene.writer(B));
+    let (known, stamp) = (Some(WriterStamp::default()), WriterStamp(1));
+    let start = SessionChange::StartWriting { token: old.token, known, stamp };
+    assert_eq!([scene.change(old, start), scene.write(new)], [REPLACED, Ok(())]);
+}
+
+#[test]
 fn the_repeat_of_a_refused_write_is_refused() {
     let mut scene = Scene::new(Access::Exclusive);
     let (old, _new) = (scene.writer(A), scene.writer(B));

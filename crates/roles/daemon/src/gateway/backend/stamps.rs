@@ -53,12 +53,16 @@ impl ExportHandle {
         }
         let command = || {
             stamps.own.set(WriterStamp(rand::random()));
-            let (known, stamp) = (stamps.usable.get(), stamps.own.get());
-            Command::Session(self.number, SessionChange::StartWriting { known, stamp })
+            let (token, known, stamp) = (self.token.get(), stamps.usable.get(), stamps.own.get());
+            Command::Session(self.number, SessionChange::StartWriting { token, known, stamp })
         };
         match stamps.starting.call(&volume.queue, volume.address, command).await {
             Ok(_) => self.set_first_stamp(stamps.own.get()),
             Err(Failure::OldStamp(current)) => volume.stamp.set(current),
+            Err(fenced @ Failure::Fenced(_)) => {
+                self.register(true);
+                return Err(fenced);
+            }
             Err(failure) => return Err(failure),
         }
         stamps.has_started.set(true);
