@@ -14,10 +14,11 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::ioctl_fionread;
+use rustix::net::sockopt::set_tcp_keepidle;
 use tokio::io::{AsyncWrite, Interest};
 use tokio::time::sleep;
 
-use crate::socket::{WriteHalf, unacknowledged};
+use crate::socket::{WriteHalf, silence, unacknowledged};
 
 /// How often a connection looks at the earlier ones that it waits for.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -119,6 +120,17 @@ impl ClientSocket {
     /// How many of the bytes that were sent the client's machine has acknowledged.
     pub(crate) fn acknowledged(&self) -> u64 {
         unacknowledged(&self.socket).map_or(0, |bytes| self.sent().saturating_sub(bytes))
+    }
+
+    /// For how long the client's machine has been silent. It is zero if the kernel does not say.
+    pub(crate) fn silence(&self) -> Duration {
+        silence(&self.socket).unwrap_or_default()
+    }
+
+    /// Sets the silence after which the kernel sends a keepalive. It sends one at once if that is due.
+    pub(crate) fn send_keepalive_after(&self, silence: Duration) {
+        // A Unix socket refuses this, and needs none.
+        let _ = set_tcp_keepidle(&self.socket, silence);
     }
 
     /// Polls the socket. If `poll` fails, the result is readable and writable, which never counts

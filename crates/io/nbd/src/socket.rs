@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, Interest, Ready};
 use tokio::net::{TcpListener, TcpStream, UnixListener, tcp, unix};
 
 /// How long a connection may be silent before its host is probed, and the time between probes.
-const KEEPALIVE: Duration = Duration::from_secs(10);
+pub(crate) const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// A socket on which the server accepts clients.
 pub enum Listener {
@@ -98,6 +98,26 @@ pub(crate) fn unacknowledged(socket: impl AsFd) -> io::Result<u64> {
         0 => u64::try_from(bytes).map_err(io::Error::other),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// For how long nothing has come from a TCP socket's peer. Its silence does not count while its
+/// window is closed, because the kernel then asks it only at long intervals.
+#[allow(unsafe_code)]
+pub(crate) fn silence(socket: impl AsFd) -> io::Result<Duration> {
+    // SAFETY: the structure holds only integers, for which zero is a valid value.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (fd, mut len) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes to `info`.
+    let result = unsafe {
+        libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut len)
+    };
+    if result != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    if info.tcpi_unacked == 0 && unacknowledged(socket)? > 0 {
+        return Ok(Duration::ZERO);
+    }
+    Ok(Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()))
 }
 
 impl AsFd for WriteHalf {

@@ -2,8 +2,10 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::time::Duration;
 
 use serde_json::{Value, json};
+use socket2::{SockFilter, SockRef};
 
 use crate::harness::nbd::{Connection, DISCONNECT, EIO, Failure, WRITE};
 use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
@@ -181,6 +183,20 @@ fn so_is_one_whose_connection_ended_without_a_goodbye() {
     old.socket.shutdown(Shutdown::Write).unwrap();
     old.expect_hang_up();
     assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+}
+
+/// A firewall that has lost its state resets only the side that sends.
+#[test]
+fn so_is_one_that_has_given_up_a_connection_which_its_gateway_still_holds() {
+    let lab = exclusive_lab();
+    let (old, mut new) = (writer(&lab, "a", 0), writer(&lab, "b", 1));
+    let drop_every_packet = SockFilter::new(0x06, 0, 0, 0);
+    SockRef::from(&old.socket).attach_filter(&[drop_every_packet]).unwrap();
+    // The gateway checks only a connection that has been silent for a second.
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+    let _beside_an_idle_one = connect(&lab, "b");
+    write(&mut new, 3).unwrap();
 }
 
 #[test]

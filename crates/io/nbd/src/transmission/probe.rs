@@ -9,12 +9,19 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::outbox::Outbox;
+use crate::socket::KEEPALIVE;
 
 /// How long a client's machine may take to acknowledge a byte. TCP sends it four times by then.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The shortest silence after which the kernel can be made to send a keepalive.
+const KEEPALIVE_MIN: Duration = Duration::from_secs(1);
+
+/// How many keepalives a client's machine may leave unanswered.
+const KEEPALIVES: u32 = 3;
 
 /// The first and the longest pause between two looks at the socket.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
@@ -44,6 +51,32 @@ impl ClientProbe {
             false
         };
         timeout(PROBE_TIMEOUT, acknowledged).await.unwrap_or(false)
+    }
+
+    /// Whether the client's machine has stopped answering on this connection, or has reset it. This
+    /// uses a keepalive, which sends no byte, so it suits an idle connection. It shows less than
+    /// [`ClientProbe::is_present`]: a machine that was heard in the last second is not asked.
+    pub async fn is_cut_off(&self) -> bool {
+        let began = Instant::now();
+        let (mut keepalives, mut next_keepalive) = (0, began);
+        let is_cut_off = loop {
+            let Some(socket) = self.0.socket() else { return false };
+            if socket.silence() <= began.elapsed() + KEEPALIVE_MIN {
+                break false;
+            }
+            let is_due = Instant::now() >= next_keepalive;
+            if socket.is_closed() || is_due && keepalives == KEEPALIVES {
+                break true;
+            }
+            if is_due {
+                socket.send_keepalive_after(KEEPALIVE_MIN);
+                (keepalives, next_keepalive) = (keepalives + 1, Instant::now() + KEEPALIVE_MIN);
+            }
+            drop(socket);
+            sleep(PAUSE_MAX).await;
+        };
+        self.0.socket().inspect(|socket| socket.send_keepalive_after(KEEPALIVE));
+        is_cut_off
     }
 
     /// How many checks have used up a byte of the next reply. There are five or seven such bytes, and

@@ -5,6 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
+use tokio::task::spawn_local;
 use twinsite_api::sync::Listing;
 use twinsite_nbd::ClientProbe;
 use twinsite_protocol::gateway::{Failure, VolumeAddress};
@@ -122,7 +123,10 @@ impl ExportHandle {
             return Ok(());
         }
         self.token.update(|it| FencingToken { connection: Connection::Session(self.number), ..it });
-        let opening = self.volume.clone().open_session(self.number, self.host.clone());
+        let opening = async {
+            self.end_cut_off_connections().await;
+            self.volume.clone().open_session(self.number, self.host.clone()).await
+        };
         let opened = tokio::time::timeout(OPEN_TIMEOUT, opening).await;
         let (session, fenced) = opened.unwrap_or(Err(Failure::Unavailable))?;
         self.session.replace(Some(session));
@@ -135,6 +139,24 @@ impl ExportHandle {
             );
         }
         Ok(())
+    }
+
+    /// Ends this client's other connections as lost if it no longer answers on them. It may be
+    /// reconnecting after a failure that only it has seen, and would otherwise get the newest rank.
+    async fn end_cut_off_connections(&self) {
+        let mut others = self.volume.handles();
+        others.retain(|other| other.host == self.host && other.client.get().is_some());
+        let check = |other: Rc<ExportHandle>| async move {
+            if other.client().is_cut_off().await {
+                other.end(Ending::Lost);
+                other
+                    .client()
+                    .disconnect("its host has connected again, and is silent on this one");
+            }
+        };
+        for check in Vec::from_iter(others.into_iter().map(|other| spawn_local(check(other)))) {
+            check.await.expect("the check does not panic");
+        }
     }
 
     /// Registers a session for a connection that has none, once its volume has become exclusive.
