@@ -11,7 +11,8 @@ use tokio::task::{LocalSet, spawn_local};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::magic;
 use twinsite_nbd::{
-    Answer, Backend, Command, ConnectionId, Export, Limits, Listener, Reply, RequestInfo, serve,
+    Answer, Backend, ClientProbe, Command, ConnectionId, Export, Limits, Listener, Reply,
+    RequestInfo, serve,
 };
 
 use crate::client::{SIZE, header, settle};
@@ -25,6 +26,8 @@ struct Recorder {
     writes: RefCell<Vec<u8>>,
     held: RefCell<Vec<Reply>>,
     abandoned: Cell<bool>,
+    /// For the newest connection.
+    probe: Cell<Option<ClientProbe>>,
 }
 
 impl Backend for Recorder {
@@ -37,6 +40,10 @@ impl Backend for Recorder {
 
     async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
         Some(Export { size: SIZE, volume: () })
+    }
+
+    fn connected(&self, (): &(), probe: ClientProbe) {
+        self.probe.set(Some(probe));
     }
 
     async fn permit(&self, _: &(), _: RequestInfo) {}
@@ -306,5 +313,20 @@ fn a_client_that_takes_no_replies_cannot_make_the_server_keep_its_requests() {
             }
         }
         panic!("the server has read 32 MiB that it cannot answer");
+    });
+}
+
+/// See `journal/bugs/new-many-new-writers.md`.
+#[test]
+#[should_panic(expected = "a client that is there has failed a check")]
+fn known_issue_a_client_that_is_there_passes_any_number_of_checks() {
+    with_server(async |recorder, address| {
+        let mut client = connect(address).await;
+        client.write_all(&request(WRITE, OLD)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        let probe = recorder.probe.take().unwrap();
+        for _ in 0..16 {
+            assert!(probe.is_present().await, "a client that is there has failed a check");
+        }
     });
 }
