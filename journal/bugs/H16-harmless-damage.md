@@ -12,3 +12,5 @@ A marker that is missing, unreadable or garbled is written again if a checkpoint
 `every_error_by_which_linux_reports_a_bad_sector_counts_as_one`, in the storage crate. The simulator now strikes the marker with every kind of file fault.
 
 **Cost.** The marker's format changes.
+
+**Review.** An independent review read how the marker is restored for old formats, other owners and a crash in the middle, and found no fault. It found [a relative](new-witness-panics-on-a-flipped-bit.md) in the witness's records.

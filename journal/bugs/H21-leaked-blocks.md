@@ -10,3 +10,5 @@ The blocks to which no page refers are then freed. A restart begins the search a
 **Test.** `the_blocks_of_damaged_pages_are_freed_even_if_the_search_is_interrupted` and the property test `the_search_for_leaks_frees_every_leaked_block_and_no_other`, in the storage crate.
 
 **Cost.** During a search the node holds another copy of its bitmaps, which is 32 MiB for each TiB, copies that at each checkpoint, and saves checkpoints even while idle. It reads its whole index once. The checkpoint's format changes.
+
+**Review.** An independent review looked for a way to free a block that is in use, through folding, reuse of a page's address, a passing read error or a restart. It found none.

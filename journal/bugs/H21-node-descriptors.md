@@ -9,3 +9,5 @@
 **Test.** `an_operation_waits_for_a_free_descriptor`, in `disk/health.rs` of the storage crate.
 
 **Cost.** None.
+
+**Review.** An independent review read the wait, checked that it ends when the engine stops, and reran the reproduction.

@@ -10,3 +10,5 @@ The list of removed nodes and the gateway's saved directory had the same flaw, s
 **Test.** `an_error_that_does_not_show_damage_leaves_the_records_in_place`, in `witness/group_records.rs` of the daemon, and `a_read_that_fails_in_passing_is_repeated` in its `checksummed.rs`.
 
 **Cost.** A witness with a bad sector in `group-records.redb` does not start until the operator moves that file away.
+
+**Review.** An independent review flipped about 34,000 bits of the file, one at a time. Many made the witness [panic at every start](new-witness-panics-on-a-flipped-bit.md), which is fixed.

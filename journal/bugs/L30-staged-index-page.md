@@ -19,3 +19,5 @@ In the protocol: `blocks_that_are_lost_during_a_pass_are_owed_another_once_it_ha
 The checkpoint's format changes, and the journal has a new record.
 
 **What remains.** If both copies of a staged page are damaged, its whole range is lost on that node until the scrub has fetched it.
+
+**Review.** An independent review read how a loss gets from the checkpoint to the scrub despite a crash, and ran the two tests on real processes six times on a busy machine. It found no fault.

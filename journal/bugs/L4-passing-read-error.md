@@ -16,3 +16,5 @@ In the simulator, a fifth of the disks now fail reads in passing all the time, w
 
 **What remains.** A sector that fails nine rounds of reads over two seconds, while the rest of the disk works, is taken to be bad. Until that moment its history is the same as that of a sector that never returns,
 and a checkpoint that waited without end would let one bad sector stop the node. On a lone survivor its blocks are then lost.
+
+**Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.

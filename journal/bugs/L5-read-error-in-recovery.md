@@ -14,3 +14,5 @@ A fifth of the simulator's recoveries now meet such a fault.
 **Cost.** A bad sector in the journal's live part delays a start by sixteen seconds, and one elsewhere in the journal by two. With bad sectors in both copies of the checkpoint, the operator has to empty the folder.
 
 **What remains.** A block of the journal that stays unreadable for sixteen seconds, on a disk that otherwise works, still ends the journal there. That is reported as damage.
+
+**Review.** An independent review followed each read of a recovery to what is done if it fails, and reran the reproduction. It found no fault.

@@ -10,3 +10,5 @@ The last batch and its seal were written one or two sectors before the ring. The
 **Test.** `file_faults::a_write_that_lands_across_the_start_of_the_ring_is_damage` is the smallest failing case.
 
 **Cost.** Recovery reads 12 KiB more.
+
+**Review.** An independent review ran that property test, and the storage crate's others, with 25,600 cases each, and none failed.

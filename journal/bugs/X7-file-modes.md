@@ -10,3 +10,5 @@ A folder that the operator has made keeps its mode.
 **Test.** `each_keeps_its_folder_and_its_files_from_other_users` in `tests/roles.rs`, and `only_the_owner_may_read_what_is_written` in the `extents` crate.
 
 **Cost.** A backup tool that runs as another user now needs to be given access.
+
+**Review.** An independent review went through the calls by which the roles and the commands create a file, and found none that leaves data or a key readable by others.
