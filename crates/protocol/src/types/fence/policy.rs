@@ -22,7 +22,7 @@ newtype! {
     AccessEpoch(u64)
 }
 
-/// Whether a volume takes writes through several gateways at once, or through one at a time.
+/// Whether a volume takes writes from several clients at once, or from one at a time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "lowercase")]
