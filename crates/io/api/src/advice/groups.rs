@@ -2,7 +2,7 @@
 
 use twinsite_protocol::types::ids::Site;
 
-use super::Advice;
+use super::{Advice, WITNESS_NOT_READY};
 use crate::Name;
 use crate::admin::{
     Condition, CopyView, GroupState, GroupView, PromotionPlan, ResyncPhase, Status,
@@ -171,7 +171,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         Problem::Paused => Advice::non_urgent("A resync is paused", text),
         Problem::Held(_) => Advice::non_urgent("Hosts are kept out", text),
         Problem::Warned => Advice::urgent("Data may have been lost", text),
-        Problem::NoWitness => Advice::non_urgent("The witness is not ready", text),
+        Problem::NoWitness => Advice::non_urgent(WITNESS_NOT_READY, text),
         Problem::Diverged => Advice::non_urgent("Writes were given up", text),
     }
 }

@@ -11,6 +11,9 @@ use self::groups::{Problem, advise, problems};
 use self::processes::{full_nodes, silent_processes};
 use crate::admin::{CatalogState, Status};
 
+/// The headline for a witness that reports but could not decide, whatever the cause.
+pub const WITNESS_NOT_READY: &str = "The witness is not ready";
+
 const NO_NODE_HEARD: &str = "No node reports to this manager. If hosts still have I/O, it is the \
     manager's site that is cut off: mend the network to it, and restart nothing meanwhile. If not, \
     start the nodes of both sites.";

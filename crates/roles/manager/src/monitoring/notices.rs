@@ -26,7 +26,11 @@ enum Severity {
 /// Returns at least one notice, with the most urgent first.
 pub(super) fn of(snapshot: &StatusSnapshot) -> Vec<Notice> {
     let mut all = advice::of(&snapshot.status, ClusterContext::of(&snapshot.status));
-    all.extend([witness_path(snapshot), exposure(snapshot)].into_iter().flatten());
+    // A cause comes before its effect.
+    let effect = all.iter().position(|it| it.headline == advice::WITNESS_NOT_READY);
+    let place = effect.unwrap_or(all.len());
+    all.splice(place..place, witness_path(snapshot));
+    all.extend(exposure(snapshot));
     if all.is_empty() {
         all.extend(lack_of_copies(snapshot));
     }
