@@ -4,7 +4,7 @@ use twinsite_api::admin::{FaultKind, Roles, Status, VolumeView};
 use twinsite_protocol::types::ids::Site;
 
 use super::Finding;
-use super::Verdict::{Failed, Ok, Warning};
+use super::Verdict::{Failed, Ok};
 use crate::output::some_of;
 
 pub(super) fn service(status: &Status) -> Finding {
@@ -29,9 +29,9 @@ pub(super) fn attachments(volumes: &[VolumeView], roles: &Roles) -> Finding {
     };
     match some_of(volumes.iter().filter(is_one_sided).map(|it| it.name.as_str())) {
         names if names.is_empty() => Ok.because("No volume is attached at one site only."),
-        names => Warning.because(format!(
-            "Attached at one site only: {names}. If that site is lost, no host can use them until \
-             `twinsite volume attach`, which needs a manager."
+        names => Failed.because(format!(
+            "Attached at one site only: {names}. No host could use them if that site were lost. Run \
+             `twinsite volume attach` for a gateway of the other site."
         )),
     }
 }
@@ -54,6 +54,6 @@ mod tests {
             });
             attachments(&[from_value(volume).unwrap()], &roles).verdict
         };
-        assert_eq!([&["a"][..], &["a", "b"], &[]].map(verdict), [Warning, Ok, Ok]);
+        assert_eq!([&["a"][..], &["a", "b"], &[]].map(verdict), [Failed, Ok, Ok]);
     }
 }
