@@ -216,7 +216,7 @@ impl Shard {
     }
 
     pub(super) fn set_route(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
-        if self.target().is_some() {
+        if self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_)))) {
             (self.routed_until, self.grace_until) = (now, now + CLOSED_GRACE);
         }
         self.routes
@@ -252,11 +252,13 @@ impl Shard {
         }
     }
 
-    /// The most preferred open replica in the gateway's own site, or else in the other site.
-    fn target(&self) -> Option<NodeId> {
+    /// The most preferred open replica in the gateway's own site, or else in the other site. One
+    /// whose path has lately carried too little comes last.
+    fn target(&self, connections: &Connections) -> Option<NodeId> {
         let ranked = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
             (node, Some(Route::Open(preference))) => {
-                Some((position >= self.local_replicas, preference, node))
+                let is_slow = connections.verdict(Peer::Node(node)).holds_out;
+                Some((is_slow, position >= self.local_replicas, preference, node))
             }
             _ => None,
         });
@@ -290,7 +292,7 @@ impl Shard {
         context: &mut Context,
         jobs: &mut Jobs,
     ) -> SendOutcome {
-        let Some(target) = self.target() else {
+        let Some(target) = self.target(&context.connections) else {
             if !self.unsent[class].is_empty() && self.is_unavailable(now, &context.connections) {
                 for id in std::mem::take(&mut self.unsent[class]) {
                     self.fail(now, jobs, id, Failure::Unavailable);
@@ -380,7 +382,8 @@ impl Shard {
         id: RequestId,
         reply: Reply,
     ) {
-        let has_better_target = |shard: &Shard| shard.target().is_some_and(|node| node != from);
+        let has_better_target =
+            |shard: &Shard| shard.target(&context.connections).is_some_and(|node| node != from);
         let reply = match reply {
             Reply::Failed(Failure::NoSpace) if has_better_target(self) => Reply::Retry,
             reply => reply,
