@@ -8,18 +8,20 @@ use super::Replica;
 use crate::node::durable_state::DurableReplica;
 use crate::node::peers::PeerReplica;
 use crate::node::shared::Shared;
+use crate::types::scrub::Completeness;
 use crate::types::status::Slowness;
 use crate::wire::message::DiskSpeed;
 
 impl Replica {
     /// A copy leaves only if the shard would be quick without it, so disks that are all slow remove
-    /// nobody.
+    /// nobody. Nor does it leave beside a copy that lacks blocks, which only it may have.
     pub(super) fn disk_speed(&self, durable: &DurableReplica, shared: &Shared) -> DiskSpeed {
         let is_member = durable.acceptor.membership().is_some();
         let is_unfit = if is_member { shared.disk.has_failed } else { shared.disk.holds_out };
         match is_unfit && self.has_quick_members(durable) {
             true => DiskSpeed::TooSlow,
             false if shared.disk.is_slow => DiskSpeed::Slow,
+            false if self.completeness(durable) != Completeness::Whole => DiskSpeed::Slow,
             false => DiskSpeed::Normal,
         }
     }
