@@ -17,7 +17,7 @@ use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::Message;
+use twinsite_protocol::wire::message::{GroupMessage, Message};
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -41,12 +41,20 @@ struct Host {
     is_running: bool,
     /// The store's answers, each with the time at which it is ready.
     answers: VecDeque<(Instant, NodeInput)>,
+    sync_time: Duration,
+    /// When the present sync ends, and its last record.
+    syncing: Option<(Instant, Lsn)>,
+    /// The last record that waits for the next sync.
+    unsynced: Option<Lsn>,
 }
 
 pub(crate) struct Cluster {
     pub(crate) now: Instant,
     /// How long a store takes for each query.
     pub(crate) query_time: Duration,
+    pub(crate) witness_disk_hangs: bool,
+    /// Whether a copy has told the witness that its exit would be clean.
+    pub(crate) has_claimed_clean_exit: bool,
     layout: Layout,
     hosts: Vec<Host>,
     witness: Witness,
@@ -54,6 +62,8 @@ pub(crate) struct Cluster {
     /// What is on its way over each open connection, by sender and receiver.
     in_flight: BTreeMap<(Peer, Peer), VecDeque<Message>>,
     is_split: bool,
+    /// The paths that drop large messages, each with whether one has blocked its data lane.
+    narrow: BTreeMap<(Peer, Peer), bool>,
     answers: BTreeMap<Tag, Result<Outcome, Failure>>,
     requests: u64,
 }
@@ -88,18 +98,24 @@ impl Cluster {
             diverged: Sectors::new(),
             is_running: true,
             answers: VecDeque::new(),
+            sync_time: Duration::ZERO,
+            syncing: None,
+            unsynced: None,
         };
         let gateway =
             |id: u32| Gateway::new(GatewayId(id), Site::BOTH[id as usize], id.into(), now);
         let mut cluster = Cluster {
             now,
             query_time: Duration::ZERO,
+            witness_disk_hangs: false,
+            has_claimed_clean_exit: false,
             layout: layout(),
             hosts: NODES.map(host).into(),
             witness: Witness::new(WitnessId(0), 0, Vec::new(), now),
             gateways: [0, 1].map(gateway),
             in_flight: BTreeMap::new(),
             is_split: false,
+            narrow: BTreeMap::new(),
             answers: BTreeMap::new(),
             requests: 0,
         };
@@ -141,6 +157,15 @@ impl Cluster {
         self.is_split = false;
     }
 
+    pub(crate) fn drop_large_messages(&mut self, node: NodeId, other: Peer) {
+        self.narrow
+            .extend([(Peer::Node(node), other), (other, Peer::Node(node))].map(|it| (it, false)));
+    }
+
+    pub(crate) fn set_sync_time(&mut self, node: NodeId, millis: u64) {
+        self.hosts[node.0 as usize].sync_time = Duration::from_millis(millis);
+    }
+
     pub(crate) fn stop(&mut self, node: NodeId) {
         self.hosts[node.0 as usize].is_running = false;
         self.in_flight.retain(|(from, to), _| ![*from, *to].contains(&Peer::Node(node)));
@@ -150,6 +175,7 @@ impl Cluster {
         self.stop(node);
         let host = &mut self.hosts[node.0 as usize];
         host.answers.clear();
+        (host.syncing, host.unsynced) = (None, None);
         (host.node, host.is_running) = (start(node, &host.journal, self.now), true);
         self.tell(node, NodeInput::Layout(self.layout.clone()));
     }
@@ -267,7 +293,9 @@ impl Cluster {
             }
         }
         for effect in poll(&mut self.witness, self.now) {
-            if let Some(WitnessOutput::Save(save, ..)) = self.carry_out(WITNESS, effect) {
+            if let Some(WitnessOutput::Save(save, ..)) = self.carry_out(WITNESS, effect)
+                && !self.witness_disk_hangs
+            {
                 self.witness.handle(self.now, Event::Local(WitnessInput::Saved(save)));
             }
         }
@@ -292,6 +320,7 @@ impl Cluster {
                     if crosses && self.is_split {
                         self.in_flight.remove(&path);
                     } else if !self.in_flight.contains_key(&path) {
+                        self.narrow.entry(path).and_modify(|is_blocked| *is_blocked = false);
                         self.deliver(path, None);
                         self.in_flight.insert(path, VecDeque::new());
                     }
@@ -304,6 +333,19 @@ impl Cluster {
     fn deliver(&mut self, (from, to): (Peer, Peer), message: Option<Message>) {
         fn event<I>(from: Peer, message: Option<Message>) -> Event<I> {
             message.map_or(Event::Connected(from), |message| Event::Message(from, message))
+        }
+        if let Some(Message::Group(_, GroupMessage::Report(_, report, ..))) = &message {
+            self.has_claimed_clean_exit |= report.clean_exit;
+        }
+        if let Some((is_blocked, message)) = self.narrow.get_mut(&(from, to)).zip(message.as_ref())
+        {
+            *is_blocked |= match message {
+                Message::Group(_, message) => message.payload() > 1024,
+                other => matches!(other, Message::Padding(_)),
+            };
+            if *is_blocked && !matches!(message, Message::Heartbeat(_)) {
+                return;
+            }
         }
         match to {
             Peer::Node(id) => self.hosts[id.0 as usize].node.handle(self.now, event(from, message)),
@@ -319,13 +361,23 @@ impl Cluster {
         while let Some((_, answer)) = host.answers.pop_front_if(|(ready, _)| *ready <= self.now) {
             host.node.handle(self.now, Event::Local(answer));
         }
+        if let Some((_, lsn)) = host.syncing.take_if(|(end, _)| *end <= self.now) {
+            host.node.handle(self.now, Event::Local(NodeInput::Synced(lsn)));
+        }
+        if host.syncing.is_none() {
+            host.syncing = host.unsynced.take().map(|lsn| (self.now + host.sync_time, lsn));
+        }
         for effect in poll(&mut self.hosts[id.0 as usize].node, self.now) {
             let output = self.carry_out(Peer::Node(id), effect);
             let host = &mut self.hosts[id.0 as usize];
             match output {
                 Some(NodeOutput::Journal(lsn, record)) => {
                     host.journal.push(record);
-                    self.tell(id, NodeInput::Synced(lsn));
+                    if host.sync_time.is_zero() {
+                        self.tell(id, NodeInput::Synced(lsn));
+                    } else {
+                        host.unsynced = Some(lsn);
+                    }
                 }
                 Some(NodeOutput::Store(StoreOp::Change(change))) => host.store.apply(change),
                 Some(NodeOutput::Store(StoreOp::Query(query_id, query, _))) => {

@@ -9,4 +9,5 @@ mod moves;
 mod pacing;
 mod refill;
 mod resync;
+mod slowness;
 mod store;

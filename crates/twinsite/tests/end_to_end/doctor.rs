@@ -145,3 +145,17 @@ fn a_gateway_that_lacks_its_nodes_addresses_is_reported() {
     assert!(finding(&expect_failures(&lab, &["hosts"]), "hosts").contains("a-gateway-0"));
     assert_ne!(lab.report("status")["summary"]["health"], "ok");
 }
+
+/// With one member of five gone, the loss of either site's two leaves etcd without a majority.
+#[test]
+#[should_panic(expected = "doctor passed, although the catalog could not outlive site a")]
+fn known_issue_doctor_does_not_see_that_etcd_cannot_outlive_a_site() {
+    let lab = Lab::up("--catalog etcd");
+    lab.add_volume("v", "g", "a", "1MiB");
+    lab.control("kill b-catalog-0").succeeds();
+    eventually("doctor passes", || lab.admin("doctor").output().unwrap().status.success());
+    lab.control("kill a-catalog-0").succeeds();
+    lab.control("kill a-catalog-1").succeeds();
+    lab.expect_status_says(&["The catalog is down"]);
+    panic!("doctor passed, although the catalog could not outlive site a");
+}

@@ -1,0 +1,118 @@
+//! Paths and disks that are up but do too little, at particular moments.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use twinsite_protocol::types::ids::{GatewayId, Peer, Site};
+use twinsite_protocol::types::scrub::Completeness;
+
+use crate::cluster::{A, B, Cluster};
+
+const BLOCK: Range<u64> = 0..8;
+const GATEWAYS: [Peer; 2] = [Peer::Gateway(GatewayId(0)), Peer::Gateway(GatewayId(1))];
+
+/// Writes a block at `site` in each step of so many seconds, whether or not the last was answered.
+fn keep_writing(cluster: &mut Cluster, site: Site, seconds: u64) {
+    let end = cluster.now + Duration::from_secs(seconds);
+    while cluster.now < end {
+        cluster.submit(site, BLOCK, 1);
+        cluster.step();
+    }
+}
+
+fn is_served(cluster: &mut Cluster, site: Site) -> bool {
+    let tag = cluster.submit(site, BLOCK, 2);
+    cluster.run_until("the write is answered", |it| it.outcome(tag).is_some());
+    cluster.outcome(tag) == Some(true)
+}
+
+#[test]
+fn a_copy_with_a_slow_disk_never_calls_its_exit_clean() {
+    let mut cluster = Cluster::in_sync();
+    cluster.set_sync_time(A, 1000);
+    keep_writing(&mut cluster, Site::B, 10);
+    assert_eq!(cluster.serving_members(), Some([B].into()));
+    assert!(!cluster.has_claimed_clean_exit);
+}
+
+#[test]
+fn the_only_whole_copy_does_not_leave_for_being_slow() {
+    let (mut cluster, data) = (Cluster::in_sync(), 8..65_536);
+    cluster.write(Site::A, data.clone(), 1);
+    cluster.run_for(100);
+    cluster.query_time = Duration::from_millis(100);
+    cluster.restart_without_data(A);
+    cluster.await_members(&[A, B]);
+    cluster.set_sync_time(B, 1000);
+    keep_writing(&mut cluster, Site::A, 10);
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+    assert_ne!(cluster.completeness(A), Some(Completeness::Whole));
+
+    cluster.query_time = Duration::ZERO;
+    for _ in 0..120 {
+        if cluster.serving_members() != Some([A].into()) {
+            keep_writing(&mut cluster, Site::A, 1);
+        }
+    }
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+    assert!(cluster.holds(A, data, 1));
+}
+
+#[test]
+fn the_last_member_stays_however_slow_it_is() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.set_sync_time(A, 1000);
+    keep_writing(&mut cluster, Site::A, 10);
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+    cluster.restart(B);
+    cluster.run_until("b is a member", |it| it.serving_members().is_some_and(|it| it.contains(&B)));
+}
+
+#[test]
+fn a_gateway_keeps_away_from_a_node_to_which_its_path_drops_large_packets() {
+    let mut cluster = Cluster::in_sync();
+    cluster.drop_large_messages(A, GATEWAYS[0]);
+    let (end, mut stalls) = (cluster.now + Duration::from_secs(60), 0);
+    while cluster.now < end {
+        let sent = cluster.now;
+        cluster.write(Site::A, BLOCK, 1);
+        stalls += u32::from(cluster.now.since(sent) > Duration::from_secs(1));
+    }
+    assert!(stalls <= 7, "{stalls} stalls in a minute");
+}
+
+/// The witness cannot tell which end of a path is at fault, and keeps the preferred site.
+#[test]
+#[should_panic(expected = "neither site is served")]
+fn known_issue_a_preferred_node_that_drops_all_large_packets_wins() {
+    let mut cluster = Cluster::in_sync();
+    for other in [Peer::Node(B), GATEWAYS[0], GATEWAYS[1]] {
+        cluster.drop_large_messages(A, other);
+    }
+    keep_writing(&mut cluster, Site::B, 30);
+    let is_any_served = Site::BOTH.into_iter().any(|site| is_served(&mut cluster, site));
+    assert!(is_any_served, "neither site is served");
+}
+
+#[test]
+#[should_panic(expected = "the slow copy is still a member")]
+fn known_issue_a_disk_just_above_the_limit_is_not_left_behind_in_ten_seconds() {
+    let mut cluster = Cluster::in_sync();
+    cluster.set_sync_time(B, 200);
+    keep_writing(&mut cluster, Site::A, 10);
+    assert!(cluster.serving_members() == Some([A].into()), "the slow copy is still a member");
+}
+
+#[test]
+#[should_panic(expected = "the group is still down")]
+fn known_issue_a_witness_whose_disk_hangs_just_before_a_blip_stops_the_group() {
+    let mut cluster = Cluster::in_sync();
+    cluster.witness_disk_hangs = true;
+    cluster.cut_link();
+    cluster.run_for(3000);
+    cluster.heal_link();
+    cluster.run_for(20_000);
+    assert!(is_served(&mut cluster, Site::A), "the group is still down");
+}
