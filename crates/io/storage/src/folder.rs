@@ -13,7 +13,7 @@ use crate::recovery::OpenError;
 pub struct Folder {
     path: PathBuf,
     /// The lock is on the directory itself, so no lock file can go stale or be deleted.
-    _lock: File,
+    lock: File,
 }
 
 /// A folder could not be locked, checked or recovered.
@@ -53,10 +53,17 @@ impl Folder {
         create_durably(path).map_err(|reason| failed("create", reason))?;
         let lock = File::open(path).map_err(|reason| failed("open", reason))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
+            Ok(()) => Ok(Folder { path: path.into(), lock }),
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse),
             Err(TryLockError::Error(reason)) => Err(failed("lock", reason).into()),
         }
+    }
+}
+
+impl Drop for Folder {
+    /// Closing is not enough, since a child process that is being started has the descriptor too.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
     }
 }
 
@@ -67,4 +74,18 @@ fn create_durably(path: &Path) -> std::io::Result<()> {
     path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
     DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_free_once_dropped_although_a_child_process_has_its_descriptor() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(scratch.path()).unwrap();
+        let _inherited = folder.lock.try_clone().unwrap();
+        drop(folder);
+        Folder::lock(scratch.path()).unwrap();
+    }
 }
