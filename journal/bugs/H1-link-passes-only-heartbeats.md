@@ -20,4 +20,9 @@ after the fault, and bounds the changes of members. It catches the planted bug `
 **Cost.** Heartbeats have two more fields, and there is a new message. After such a fault has healed, a copy returns up to 10 s later than after a cut, and up to 320 s later if it keeps coming back.
 An idle group also splits if its connections are reset for seconds on end.
 
-**What remains.** Only paths between nodes are judged. A gateway whose own path drops large packets goes back to that node after each reconnection, which costs its hosts stalls of 3 s.
+**What remains.** Nothing tests a gateway's path but its hosts' requests, so they stall for 3 s each time that it tries a bad path again, at ever longer intervals.
+The witness cannot tell which end of a path is at fault, and keeps the preferred site. If that site's node drops large packets on all its paths, the gateways' included, it wins and serves nobody.
+`known_issue_a_preferred_node_that_drops_all_large_packets_wins` shows that. Stopping the node afterwards does not help, since it then has the only current copy.
+
+**Review.** An independent review found that case. It also found that a gateway whose own path dropped large packets went back to that node after each reconnection, so that every write
+took 3 s. A gateway now ranks such a node last. The test is `a_gateway_keeps_away_from_a_node_to_which_its_path_drops_large_packets`, which counted 20 stalls in a minute before.

@@ -14,3 +14,5 @@ so that one which drops packets no longer hides the others.
 **Cost.** After a name has changed, the first attempt still goes to the old address. Each name is looked up once a minute.
 
 **What remains.** The cache is in memory, so a process that starts while no name server answers waits for one. A slow one only delays it.
+
+**Review.** An independent review read the fix, and saw its tests fail without it.

@@ -14,3 +14,6 @@ Closing all connections, as a node does, would have been simpler, but would take
 **Cost.** A witness whose every save takes over 4 s no longer arbitrates at all, where before it did so too late. `status` says so. With such a witness and one copy a site, a node that restarts waits, as it does when the witness is down.
 
 **What remains.** A disk that hangs less than 2 s before a change begins, or during one, still leaves that change unsaved, like a witness that dies in the middle of it.
+`known_issue_a_witness_whose_disk_hangs_just_before_a_blip_stops_the_group` shows that.
+
+**Review.** An independent review read the witness's changes for a state in which it would stay aside with a sound disk, and found none. It added the test of what remains.

@@ -12,3 +12,6 @@ without a save. Its disk is too slow from the moment that a save has taken 3 s u
 **Cost.** An idle witness syncs its disk once a second. Its report has one more field, and a group in the API has two.
 
 **What remains.** A hang is shown up to 4 s after it begins.
+
+**Review.** An independent review saw the tests fail without the fix. The fix had also made the console's headline "The witness is not ready" where it used to name the site that cannot reach
+the witness, which `it_names_each_failure_and_never_passes_old_news_for_new` caught. The cause now comes first again.

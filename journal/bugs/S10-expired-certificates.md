@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **What remains.** The manager does not know in which sites etcd's members are, so `status` still says OK when the loss of a site would leave the catalog without a majority. I/O and failover do not depend on that.
+Nor does it notice that a member is down. `known_issue_doctor_does_not_see_that_etcd_cannot_outlive_a_site` shows that.
+
+**Review.** An independent review saw the test fail without the fix, and added the test of what remains.

@@ -13,3 +13,5 @@ If that count rises twice within 12 s while every group serves at both sites, th
 **Cost.** A process's metrics have two more fields. While a gateway fails requests, the manager looks at every group once a second for it.
 
 **What remains.** A gateway dials a node only when a host needs it, so an address that is missing goes unnoticed until then. While some group is out of service at either site, errors are put down to that.
+
+**Review.** An independent review read the fix, and saw its tests fail without it.

@@ -13,3 +13,5 @@ and advice of its own, and so has a witness that cannot save. The advice to wait
 **Cost.** A copy's status has one more field, and the API has the conditions `slow-disk` and `slow-path`.
 
 **What remains.** The manager does not time an arbitration, so one that is stuck for an unknown reason still begins with the advice to wait.
+
+**Review.** An independent review read the fix, and saw its tests fail without it.

@@ -4,11 +4,13 @@
 
 **Cause.** A new copy that had yet to connect counted as cut off. Lazy records were timed, although they lie in the queue until the journal is sealed after 0.1 s. Nothing looked at attachments.
 
-**Fix.** A new copy has 3 s to connect. Lazy records are not timed. The new check `attachments` names the volumes that are attached only to gateways of one site. It warns and does not fail, because
-attaching a volume at the other site when it is needed is a sound way to work, as long as a manager is left.
+**Fix.** A new copy has 3 s to connect. Lazy records are not timed. The new check `attachments` names the volumes that are attached only to gateways of one site. It fails, because
+the loss of that site would stop their hosts until somebody attaches them, which needs a manager.
 
 **Test.** `a_copy_is_called_cut_off_only_if_its_source_cannot_reach_it`, `a_lazy_record_is_not_timed` and `a_volume_that_is_attached_at_one_site_only_is_named`.
 
-**Cost.** `doctor` lists the volumes.
+**Cost.** `doctor` lists the volumes. It fails for an operator who means to attach a volume at the other site only when it is needed.
 
 **What remains.** The site of a host with a certificate of its own is unknown, so a volume that is attached to one is never named.
+
+**Review.** An independent review found that `attachments` only warned, so that `doctor` still exited with 0, and made it fail. It saw each test fail without its fix.
