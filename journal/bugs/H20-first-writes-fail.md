@@ -12,3 +12,5 @@ Whatever arrives later from a host that has gone is [refused by the log](L7-clos
 **Test.** `a_connection_that_was_idle_when_the_next_one_opened_does_not_hold_it_up` and `the_whole_backlog_of_a_connection_that_seems_alive_precedes_the_next_connection` in `crates/io/nbd/tests/server/hangups.rs`.
 
 **Cost.** A first write waits for the whole backlog of an older connection to its volume, and gets `EIO` if that takes more than 8 s.
+
+**Review.** An independent review found that [a connection with a queue of reads](new-reads-hold-first-write.md) made first writes fail in the same way.

@@ -23,10 +23,13 @@
 Each connection that writes to an exclusive volume costs a change of the catalog.
 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
-- A fenced client closes with no write failed or unanswered, or leaves its connection open, and connects again. A guest that migrates back does the same.
+- A fenced client closes with no write failed or unanswered, or leaves its connection open and [still answers on it](new-reset-at-the-host.md), and connects again. A guest that migrates back does the same.
 - A host leaves a newer connection open with its first write unanswered, and writes through an older one. In a live migration the source writes and then the destination.
 - A proxy closes the connection of a guest that had written while another client's newer connection was open, and the guest connects again. A migration whose source is killed, and that then goes back, does the same.
 - Another host without a certificate writes and closes at the gateway where a client was lost. The lost client itself might have done that.
 
 Two more could be closed, at a price. The manager may not have saved a takeover when the survivor is lost, and a write would have to wait for it, although it is never on the path of I/O. A connection to a shared volume that has never
 written has no session, and to give it one every handshake would have to wait for the log, so that no host could connect during an outage.
+
+**Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found one more that remains. If a proxy closes an idle connection while the
+volume is still shared, its session is dropped, so its client is not recognised once the volume is exclusive.

@@ -12,3 +12,5 @@ got no answer is served nothing until the shard has confirmed its size. If that 
 **Cost.** One round trip to a node each time that a handshake names a volume, or 0.5 s if none answers. The wire has a new request.
 
 **What remains.** During an outage, a tool that only prints the size may print an old one.
+
+**Review.** An independent review read the change and reran both cases, and found nothing.

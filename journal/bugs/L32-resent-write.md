@@ -21,3 +21,5 @@ The gateway cannot make sending a reply and recording that it arrived one step, 
 replies a client has had. So whichever of "apply" and "acknowledge without applying" the server chooses is wrong in one history. An error would be a correct answer in both, but the server cannot tell which writes are in doubt
 without keeping every recent write's address, and a guest that is paused by the error repeats the same write when it is resumed. The case needs a block that two hosts write with no lock held until the write is answered.
 On an exclusive volume it cannot arise, because B's write fences A.
+
+**Review.** An independent review tried to refute the two histories, and could not. By reading, a clean stop can still repeat the write of a host that takes more than 0.1 s to read its reply.

@@ -11,3 +11,5 @@ Having the nodes tell a gateway its highest id when it connects would have misse
 **Test.** `a_gateway_whose_memory_has_gone_back_acknowledges_no_write_that_is_not_applied` in `crates/protocol/src/gateway/tests.rs`.
 
 **Cost.** Up to 5 bytes for each write, on the wire and in the journal, and one pass of XXH3 over its data at the gateway. After a revert, the first writes to each shard get `EIO`.
+
+**Review.** An independent review reran the case, and read the change for a sound gateway that is refused, for a second revert to the same snapshot and for a revert after a restart. It found no write that is acknowledged and not applied.

@@ -27,7 +27,8 @@ The simulator's hosts do not use stamps.
 **Cost.**
 - A connection's first write takes one more round trip and log entry. Each write carries up to 5 more bytes.
 - When a connection begins to write, each other connection to that volume is checked once, at its next write. Over TCP that takes a round trip to the host, or 40 ms if the host delays its acknowledgement. Writes under way are sent twice.
-- A write gets `EIO` if its host then acknowledges nothing for 3 s. So does one that is refused more than five times with no reply on its connection in between, which takes new writers every few milliseconds for seconds on end.
+- A write gets `EIO` if its host does not then take all that it has been sent within 3 s. So does one that is refused more than five times with no reply on its connection in between. For a large write on a slow link, three new writers
+  a second are enough. That is [an open bug](new-many-new-writers.md).
 - A client that sends writes and `NBD_CMD_DISC`, and closes without reading the replies, can no longer count on those writes. None of them was acknowledged.
 
 **What remains.** *An old client that never closes* cannot be refused on a shared volume. In one history, host A is frozen with a write in its queue, is replaced by B, and sends the write when it is thawed. In the other, A is a second legitimate
@@ -36,3 +37,6 @@ or exclusive access. A proxy that keeps its own connection open looks the same.
 
 A stamp changes only when a connection *begins* to write. So a closed connection's write can still land on that of a connection which had written before the close, if the gateway had sent it already or has not seen the close. Covering that
 is the third design above. A promotion also takes the stamp back, so it does not protect a connection whose first write only the lost survivor knew.
+
+**Review.** An independent review ran `nbdcopy`, `qemu-img` and `fio` beside a stream of new writers, and the early bytes confused none of them. It found the errors above, and that [a fenced client could cause them](new-fenced-client-changes-stamp.md).
+It agrees that a client which never closes cannot be refused. The write of a closed connection that lands on an established writer's is not impossible to prevent, only costly, so it is an open bug.

@@ -14,3 +14,5 @@ the first one's kernel retransmitted it. In a second case the old host had died 
 
 **What remains.** Hosts without certificates behind one gateway are one client, so one of them that keeps its connection open is not fenced by another. Their addresses would tell most of them apart, but an address can change
 between two connections of one host, which would then escape its fence.
+
+**Review.** An independent review read the change and reran both cases, and found nothing.

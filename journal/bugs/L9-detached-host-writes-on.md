@@ -14,3 +14,5 @@ and such a name writes only under an attachment of its own. Making the command f
 
 **Cost.** A token grows by up to 11 bytes, on the wire and in the journal. The list grows by 4 bytes for each name, and never shrinks, because a refusal must be permanent. The hash has 32 bits. A collision
 shuts out one host too many, and attaching that host cures it.
+
+**Review.** An independent review read the change and reran the four cases, and found no write that lands. A detached host that shows no certificate has no name, so an attached gateway or one with `serve_unattached` still lets it write, unless it requires TLS.

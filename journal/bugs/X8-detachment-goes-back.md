@@ -12,3 +12,5 @@ same step in which it confirms a restored volume, so that such a volume is never
 **Cost.** New versions of the gateways' sync route and of their cache. An old cache counts as empty.
 
 **What remains.** A gateway that never heard of the detachment, or has lost its folder, believes a catalog that was rolled back until the manager hears a node of the group. Writes are fenced meanwhile.
+
+**Review.** An independent review read the change and reran the case, and found nothing.

@@ -11,3 +11,5 @@ The order of views themselves is unchanged.
 **Test.** `a_takeover_from_before_a_promotion_does_not_undo_a_later_one` in `crates/protocol/src/types/fence/tests.rs`.
 
 **Cost.** A view takes one more byte on the wire and on disk. A takeover's number has a new form in the catalog and its backups.
+
+**Review.** An independent review read the change, and found nothing.
