@@ -31,7 +31,7 @@ pub use self::proposer::{Promotion, PromotionRefused, Proposer, StepContext, Tim
 pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term};
-use crate::types::ids::{Incarnation, NodeId, newtype};
+use crate::types::ids::{Incarnation, NodeId, Site, newtype};
 use crate::types::layout::Placement;
 use crate::types::log::Index;
 use crate::types::scrub::{Completeness, LostSectors};
@@ -93,6 +93,8 @@ pub struct Report {
     /// Whether the copy asks to be removed, and its site's hosts would have no stale caches even if
     /// the whole site left with it.
     pub clean_exit: bool,
+    /// A site that has to be held, because its hosts were cut off while it had no copy to lose.
+    pub shut_out: Option<Site>,
     pub target: Option<TargetLayout>,
 }
 

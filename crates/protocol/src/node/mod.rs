@@ -161,7 +161,17 @@ impl Node {
     fn handle_change(&mut self, now: Instant, change: Change) {
         match change {
             Change::Up(Peer::Gateway(_)) => {}
-            Change::Down(Peer::Gateway(gateway)) => self.shared.clients.forget(gateway),
+            Change::Down(peer @ Peer::Gateway(gateway)) => {
+                let watched = self.shared.clients.watched_by(gateway);
+                self.shared.clients.forget(gateway);
+                for (group, site) in watched {
+                    if self.shared.connections.went_silent(peer)
+                        && self.replicas.contains_key(&group)
+                    {
+                        self.touch(now, group, |replica, cx| replica.note_silent_gateway(cx, site));
+                    }
+                }
+            }
             Change::Up(_) | Change::Down(_) => {
                 if let Change::Down(Peer::Node(node)) = change {
                     self.shared.resync.lose(node);

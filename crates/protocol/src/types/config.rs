@@ -340,6 +340,14 @@ impl Config {
         next
     }
 
+    /// The successor with the same members, in which `site` has lost once more.
+    pub(crate) fn holding(&self, site: Site) -> Config {
+        let mut next = self.keeping(self.members.to_vec());
+        next.losses[site.index()] += 1;
+        next.mark_unclean_exit(site);
+        next
+    }
+
     pub(crate) fn mark_unclean_exit(&mut self, site: Site) {
         self.last_unclean_exit[site.index()] = self.losses[site.index()];
     }

@@ -378,6 +378,7 @@ impl Validate for Report {
             backlog: _,
             shutting_down: _,
             clean_exit: _,
+            shut_out: _,
             target,
         } = self;
         for len in [omitted.len(), reconnected.len(), suspects.len(), met.len(), joiners.len()] {

@@ -282,6 +282,7 @@ impl Node {
             is_replaced: false,
             shutting_down: self.run.shutting_down,
             clean_exit: false,
+            shut_out: None,
             target: None,
         }
     }

@@ -63,3 +63,21 @@ fn a_rolling_restart_holds_only_hosts_whose_caches_may_be_stale() {
     lab.admin("group promote forward --site b --accept-data-loss").succeeds();
     assert_eq!(lab.group("forward")["held_sites"], json!(["a", "b"]));
 }
+
+#[test]
+fn a_site_that_is_cut_off_during_its_maintenance_is_held_each_time() {
+    let lab = Lab::up("");
+    lab.admin("group create g --prefer a --resume manual").succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    lab.admin("wait witness").succeeds();
+    stop_cleanly(&lab, "b-node-0");
+    let mut host = lab.connect("b", "v");
+    for _ in 0..2 {
+        eventually("the host is forwarded", || host.write(0, &[1; 512]).is_ok());
+        lab.control("cut a b").succeeds();
+        eventually("the site is held", || lab.group("g")["held_sites"] == json!(["b"]));
+        lab.control("heal").succeeds();
+        assert!(host.write(0, &[2; 512]).is_err());
+        lab.admin("group resume g --site b").succeeds();
+    }
+}

@@ -22,6 +22,9 @@ impl Proposer {
             }
             return;
         }
+        if let Some(config) = self.hold() {
+            return self.propose(config, Rule::Reissue, context);
+        }
         let sealed = self.sealing().into_iter().map(|(placement, seal)| Some((placement, seal?)));
         let (Some(base), Some(sealed)) = (&self.active_config, sealed.collect::<Option<Vec<_>>>())
         else {
@@ -34,6 +37,17 @@ impl Proposer {
         if let Some((config, rule)) = next {
             self.propose(config, rule, context);
         }
+    }
+
+    /// The configuration that holds a site whose hosts a member has seen cut off, if every member is
+    /// there to accept it.
+    fn hold(&self) -> Option<Config> {
+        let base = self.active_config.as_ref()?;
+        let is_sound =
+            |it: &&Report| it.active_config_id() == Some(base.id) && it.fitness == Fitness::Trusted;
+        let reports = base.members.iter().map(|it| self.present(it.node).filter(is_sound));
+        let reports = reports.collect::<Option<Vec<_>>>()?;
+        reports.iter().find_map(|report| report.shut_out).map(|site| base.holding(site))
     }
 
     /// The joiners that could be admitted together, with the seals that they have so far.

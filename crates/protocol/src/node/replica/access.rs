@@ -10,7 +10,7 @@ use crate::node::shared::{Cx, Shared};
 use crate::node::view::OpenView;
 use crate::types::config::{Config, ExposedShard};
 use crate::types::ids::{Peer, ShardIndex, Site};
-use crate::types::layout::{Placement, WhenStale};
+use crate::types::layout::{Placement, Resume, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
@@ -98,12 +98,33 @@ impl Replica {
             || mutants::active(Mutant::ServeIsolated)
     }
 
+    /// A gateway at `site` that used this copy has gone silent. If that site has no member, no
+    /// arbitration will follow, so its hosts are kept out until the witness has held it.
+    pub(in crate::node) fn note_silent_gateway(&mut self, cx: &Cx, site: Site) {
+        if let Some(config) = cx.membership().filter(|config| !config.has_site(site))
+            && cx.durable.layout.resume != Resume::Auto
+            && !is_held(cx.durable, site)
+        {
+            self.shut_out = Some((site, config.losses[site.index()]));
+            self.request_reconcile();
+        }
+    }
+
+    /// The site that is to be held, until the configuration has counted its loss.
+    pub(super) fn shut_out_site(&self, durable: &DurableReplica) -> Option<Site> {
+        let ((site, losses), config) = self.shut_out.zip(durable.acceptor.membership())?;
+        (durable.layout.resume != Resume::Auto && config.losses[site.index()] == losses)
+            .then_some(site)
+    }
+
     pub(super) fn update_routes(&mut self, cx: &mut Cx) {
         let route = self.route(cx);
-        self.routes = Site::BOTH.map(|site| match is_barred(cx.durable, site) {
-            true => Route::Closed,
-            false => route,
-        });
+        let shut_out = self.shut_out_site(cx.durable);
+        self.routes =
+            Site::BOTH.map(|site| match is_barred(cx.durable, site) || shut_out == Some(site) {
+                true => Route::Closed,
+                false => route,
+            });
         cx.shared.announce_routes(cx.group, |site| self.routes[site.index()]);
     }
 

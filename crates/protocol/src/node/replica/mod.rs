@@ -28,7 +28,7 @@ use crate::connections::Change;
 use crate::membership::Fitness;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId};
-use crate::types::ids::{Lsn, NodeId, Peer, VolumeId, WitnessId};
+use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
 use crate::types::log::View;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
@@ -81,6 +81,8 @@ pub(super) struct Replica {
     accepted: Option<ConfigId>,
     /// Since when this copy has had neither its peers nor a witness.
     isolated_since: Option<Instant>,
+    /// An absent site whose hosts have been cut off from this copy, and its count of losses then.
+    shut_out: Option<(Site, u32)>,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
     shutting_down: bool,
     /// The route that is announced to the gateways of each site.
@@ -124,6 +126,7 @@ impl Replica {
             promotion: None,
             accepted: None,
             isolated_since: None,
+            shut_out: None,
             shutting_down,
             routes: [Route::Soon; 2],
             sources: Sources::default(),

@@ -288,6 +288,7 @@ impl Replica {
             backlog: self.sources.backlog(),
             shutting_down,
             clean_exit: hands_over && may_exit_cleanly(cx.durable),
+            shut_out: self.shut_out_site(cx.durable),
             target: target.filter(|_| !self.needs_every_member(cx.durable)),
         };
         self.proposer_client.report(cx, &report);

@@ -48,6 +48,13 @@ impl Clients {
         self.watched.get(&gateway).is_some_and(|groups| *groups > WATCHED_MAX)
     }
 
+    /// The groups that `gateway` watches, each with the gateway's site.
+    pub(in crate::node) fn watched_by(&self, gateway: GatewayId) -> Vec<(GroupId, Site)> {
+        let Some((_, site)) = self.connected.get(&gateway) else { return Vec::new() };
+        let watched = self.watchers.iter().filter(|(_, all)| all.iter().any(|it| it.0 == gateway));
+        watched.map(|(group, _)| (*group, *site)).collect()
+    }
+
     pub(in crate::node) fn forget(&mut self, gateway: GatewayId) {
         self.connected.remove(&gateway);
         self.watched.remove(&gateway);

@@ -89,6 +89,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         is_replaced: false,
         shutting_down: false,
         clean_exit: false,
+        shut_out: None,
         target: None,
     }
 }
