@@ -147,7 +147,6 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::TrustLoneDisk
             | Mutant::TrustSibling
             | Mutant::OmitWithoutConsent
-            | Mutant::OmitWithoutLeaseWait
             | Mutant::ReuseViewNumber
             | Mutant::KeepOmitted
             | Mutant::TrustOmitted => Family::Counterexamples,

@@ -41,7 +41,10 @@ impl Replica {
         let Placement { shard, site, .. } = cx.durable.placement;
         while let Some(check) = self.view.as_ref().and_then(OpenView::awaited_check) {
             let Some(config) = cx.membership() else { return };
-            let has_passed = |peer| cx.shared.connections.has_passed_check(peer, check);
+            let has_passed = |peer| {
+                cx.shared.connections.has_passed_check(peer, check)
+                    || mutants::active(Mutant::IgnoreLeases)
+            };
             if !self.needs_reconcile && self.is_backed(config, shard, has_passed) {
                 self.view.iter_mut().for_each(|view| view.pass_check(cx));
                 continue;
