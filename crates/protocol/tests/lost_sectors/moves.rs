@@ -37,3 +37,14 @@ fn a_copy_that_gets_its_placement_back_repairs_what_the_members_have_lost() {
     cluster.await_whole(&[A, B]);
     assert!(cluster.holds(B, 0..64, 1));
 }
+
+#[test]
+fn a_new_copy_is_not_missed_until_it_has_had_time_to_connect() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(SPARE_B);
+    cluster.place(&[A, B, SPARE_B], &[]);
+    cluster.run_for(2000);
+    assert_eq!(cluster.status(A).unwrap().within_reach, [SPARE_B]);
+    cluster.run_for(2000);
+    assert_eq!(cluster.status(A).unwrap().within_reach, []);
+}
