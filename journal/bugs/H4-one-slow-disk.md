@@ -18,7 +18,8 @@ At first a sync was allowed 0.15 s and the time for its bytes as well. A full wi
 The site leaves as it does at a cut, so `--resume manual` holds its hosts afterwards.
 
 **What remains.** A disk whose syncs take less than 0.15 s stays in, and one just above that takes long to be removed: 16 s at 0.2 s
-(`known_issue_a_disk_just_above_the_limit_is_not_left_behind_in_ten_seconds`). A disk that is slow only to read is not judged, unless that holds up its journal.
+(`known_issue_a_disk_just_above_the_limit_is_not_left_behind_in_ten_seconds`). A disk that is slow only to read is not judged, unless that holds up its journal
+(`known_issue_a_disk_that_is_slow_only_to_read_stays_in`).
 `events` describes the removal as that of a node that was shutting down, as it does for a full disk.
 
 **Review.** An independent review found that [the only whole copy could leave](new-whole-copy-left-for-being-slow.md). It added `the_last_member_stays_however_slow_it_is`, and

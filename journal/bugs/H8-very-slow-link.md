@@ -12,3 +12,6 @@ A message was at first overdue only after a second. That missed this case, becau
 **Cost.** A pair of nodes that has a queue and gets less than 2 Mb/s of the link for several seconds now splits its groups.
 
 **What remains.** A link above that rate which cannot carry the load is an overload, and requests that wait too long fail.
+
+**Review.** An independent review tried to have a sound copy removed on labs of a busy machine: by deep queues of large writes with a small journal, by random writes, by a saturated link of 20 Mb/s with one and
+two copies a site, and by large trims and short pauses with 12,000 groups and a distant witness. None was removed, and after cuts and a restart none was kept out.

@@ -14,4 +14,4 @@ If that count rises twice within 12 s while every group serves at both sites, th
 
 **What remains.** A gateway dials a node only when a host needs it, so an address that is missing goes unnoticed until then. While some group is out of service at either site, errors are put down to that.
 
-**Review.** An independent review read the fix, and saw its tests fail without it.
+**Review.** An independent review read the fix, and saw its tests fail without it. On a lab with an overloaded link, `status` named both gateways, and was OK again about 12 s after the last error.

@@ -41,6 +41,8 @@ struct Host {
     is_running: bool,
     /// The store's answers, each with the time at which it is ready.
     answers: VecDeque<(Instant, NodeInput)>,
+    /// What each query takes beyond the cluster's time.
+    query_delay: Duration,
     sync_time: Duration,
     /// When the present sync ends, and its last record.
     syncing: Option<(Instant, Lsn)>,
@@ -98,6 +100,7 @@ impl Cluster {
             diverged: Sectors::new(),
             is_running: true,
             answers: VecDeque::new(),
+            query_delay: Duration::ZERO,
             sync_time: Duration::ZERO,
             syncing: None,
             unsynced: None,
@@ -160,6 +163,10 @@ impl Cluster {
     pub(crate) fn drop_large_messages(&mut self, node: NodeId, other: Peer) {
         self.narrow
             .extend([(Peer::Node(node), other), (other, Peer::Node(node))].map(|it| (it, false)));
+    }
+
+    pub(crate) fn delay_queries(&mut self, node: NodeId, millis: u64) {
+        self.hosts[node.0 as usize].query_delay = Duration::from_millis(millis);
     }
 
     pub(crate) fn set_sync_time(&mut self, node: NodeId, millis: u64) {
@@ -245,10 +252,14 @@ impl Cluster {
         };
         let write =
             Command::Write(Piece { offset: sectors.start * SECTOR, content }, <_>::default());
+        self.request(site, write)
+    }
+
+    pub(crate) fn request(&mut self, site: Site, command: Command) -> Tag {
         let address =
             VolumeAddress { group: self.layout.group, shard: VOLUME.shard, volume: VOLUME.id };
         self.requests += 1;
-        let request = GatewayInput::Request(Tag(self.requests), address, write, Duration::ZERO);
+        let request = GatewayInput::Request(Tag(self.requests), address, command, Duration::ZERO);
         self.gateways[site.index()].handle(self.now, Event::Local(request));
         Tag(self.requests)
     }
@@ -383,7 +394,7 @@ impl Cluster {
                 Some(NodeOutput::Store(StoreOp::Query(query_id, query, _))) => {
                     let start = host.answers.back().map_or(self.now, |(ready, _)| *ready);
                     let answer = NodeInput::Answer(query_id, host.store.answer(query));
-                    host.answers.push_back((start + self.query_time, answer));
+                    host.answers.push_back((start + self.query_time + host.query_delay, answer));
                 }
                 Some(NodeOutput::GiveUp(save, diverged)) => {
                     diverged.pieces.iter().for_each(|it| store::write(&mut host.diverged, it));

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::{GatewayId, Peer, Site};
 use twinsite_protocol::types::scrub::Completeness;
 
@@ -103,6 +105,20 @@ fn known_issue_a_disk_just_above_the_limit_is_not_left_behind_in_ten_seconds() {
     cluster.set_sync_time(B, 200);
     keep_writing(&mut cluster, Site::A, 10);
     assert!(cluster.serving_members() == Some([A].into()), "the slow copy is still a member");
+}
+
+#[test]
+#[should_panic(expected = "reads fail beside a sound copy")]
+fn known_issue_a_disk_that_is_slow_only_to_read_stays_in() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.delay_queries(A, 1000);
+    let reads = Vec::from_iter((0..200).map(|_| {
+        cluster.run_for(100);
+        cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)))
+    }));
+    cluster.run_for(10_000);
+    assert!(cluster.outcome(reads[199]) == Some(true), "reads fail beside a sound copy");
 }
 
 #[test]
