@@ -23,5 +23,7 @@ give up the names and attachments of a backup that is about to be restored.
 **Cost.** No volume can be created between the loss of the catalog and a restore or an adoption. A node that invents a group has the same effect until it is removed.
 The gateways' sync route has a new version. There is one new command and one new route.
 
-**What remains.** A group's name is known only to the catalog and its backups. A manager that has heard no node of a listed group cannot know of that group's forgotten volumes, and
-would let another group take one of their names. So would one that hears neither the nodes of a forgotten group nor a witness.
+**Review.** An independent review found that [a name could still be given out again](new-name-given-out-again.md), and that an adoption lost the names of volumes that were
+first reported while it ran. Both are fixed. It found no way for an adoption or a deletion under way to erase data.
+
+**What remains.** A group's name is known only to the catalog and its backups. The review's entry describes the case in which a volume's name is still given out again.

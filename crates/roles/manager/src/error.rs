@@ -75,8 +75,16 @@ pub(crate) enum Error {
          the command"
     )]
     NotAdopted { groups: usize, volumes: usize, group: Name },
-    #[error("another `twinsite catalog adopt` is running; try again when it has ended")]
-    AdoptionUnderWay,
+    #[error(
+        "a gateway serves another volume as {0}, which the catalog has forgotten or lists under its \
+         id; choose another name, or start the nodes that are down and restore the newest backup"
+    )]
+    NameAtGateway(Name),
+    #[error(
+        "no gateway has reported since this manager started, and the nodes' reports do not show \
+         that the name is unused; start a gateway"
+    )]
+    NamesUnknown,
     #[error("volume {volume} has {size} bytes, and volumes never shrink; give a larger size")]
     Shrink { volume: Name, size: u64 },
     #[error(

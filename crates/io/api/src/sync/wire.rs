@@ -105,7 +105,7 @@ pub struct DiskUse {
 }
 
 /// The body of a gateway's report: its directory if the report is full, and otherwise nothing. The
-/// manager asks for a full one only in order to learn names that its catalog has lost.
+/// manager asks for a full one in order to learn of any names that its catalog has lost.
 pub type GatewayReport = Vec<(Name, Listing)>;
 
 /// The body of a witness's report.

@@ -97,7 +97,8 @@ fn status_of(error: &Error) -> StatusCode {
         | GroupNotEmpty { .. }
         | UnlistedVolumes(_)
         | NotAdopted { .. }
-        | AdoptionUnderWay
+        | NameAtGateway(_)
+        | NamesUnknown
         | Shrink { .. }
         | TooFewNodes { .. }
         | NodeExists { .. }

@@ -15,12 +15,12 @@ use crate::catalog::{Edit, Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::unlisted;
-use crate::state::{Directories, REPORT_TTL, State};
+use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn adopt(manager: Manager) -> Result<Restored, Error> {
     let _fast_reports = manager.request_fast_reports();
-    let directories = ask_gateways(&manager).await?;
-    let (adopted, groups) = manager.edit(move |state| Ok(plan(state, &directories))).await?;
+    ask_gateways(&manager).await;
+    let (adopted, groups) = manager.edit(|state| Ok(plan(state))).await?;
     manager.update(|state| groups.into_iter().for_each(|id| state.restore_last_known(id, None)));
     let Restored { groups, volumes } = adopted;
     record(&manager, None, format!("adopted {groups} group(s) and {volumes} volume(s)"));
@@ -31,25 +31,16 @@ pub(crate) async fn adopt(manager: Manager) -> Result<Restored, Error> {
     }
 }
 
-/// Asks every gateway in reach what it knows of the unlisted volumes.
-async fn ask_gateways(manager: &Manager) -> Result<Directories, Error> {
-    {
-        let mut state = manager.state();
-        if state.directories.is_some() {
-            return Err(Error::AdoptionUnderWay);
-        }
-        let volumes = unlisted_records(&state).into_iter().flat_map(|(_, volumes)| volumes);
-        state.directories = Some(Directories::about(volumes.map(|volume| volume.spec.id)));
-    }
+/// Asks every gateway in reach for its directory.
+async fn ask_gateways(manager: &Manager) {
+    manager.update(|state| state.directories.ask_again());
     let all_answered = |state: &State| {
-        let (directories, mut gateways) =
-            (state.directories.as_ref()?, state.reports.gateways(state.now));
+        let mut gateways = state.reports.gateways(state.now);
         // A manager that has just started does not know every gateway yet.
         let knows_all = state.now >= REPORT_TTL * 2;
-        (knows_all && gateways.all(|(gateway, _)| directories.has_answered(gateway))).then_some(())
+        (knows_all && gateways.all(|(id, _)| state.directories.has_answered(id))).then_some(())
     };
     manager.wait_until(REPORT_TTL * 2 + manager.command_timeout() / 2, all_answered).await;
-    Ok(manager.state().directories.take().expect("only this command takes the answers"))
 }
 
 /// Each group that is unlisted or has unlisted volumes, without those volumes and beside them.
@@ -65,8 +56,8 @@ fn unlisted_records(state: &State) -> Vec<(Group, Vec<Volume>)> {
     of_listed.chain(of_unlisted).collect()
 }
 
-fn plan(state: &State, directories: &Directories) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
-    let records = unlisted_records(state);
+fn plan(state: &State) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
+    let (records, directories) = (unlisted_records(state), state.directories.by_volume());
     let name_of = |volume: &Volume| directories.name(volume.spec.id, &volume.name);
     let mut claims = HashMap::<&Name, usize>::new();
     for name in records.iter().flat_map(|(_, volumes)| volumes).filter_map(name_of) {

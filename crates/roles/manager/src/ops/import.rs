@@ -14,11 +14,12 @@ use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
-use crate::rules::{revisions, unlisted};
+use crate::rules::{names, revisions};
 use crate::state::State;
 
 pub(crate) async fn import(manager: Manager, request: Import) -> Result<Imported, Error> {
     let rows: Arc<[ImportRow]> = request.rows.into();
+    volumes::await_directories(&manager).await;
     let ImportGroups { missing, existing } = validate_rows(&manager.state(), &rows)?;
     let _fast_reports = manager.request_fast_reports();
     for (group, _) in &existing {
@@ -50,7 +51,7 @@ struct ImportGroups {
 }
 
 fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Error> {
-    unlisted::require_none(state)?;
+    names::require_unused(state, rows.iter().map(|row| &row.volume))?;
     let mut groups = BTreeMap::new();
     let mut listed = HashSet::new();
     for row in rows {
@@ -77,7 +78,7 @@ fn validate_rows(state: &State, rows: &[ImportRow]) -> Result<ImportGroups, Erro
 }
 
 fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), Error> {
-    unlisted::require_none(state)?;
+    names::require_unused(state, rows.iter().map(|row| &row.volume))?;
     let mut groups: HashMap<GroupId, Group> = HashMap::new();
     for row in rows {
         // Another command may have taken the name while the groups were being created.

@@ -10,21 +10,22 @@ use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
-use crate::rules::{revisions, unlisted};
-use crate::state::State;
+use crate::rules::{names, revisions};
+use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
     let CreateVolume { name, group, size_bytes, access } = request;
     let (volume, owner) = (name.clone(), group.clone());
     let plan = move |state: &State| {
         check_new(state, &volume, size_bytes)?;
-        unlisted::require_none(state)?;
+        names::require_unused(state, [&volume].into_iter())?;
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
         group.add_volume(volume.clone(), lightest_shard(&group), size_bytes).set_access(access);
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;
-    unlisted::require_none(&manager.state())?;
+    await_directories(&manager).await;
+    names::require_unused(&manager.state(), [&name].into_iter())?;
     let _fast_reports = manager.request_fast_reports();
     growth::add_shards_for(&manager, vec![(group, VolumeTotals::default().with(size_bytes))])
         .await?;
@@ -63,6 +64,17 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
         Ok(group)
     };
     change(&manager, &name, plan, format!("volume {name} deleted")).await
+}
+
+/// Gives the gateways time to tell a manager that has just started which names they have.
+pub(super) async fn await_directories(manager: &Manager) {
+    let knows_enough = |state: &State| (!names::needs_a_gateway(state)).then_some(());
+    manager.wait_until(manager.command_timeout() / 2, knows_enough).await;
+    let all_answered = |state: &State| {
+        let mut in_reach = state.reports.gateways(state.now).filter(|(_, is_heard)| *is_heard);
+        in_reach.all(|(gateway, _)| state.directories.has_answered(gateway)).then_some(())
+    };
+    manager.wait_until(REPORT_TTL, all_answered).await;
 }
 
 pub(super) fn check_new(state: &State, name: &Name, size: u64) -> Result<(), Error> {

@@ -4,6 +4,7 @@ pub(crate) mod diverged;
 pub(crate) mod faults;
 pub(crate) mod fences;
 pub(crate) mod health;
+pub(crate) mod names;
 pub(crate) mod placement;
 pub(crate) mod reconcile;
 pub(crate) mod relocation;

@@ -1,5 +1,5 @@
-//! Collects what the gateways' directories say of volumes that the catalog has forgotten. Nodes
-//! know no names and no attachments, so without a backup only the gateways have them.
+//! Keeps the entries of the gateways' directories that the catalog lacks. Nodes know no names and
+//! no attachments, so without a backup only the gateways have them.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -8,41 +8,64 @@ use twinsite_api::sync::Listing;
 use twinsite_protocol::types::fence::AttachmentEpoch;
 use twinsite_protocol::types::ids::{GatewayId, VolumeId};
 
-/// The answers so far to one question to all gateways.
+use super::wanted::Wanted;
+
+/// Each gateway is asked for its directory when it first calls, and again for an adoption.
+#[derive(Default)]
 pub(crate) struct Directories {
     answered: BTreeSet<GatewayId>,
-    /// Only the volumes that were asked about have an entry.
-    volumes: HashMap<VolumeId, Vec<(Name, Hosts)>>,
+    /// From each gateway's latest answer, the names that the catalog did not give to the same volume.
+    unlisted: BTreeMap<GatewayId, HashMap<Name, Listing>>,
 }
+
+/// The same entries, by volume.
+pub(crate) struct Recollections<'a>(HashMap<VolumeId, Vec<(&'a Name, &'a Listing)>>);
 
 type Hosts = BTreeMap<Name, AttachmentEpoch>;
 
 impl Directories {
-    pub(crate) fn about(volumes: impl Iterator<Item = VolumeId>) -> Directories {
-        let volumes = volumes.map(|volume| (volume, Vec::new())).collect();
-        Directories { answered: BTreeSet::new(), volumes }
+    pub(crate) fn ask_again(&mut self) {
+        self.answered.clear();
     }
 
     pub(crate) fn has_answered(&self, gateway: GatewayId) -> bool {
         self.answered.contains(&gateway)
     }
 
-    pub(super) fn hear(&mut self, gateway: GatewayId, listings: Vec<(Name, Listing)>) {
+    /// Whether no gateway has answered since this manager started.
+    pub(crate) fn are_unknown(&self) -> bool {
+        self.unlisted.is_empty()
+    }
+
+    pub(super) fn hear(&mut self, gateway: GatewayId, all: Vec<(Name, Listing)>, wanted: &Wanted) {
         if !self.answered.insert(gateway) {
             return;
         }
-        for (name, listing) in listings {
-            let Some(answers) = self.volumes.get_mut(&listing.address.volume) else { continue };
-            let answer = (name, listing.hosts);
-            if answers.last() != Some(&answer) {
-                answers.push(answer);
-            }
-        }
+        let volumes = wanted.groups().flat_map(|group| &group.volumes);
+        let listed: HashMap<_, _> = volumes.map(|volume| (&volume.name, volume.spec.id)).collect();
+        let unlisted =
+            all.into_iter().filter(|(name, it)| listed.get(name) != Some(&it.address.volume));
+        self.unlisted.insert(gateway, unlisted.collect());
     }
 
+    /// The volumes that gateways had under this name while the catalog did not.
+    pub(crate) fn called(&self, name: &Name) -> impl Iterator<Item = &Listing> {
+        self.unlisted.values().filter_map(move |directory| directory.get(name))
+    }
+
+    pub(crate) fn by_volume(&self) -> Recollections<'_> {
+        let mut volumes = HashMap::<_, Vec<_>>::new();
+        for (name, listing) in self.unlisted.values().flatten() {
+            volumes.entry(listing.address.volume).or_default().push((name, listing));
+        }
+        Recollections(volumes)
+    }
+}
+
+impl<'a> Recollections<'a> {
     /// The volume's name, if all gateways that know one other than `stand_in` agree on it.
-    pub(crate) fn name(&self, volume: VolumeId, stand_in: &Name) -> Option<&Name> {
-        let mut names = self.answers(volume).map(|(name, _)| name).filter(|name| *name != stand_in);
+    pub(crate) fn name(&self, volume: VolumeId, stand_in: &Name) -> Option<&'a Name> {
+        let mut names = self.of(volume).map(|(name, _)| name).filter(|name| *name != stand_in);
         let name = names.next()?;
         names.all(|other| other == name).then_some(name)
     }
@@ -50,14 +73,14 @@ impl Directories {
     /// The volume's latest attachment to each host. Some of them may have been revoked.
     pub(crate) fn hosts(&self, volume: VolumeId) -> Hosts {
         let mut hosts = Hosts::new();
-        for (host, epoch) in self.answers(volume).flat_map(|(_, hosts)| hosts) {
+        for (host, epoch) in self.of(volume).flat_map(|(_, listing)| &listing.hosts) {
             let latest = hosts.entry(host.clone()).or_default();
             *latest = (*latest).max(*epoch);
         }
         hosts
     }
 
-    fn answers(&self, volume: VolumeId) -> impl Iterator<Item = &(Name, Hosts)> {
-        self.volumes.get(&volume).into_iter().flatten()
+    fn of(&self, volume: VolumeId) -> impl Iterator<Item = (&'a Name, &'a Listing)> {
+        self.0.get(&volume).into_iter().flatten().copied()
     }
 }

@@ -137,13 +137,10 @@ impl Role for Gateways {
         if state.catalog_health.is_leadership_unconfirmed && state.version_of(call.applied) == 0 {
             return Err(Error::CatalogDown);
         }
-        let Some(directories) = &mut state.directories else {
-            return Ok(CallOutcome::nothing(false));
-        };
         if let Some(report) = call.report.filter(|report| report.full) {
-            directories.hear(call.id, report.body);
+            state.directories.hear(call.id, report.body, &state.wanted);
         }
-        Ok(CallOutcome::nothing(!directories.has_answered(call.id)))
+        Ok(CallOutcome::nothing(!state.directories.has_answered(call.id)))
     }
 
     fn orders(state: &State, _: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {

@@ -21,7 +21,6 @@ mod wanted;
 
 use std::time::Duration;
 
-pub(crate) use directories::Directories;
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses, make_printable};
 pub(crate) use fleet::Fleet;
 pub(crate) use meter::RateMeter;
@@ -71,8 +70,7 @@ pub(crate) struct State {
     pub metrics: metrics::Measurements,
     /// True from `twinsite rebalance` until no move would improve the balance.
     pub rebalancing: bool,
-    /// Set while `twinsite catalog adopt` asks the gateways for the names of unlisted volumes.
-    pub directories: Option<Directories>,
+    pub directories: directories::Directories,
 }
 
 impl State {
@@ -96,7 +94,7 @@ impl State {
             reconfig_debounce: Default::default(),
             metrics: Default::default(),
             rebalancing: false,
-            directories: None,
+            directories: Default::default(),
         };
         for record in records {
             match record {

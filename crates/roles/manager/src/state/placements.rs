@@ -59,6 +59,11 @@ impl State {
         self.reconfig_debounce.forget(id);
     }
 
+    /// Whether every node has reported what it holds, at some time since this manager started.
+    pub(crate) fn has_heard_all_nodes(&self) -> bool {
+        self.fleet.present().all(|node| self.reports.has_heard(node.id))
+    }
+
     /// Whether a node may be given placements. It must be reporting, so that the copies that it
     /// still holds are known.
     pub(crate) fn is_open(&self, node: NodeId) -> bool {

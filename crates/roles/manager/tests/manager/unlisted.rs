@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use twinsite_api::admin::{GroupOptions, GroupState, GroupView, Import, ImportRow, Restored};
+use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::status::{Exposure, Rule};
 
 use crate::deployment::*;
@@ -123,4 +124,91 @@ fn a_volume_that_no_gateway_names_is_adopted_under_its_id_until_a_backup_turns_u
     assert_eq!((only_group(&lab).name, volume_names(&lab)), (name("g"), vec!["v".to_owned()]));
     lab.client.delete_volume(&name("v")).unwrap();
     eventually(0, || lab.world().directory.volumes.len());
+}
+
+/// Returns a deployment whose catalog lacks volume `later` of group `unheard`. The manager hears
+/// the nodes of group `g`, but not the two nodes of `unheard`, which are also returned.
+fn with_unheard_forgotten_volume(is_gateway_heard: bool) -> (Deployment, Vec<NodeId>) {
+    let mut lab = Deployment::new(2);
+    lab.create_group("unheard", GroupOptions::default()).unwrap();
+    let nodes = Vec::from_iter(lab.world().only_group().config.members.iter().map(|it| it.node));
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let backup = lab.client.back_up_catalog().unwrap();
+    lab.client.import(&import_of("unheard", "later", 2 * MIB)).unwrap();
+    eventually(Some(2 * MIB), || lab.world().export("later"));
+    lab.nodes.retain(|node, _| !nodes.contains(node));
+    lab.gateway.take_if(|_| !is_gateway_heard);
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    lab.client.restore_catalog(backup).unwrap();
+    (lab, nodes)
+}
+
+fn import_of(group: &str, volume: &str, size_bytes: u64) -> Import {
+    let row =
+        ImportRow { group: name(group), volume: name(volume), size_bytes, prefer_site: Site::A };
+    Import { rows: vec![row], options: GroupOptions::default() }
+}
+
+#[test]
+fn a_name_that_a_gateway_has_is_not_given_out_while_its_nodes_are_unheard() {
+    let (lab, _) = with_unheard_forgotten_volume(true);
+    assert_refused(lab.create_volume("later", MIB), "a gateway serves another volume");
+    assert_refused(lab.client.import(&import_of("g", "later", MIB)), "a gateway serves");
+    lab.create_volume("fresh", MIB).unwrap();
+    assert_eq!(lab.world().export("later"), Some(2 * MIB));
+}
+
+#[test]
+fn no_name_is_given_out_until_a_gateway_or_every_node_has_been_heard() {
+    let (mut lab, nodes) = with_unheard_forgotten_volume(false);
+    assert_refused(lab.create_volume("later", MIB), "no gateway has reported");
+
+    // The volume turns out to have been deleted while the gateway was away, so its name is free.
+    lab.world().groups.values_mut().for_each(|group| group.volumes.clear());
+    for layout in lab.world().layouts.values_mut().flat_map(|layouts| layouts.values_mut()) {
+        layout.volumes.clear();
+    }
+    nodes.into_iter().for_each(|node| lab.start_node(node));
+    lab.start_gateway();
+    lab.await_roles();
+    lab.create_volume("later", MIB).unwrap();
+    eventually(Some(MIB), || lab.world().export("later"));
+}
+
+#[test]
+fn the_name_of_a_volume_that_was_adopted_under_its_id_is_not_given_out() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.gateway = None;
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    lab.client.adopt_unlisted().unwrap();
+    let again = import_of("g", "v", 2 * MIB);
+    assert_refused(lab.client.import(&again), "no gateway has reported");
+    lab.start_gateway();
+    lab.await_roles();
+    assert_refused(lab.client.import(&again), "a gateway serves another volume");
+
+    // Deleting the volume frees every name that it has.
+    let stand_in = name(&volume_names(&lab).remove(0));
+    eventually(false, || lab.client.volume(&stand_in).unwrap().pending);
+    lab.client.delete_volume(&stand_in).unwrap();
+    lab.client.import(&again).unwrap();
+}
+
+#[test]
+fn a_volume_that_is_first_reported_during_an_adoption_gets_its_name() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.clear();
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    let client = lab.client_as(Role::Admin);
+    lab.client.status().unwrap();
+    std::thread::scope(|scope| {
+        // The first adoption waits for gateways until the manager has run for three seconds. On a
+        // busy machine it may end before the nodes report, and the second one then does its work.
+        scope.spawn(|| drop(client.adopt_unlisted()));
+        (0..20).for_each(|_| drop(lab.client.status()));
+        [A0, B0].into_iter().for_each(|node| lab.start_node(node));
+        lab.await_roles();
+    });
+    lab.client.adopt_unlisted().unwrap();
+    assert_eq!(volume_names(&lab), ["v"]);
 }
