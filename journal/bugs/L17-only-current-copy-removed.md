@@ -14,4 +14,8 @@ The reproduction of the runbook's fault has the old check written into it, so un
 
 **Cost.** One new command, route and flag. The lost nodes of a group that does not serve are removed only with the flag.
 
-**What remains.** A manager knows of a node's diverged data only if it has heard that node since it started.
+**Review.** An independent review found two cases in which `node check` passed wrongly, and `node remove` shared the rule. The members had lost blocks that the absent node might have, which `status` itself said.
+Or the catalog was empty, and the manager had heard nobody who could say what the node holds. Both are now refused, and are tested by `an_absent_copy_is_kept_while_the_members_have_lost_blocks` and
+`a_manager_that_cannot_know_what_a_node_holds_does_not_let_it_go`. As a cost, a shard with blocks that are lost at every copy fails the check until they have been written again.
+
+**What remains.** A manager knows of a node's diverged data, and of a copy that has been replaced, only if it has heard that node since it started.

@@ -125,6 +125,17 @@ pub(crate) enum Error {
     )]
     NodeMayHaveOnlyCopy { node: Name, group: Name },
     #[error(
+        "{node} may have the only copy of blocks that the members of group {group} cannot read; \
+         keep its disk, and start the node on it if you can. If the disk is gone for good, write \
+         those blocks again, or give `twinsite node remove` --accept-data-loss"
+    )]
+    NodeMayHaveLostBlocks { node: Name, group: Name },
+    #[error(
+        "this manager cannot know what {0} holds, because it has heard neither that node, nor a \
+         witness, nor all the other nodes; start them, and try again"
+    )]
+    HoldingsUnknown(Name),
+    #[error(
         "{0} is running, and could become the only current copy of a group at any moment; stop it \
          first"
     )]

@@ -107,6 +107,8 @@ fn status_of(error: &Error) -> StatusCode {
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
         | NodeMayHaveOnlyCopy { .. }
+        | NodeMayHaveLostBlocks { .. }
+        | HoldingsUnknown(_)
         | NodeRunning(_)
         | ResumesByItself(_)
         | PromotionUnderWay(_)

@@ -17,6 +17,14 @@ pub(crate) fn require_spare(
     node: &Name,
     moment: Moment,
 ) -> Result<(), Error> {
+    // The catalog may be old, so somebody must have said what the node holds.
+    let mut others = state.fleet.present().filter(|other| other.id != id);
+    let is_known = state.reports.has_heard(id)
+        || state.reports.has_heard_a_witness()
+        || others.all(|other| state.reports.has_heard(other.id));
+    if !is_known {
+        return Err(Error::HoldingsUnknown(node.clone()));
+    }
     let check = |group: &Group, health: GroupHealth| {
         let mut diverged = state.reports.diverged(group);
         if diverged.any(|(at, kept)| at == id && !kept.sets.is_empty()) {
@@ -24,6 +32,15 @@ pub(crate) fn require_spare(
         }
         if !health.does_without(id) {
             return Err(Error::NodeMayHaveOnlyCopy {
+                node: node.clone(),
+                group: group.name.clone(),
+            });
+        }
+        // A copy that is absent or has been replaced may have the blocks that the members have lost.
+        let reported = state.reports.all_copies(group.id).map(|(_, copy)| &copy.placement);
+        let mut copies = group.holders().chain(reported).filter(|copy| copy.node == id);
+        if copies.any(|copy| health.has_lost_blocks(copy.shard)) {
+            return Err(Error::NodeMayHaveLostBlocks {
                 node: node.clone(),
                 group: group.name.clone(),
             });

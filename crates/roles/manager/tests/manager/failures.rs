@@ -6,7 +6,7 @@ use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
 use twinsite_protocol::types::ids::Site::{self, A, B};
 use twinsite_protocol::types::layout::Resume;
-use twinsite_protocol::types::status::{Exposure, ResyncState, ResyncStatus, Rule};
+use twinsite_protocol::types::status::{Exposure, ResyncState, ResyncStatus, Rule, VerifyStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;
@@ -201,6 +201,21 @@ fn a_disk_may_be_emptied_only_if_its_node_is_stopped_and_its_groups_serve_withou
     assert_refused(lab.client.check_node(&name("b-node-0")), "only current copy of group g");
 
     lab.start_node(A0);
+    lab.restart_manager(LONG);
+    lab.client.check_node(&name("b-node-0")).unwrap();
+}
+
+#[test]
+fn an_absent_copy_is_kept_while_the_members_have_lost_blocks() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    lab.world().scrub = Some(VerifyStatus { blocks_lost: 1, ..VerifyStatus::default() });
+    lab.nodes.remove(&B0);
+    lab.restart_manager(SHORT);
+    eventually(1, || lab.group().warnings.len());
+    assert_refused(lab.client.check_node(&name("b-node-0")), "may have the only");
+
+    lab.world().scrub = None;
     lab.restart_manager(LONG);
     lab.client.check_node(&name("b-node-0")).unwrap();
 }

@@ -212,3 +212,12 @@ fn a_volume_that_is_first_reported_during_an_adoption_gets_its_name() {
     lab.client.adopt_unlisted().unwrap();
     assert_eq!(volume_names(&lab), ["v"]);
 }
+
+#[test]
+fn a_manager_that_cannot_know_what_a_node_holds_does_not_let_it_go() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    (lab.nodes, lab.witness) = Default::default();
+    lab.lose_catalog(SHORT);
+    assert_refused(lab.client.check_node(&name("a-node-0")), "cannot know what a-node-0 holds");
+    assert_refused(lab.client.remove_node(&name("a-node-0")), "cannot know what a-node-0 holds");
+}
