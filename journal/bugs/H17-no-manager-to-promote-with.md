@@ -8,11 +8,15 @@ certificate. etcd reads its trusted authorities only when it starts, and the pro
 
 **Fix.** A change to nothing but counts above zero is saved at no more than about 500 records a second, and at once while fewer than 100 groups change. A full etcd [shows as a catalog that is down](S9-catalog-cannot-be-written.md). If nobody can be elected
 because it is full, each manager reads the log and leads without changing it, as one that has lost etcd does. Callers prefer the preferred manager, and an elected one as soon as there is room. A manager whose certificate has
-expired gives up both keys. The procedure, and the output of `certificates --rotate`, now include the restarts of etcd.
+expired gives up both keys. The procedure, and the output of `certificates --rotate`, now include the restarts of etcd. The old authority of etcd also certifies the new one, and holders show that certificate with their own,
+so an etcd that has not been restarted accepts them.
 
-**Test.** `the_counts_of_a_long_cut_are_saved_at_a_bounded_rate`, `with_etcd_full_status_promote_and_backup_work_after_every_manager_has_restarted` and `a_manager_whose_certificate_has_expired_makes_way`.
+**Test.** `the_counts_of_a_long_cut_are_saved_at_a_bounded_rate`, `with_etcd_full_status_promote_and_backup_work_after_every_manager_has_restarted`, `a_manager_whose_certificate_has_expired_makes_way`,
+`etcds_authority_is_replaced_whether_or_not_its_members_are_restarted` and `etcds_old_authority_is_void_although_it_has_certified_the_new_one`.
 
-**Cost.** The saved counts may be 1.2 s old with 600 busy groups, and 7 s with 3,600. That shows only if the survivor, the witness and the manager are all lost.
+**Cost.** The saved counts may be 1.2 s old with 600 busy groups, and 7 s with 3,600. That shows only if the survivor, the witness and the manager are all lost. An authority's certificate now allows one authority below it.
 
-**What remains.** An operator who skips the restarts of etcd is still locked out until etcd is restarted. A leader whose port is blocked still keeps its place. While etcd is full and the preferred manager is down,
+**Review.** An independent review ran the rotation as documented, with five members, and it worked. It found that the reproduction, which skips the restarts, still failed, and added the certification of the new authority.
+
+**What remains.** etcd accepts what the old authority signed until it is restarted. Skipping the restarts still locks the managers out if it is done in two rotations running, or if the authority was made before this fix. A leader whose port is blocked still keeps its place. While etcd is full and the preferred manager is down,
 callers agree on a manager only if they list them in the same order.

@@ -13,6 +13,7 @@ use crate::credential::Pem;
 use crate::tls::SERVER_NAME;
 use crate::{Credential, Error, Identity, secret};
 
+const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE";
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A certificate authority, which issues credentials.
@@ -20,6 +21,9 @@ pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     /// Its own certificate, and during a rotation that of the other authority too.
     trusted: String,
+    /// Its key as certified by its predecessor, or nothing. Holders show it with their own
+    /// certificates, so that an etcd which still trusts only the predecessor accepts them.
+    cross_certificate: String,
 }
 
 /// A certificate is valid from the distant past, so that a slow clock refuses nobody.
@@ -68,16 +72,26 @@ impl Authority {
         path.with_extension("old.key")
     }
 
-    fn open(path: &Path) -> Result<Authority, Error> {
+    pub(crate) fn open(path: &Path) -> Result<Authority, Error> {
         Authority::parse(&secret::read(path)?).map_err(|error| error.in_file(path))
     }
 
     fn parse(text: &str) -> Result<Authority, Error> {
-        let start = text.find("-----BEGIN CERTIFICATE").ok_or(Error::Lacks("a certificate"))?;
+        let start = text.find(CERTIFICATE_START).ok_or(Error::Lacks("a certificate"))?;
         let (key, certificate) = text.split_at(start);
         let key = KeyPair::from_pem(key).map_err(|_| Error::Lacks("a key"))?;
         let issuer = Issuer::from_ca_cert_pem(certificate, key)?;
-        Ok(Authority { issuer, trusted: certificate.into() })
+        let second = certificate.match_indices(CERTIFICATE_START).nth(1);
+        let (own, cross) = certificate.split_at(second.map_or(certificate.len(), |it| it.0));
+        Ok(Authority { issuer, trusted: own.into(), cross_certificate: cross.into() })
+    }
+
+    /// Returns the file of a new authority that this one has certified.
+    pub(crate) fn generate_successor_pem(&self) -> Result<String, Error> {
+        let (mut params, key) = generate()?;
+        let own = params.self_signed(&key)?.pem();
+        params.use_authority_key_identifier_extension = true;
+        Ok(key.serialize_pem() + &own + &params.signed_by(&key, &self.issuer)?.pem())
     }
 
     /// Writes the file that [`Credential::load`] reads.
@@ -120,19 +134,25 @@ impl Authority {
         // The authority's own end, two thousand years off, is also the latest that can be asked for.
         params.not_after = terms.expires.min(params.not_after.into()).into();
         let key = KeyPair::generate()?;
-        let certificate = params.signed_by(&key, &self.issuer)?.pem();
+        let certificate = params.signed_by(&key, &self.issuer)?.pem() + &self.cross_certificate;
         Ok(Pem { key: key.serialize_pem(), certificate, authority: self.trusted.clone() })
     }
 }
 
 pub(crate) fn generate_pem() -> Result<String, Error> {
+    let (params, key) = generate()?;
+    Ok(key.serialize_pem() + &params.self_signed(&key)?.pem())
+}
+
+fn generate() -> Result<(CertificateParams, KeyPair), Error> {
     let (mut params, key) = (CertificateParams::default(), KeyPair::generate()?);
     // With a name of its own, another cluster's certificate is unknown rather than forged.
     let tail = key.public_key_raw().last_chunk().expect("a key is longer than 8 bytes");
     params.distinguished_name = subject(&format!("twinsite {:016x}", u64::from_be_bytes(*tail)));
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    // The one authority that may stand below it is its successor.
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    Ok(key.serialize_pem() + &params.self_signed(&key)?.pem())
+    Ok((params, key))
 }
 
 fn subject(name: &str) -> DistinguishedName {

@@ -78,17 +78,19 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 /// Each holder keeps its terms, so a rotation gives nobody more time.
 fn rotate(dir: &Path, step: Step) -> anyhow::Result<()> {
-    let authority = step.take(&dir.join(Authority::FILE))?;
+    let for_etcd = issued_in(dir).into_iter().any(|(holder, _)| holder.role() == Role::Catalog);
+    let authority = step.take(&dir.join(Authority::FILE), for_etcd)?;
     for (holder, terms) in issued_in(dir) {
         if terms.expires > SystemTime::now() {
             issue(&authority, dir, &holder, &terms)?;
         }
     }
     println!("{}", step.advice());
-    if issued_in(dir).into_iter().any(|(holder, _)| holder.role() == Role::Catalog) {
+    if for_etcd {
         println!(
             "etcd reads its trusted authorities only when it starts. Once the files are installed, \
-             and before any further step, restart its members one at a time."
+             and before any further step, restart its members one at a time. Until they have been \
+             restarted after `finish`, they accept what the old authority signed."
         );
     }
     Ok(())

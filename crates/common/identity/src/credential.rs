@@ -109,13 +109,15 @@ impl Current {
 }
 
 impl CredentialVersion {
-    /// The first certificate is the holder's, and the others are the authorities that it trusts.
+    /// The first certificate is the holder's, and the others are the authorities that it trusts. One
+    /// that another authority has signed is not trusted, but is shown with the holder's.
     pub(crate) fn parse(text: &str) -> Result<CredentialVersion, Error> {
         let mut certificates = CertificateDer::pem_slice_iter(text.as_bytes()).flatten();
         let certificate = certificates.next().ok_or(Error::Lacks("a certificate"))?;
         let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|_| Error::Lacks("a key"));
         let mut trusted = RootCertStore::empty();
-        certificates.try_for_each(|authority| trusted.add(authority))?;
+        let (chain, roots): (Vec<_>, Vec<_>) = certificates.partition(is_cross_certificate);
+        roots.into_iter().try_for_each(|authority| trusted.add(authority))?;
         let authorities =
             trusted.roots.iter().map(|root| root.subject_public_key_info.to_vec()).collect();
         let trusted = Arc::new(trusted);
@@ -129,7 +131,11 @@ impl CredentialVersion {
         if expires < SystemTime::now() {
             return Err(Error::Expired(expires));
         }
-        let key = CertifiedKey::from_der(vec![certificate.clone()], key?, &tls::provider())?;
+        let key = CertifiedKey::from_der(
+            [vec![certificate.clone()], chain].concat(),
+            key?,
+            &tls::provider(),
+        )?;
         clients.verify_client_cert(&certificate, &[], UnixTime::now())?;
         Ok(CredentialVersion { identity, expires, key: key.into(), authorities, clients, servers })
     }
@@ -140,6 +146,10 @@ impl CredentialVersion {
             tracing::warn!(%expires, "{} must be renewed soon", path.display());
         }
     }
+}
+
+fn is_cross_certificate(certificate: &CertificateDer) -> bool {
+    identity::parse(certificate).is_ok_and(|it| it.issuer() != it.subject())
 }
 
 /// Whom a certificate names, and until when. It does not check who says so.

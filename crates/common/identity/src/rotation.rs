@@ -22,15 +22,20 @@ pub enum Step {
 }
 
 impl Step {
-    /// Returns the authority as it is after this step.
-    pub(crate) fn take(self, file: &Path) -> anyhow::Result<Authority> {
+    /// Returns the authority as it is after this step. etcd reads its trusted authorities only when
+    /// it starts, so a new authority `for_etcd` is certified by the old one.
+    pub(crate) fn take(self, file: &Path, for_etcd: bool) -> anyhow::Result<Authority> {
         ensure!(file.exists(), "there is no authority to replace: {} is missing", file.display());
         let (next, old) = (Authority::next(file), Authority::old(file));
         match self {
             Step::Begin => {
                 ensure!(!old.exists(), "the last rotation still needs `--rotate finish`");
                 if !next.exists() {
-                    secret::write(&next, &generate_pem()?)?;
+                    let pem = match for_etcd {
+                        true => Authority::open(file)?.generate_successor_pem()?,
+                        false => generate_pem()?,
+                    };
+                    secret::write(&next, &pem)?;
                 }
             }
             Step::Switch if next.exists() => {

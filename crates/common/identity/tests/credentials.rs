@@ -133,3 +133,19 @@ fn holders_one_step_of_a_rotation_apart_accept_each_other() {
     }
     assert_eq!(dir.read_dir().unwrap().count(), 2);
 }
+
+#[test]
+fn etcds_old_authority_is_void_although_it_has_certified_the_new_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    certificates(dir, "etcd=catalog manager=manager").unwrap();
+    let load = || Credential::load(&dir.join("manager.pem")).unwrap();
+    for _ in 0..2 {
+        let before = load();
+        for step in ["begin", "switch", "finish"] {
+            certificates(dir, &format!("--rotate {step}")).unwrap();
+        }
+        assert!(!meet(&before, &load()) && !meet(&load(), &before), "the old authority is void");
+        assert!(meet(&load(), &load()));
+    }
+}

@@ -336,6 +336,24 @@ fn a_manager_whose_certificate_has_expired_makes_way() {
 }
 
 #[test]
+fn etcds_authority_is_replaced_whether_or_not_its_members_are_restarted() {
+    let lab = Lab::up(ETCD);
+    for step in ["begin", "switch", "finish"] {
+        let rotate = format!("certificates --dir lab/credentials/etcd --rotate {step}");
+        lab.run(TWINSITE, &rotate).succeeds();
+    }
+    for (role, group) in [("manager", "g"), ("catalog", "h")] {
+        lab.control(&format!("kill {role}")).succeeds();
+        lab.control(&format!("start {role}")).succeeds();
+        eventually("a change is saved", || {
+            let create = format!("group create {group} --prefer a");
+            let output = lab.admin(&create).output().unwrap();
+            output.status.success() || String::from_utf8_lossy(&output.stderr).contains("exists")
+        });
+    }
+}
+
+#[test]
 fn a_wait_outlives_a_manager_that_dies_and_one_that_makes_way() {
     let lab = Lab::up(ETCD);
     lab.add_volume("v", "g", "a", "8MiB");
