@@ -11,5 +11,7 @@ same file would not do, because after a failed sync it is not known which pages 
 
 **Cost.** After a failure the catalog needs room for a second copy of its file.
 
+**Review.** An independent review read the undoing for a failure at each step, and reran the reproduction. It found no way to lose a record. The first test [failed now and then](new-folder-stays-locked.md) for another reason.
+
 **What remains.** If the disk takes no write from the failure until the manager stops, the change may be in the file at the next start. No fix is possible: that file is the same as one whose commit succeeded just before a
 crash, and such a change must be kept. In this case the command's error says that the change may take effect, and `status` shows the catalog as down until it has been undone.

@@ -12,4 +12,6 @@ The embedded catalog has redb verify its pages at every start as well, and a bac
 
 **Cost.** Both formats have changed, and a catalog in the old one is refused. A manager with a damaged file does not start until the file is moved aside. It keeps its records in memory once more, as text.
 
+**Review.** An independent review read both checks, reran the reproductions, and found nothing.
+
 **What remains.** redb can panic on some damage to its own structures before it can be asked to verify them. The manager then does not start either, but its message is redb's.

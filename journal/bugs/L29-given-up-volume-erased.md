@@ -11,5 +11,7 @@ Leaving the volume out of the layout altogether was rejected, because the restar
 
 **Cost.** A new field of the layout, on the wire and in a node's folder.
 
+**Review.** An independent review read how a volume that was given up passes through a restore and an adoption, reran the reproduction, and found nothing.
+
 **What remains.** If the promotion does not happen and the copies return, the volume keeps its data and serves, but stays listed as pending, and cannot be grown. Taking the order back by itself would be unsafe: a promotion that was
 still on its way could then start the shard on an empty copy with the volume in its layout.

@@ -12,3 +12,5 @@ An operator whose only backup is damaged uses [`catalog adopt`](L6-forgotten-gro
 The reproduction that flips a bit in the term cannot find it, unmodified, now that a backup's keys are sorted, and so has no result. In an adapted version that finds it, the restore is refused.
 
 **Cost.** The format of a backup is 3, and older ones are refused.
+
+**Review.** An independent review read the checks, reran the reproductions of the flipped name and of the edit, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `a_group_whose_nodes_cannot_reach_each_other_is_not_created`.
 
 **Cost.** During a cut the command fails after 20 s, and the group is shown as unavailable for that long. If the manager stops in that time, the empty group stays, and serves once the link is mended.
+
+**Review.** An independent review reran the reproduction, and read the undoing. It deletes only a group whose record has no volume, not even a pending one, so the review found no way for it to erase data.

@@ -9,3 +9,5 @@
 **Test.** `two_copies_on_one_machine_are_parted_once_another_machine_is_up`.
 
 **Cost.** One more copy within the site when the machine returns.
+
+**Review.** An independent review read the change, and found nothing. It did not stage a fault.

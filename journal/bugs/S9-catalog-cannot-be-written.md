@@ -11,4 +11,6 @@ and the promotion follow that state. A command no longer waits for ever behind a
 
 **Cost.** None.
 
+**Review.** An independent review read the change, reran the reproduction, and found nothing.
+
 **What remains.** A bad disk is noticed at the first write, and not before. While a commit hangs, `catalog backup` is refused. A promotion while the catalog is down lacks the takeovers that could not be saved, as it does when etcd is down.
