@@ -221,3 +221,15 @@ fn a_manager_that_cannot_know_what_a_node_holds_does_not_let_it_go() {
     assert_refused(lab.client.check_node(&name("a-node-0")), "cannot know what a-node-0 holds");
     assert_refused(lab.client.remove_node(&name("a-node-0")), "cannot know what a-node-0 holds");
 }
+
+/// Nothing that the manager hears tells this from a history in which the name was never used.
+#[test]
+#[should_panic(expected = "but got Ok(())")]
+fn known_issue_a_name_that_only_unheard_nodes_and_gateways_know_is_given_out() {
+    let (mut lab, _) = with_unheard_forgotten_volume(false);
+    // The gateway that reports is one that never learned the name.
+    lab.world().directory = Default::default();
+    lab.start_gateway();
+    lab.await_roles();
+    assert_refused(lab.create_volume("later", MIB), "");
+}
