@@ -10,3 +10,5 @@ were not kept, and the failure did not come again, so the cause below is inferre
 **Test.** `a_folder_is_free_once_dropped_although_a_child_process_has_its_descriptor`.
 
 **Cost.** None.
+
+**Review.** An independent review saw the failure in 4 of 24 runs before the fix, each time with "another process is using it", and in none of 30 runs of the catalog's tests after it.
