@@ -44,7 +44,7 @@ pub(crate) const VOLUMES_MAX: usize = 1 << 21;
 pub(crate) const SPAN_MAX: u64 = 64 << 30;
 
 /// The most pieces in one chunk, and the most blocks or runs in one answer of a store.
-const ITEMS_MAX: usize = 1 << 16;
+pub(crate) const ITEMS_MAX: usize = 1 << 16;
 
 /// The most bytes of data in one chunk.
 const CHUNK_PAYLOAD_MAX: u64 = 16 * PART_MAX;

@@ -68,6 +68,11 @@ impl Path {
         self.waiting.is_empty()
     }
 
+    #[cfg(test)]
+    pub(super) fn take_message(&mut self) -> GroupMessage {
+        self.waiting.pop_front().expect("a chunk is waiting").message
+    }
+
     pub(super) fn is_on_link(&self) -> bool {
         self.crosses_link && (!self.waiting.is_empty() || self.throttle.awaits_receipts())
     }

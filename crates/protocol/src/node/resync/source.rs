@@ -29,12 +29,16 @@ use crate::window::cost;
 use crate::wire::message::{
     Attempt, ChunkId, GroupMessage, PART_MAX, ResumePoint, ResyncMessage, StagingId, ViewNonce,
 };
+use crate::wire::validate::ITEMS_MAX;
 
 /// Zeroed blocks are sent as ranges without data, so a chunk of them can be much larger. It covers
 /// at most this many blocks.
 const ZERO_CHUNK_BLOCKS: u64 = 1 << 18;
 /// A chunk of zeros may have this many ranges for each block that a chunk of data may have.
 const ZERO_RUNS_PER_BLOCK: u64 = 64;
+
+/// The most pieces of one read that go into a chunk. The store may answer with a piece for each trim.
+const CHUNK_PIECES_MAX: usize = ITEMS_MAX / 2;
 
 /// The bytes that one step of a digest comparison takes of the resync window.
 const COMPARISON_COST: u64 = PART_MAX;
@@ -115,6 +119,13 @@ pub(super) struct Source {
     comparison: Option<DigestCompare>,
     map_transfer: MapTransfer,
     pub(super) auto_converge: AutoConverge,
+}
+
+/// Keeps as many whole blocks of a read as one chunk can list.
+fn first_pieces(pieces: Vec<Piece>) -> Vec<Piece> {
+    let Some(excess) = pieces.get(CHUNK_PIECES_MAX) else { return pieces };
+    let kept = Extent::of_blocks(0..excess.offset / BLOCK);
+    pieces.iter().map_while(|piece| piece.clip(kept)).collect()
 }
 
 impl Source {
@@ -480,7 +491,7 @@ impl Source {
 
     fn send_chunk(&mut self, cx: &mut Cx, mut pending: PendingChunk) {
         let (id, volume) = (pending.id, pending.volume);
-        let pieces = pending.pieces.take().unwrap_or_default();
+        let pieces = first_pieces(pending.pieces.take().unwrap_or_default());
         let extents = unread_extents(&std::mem::take(&mut pending.extents), &pieces);
         if let Some(first) = extents.first() {
             self.cursor = self.cursor.min((pending.kind, (volume, first.blocks().start)));

@@ -14,7 +14,10 @@ use crate::types::layout::{Layout, Placement, Resume, WhenStale};
 use crate::types::log::{Entry, Index};
 use crate::types::store::Answer;
 use crate::types::time::Instant;
-use crate::wire::message::{Attempt, Basis, ChunkId, ResumePoint, ResyncMessage, StagingId};
+use crate::wire::message::{
+    Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
+};
+use crate::wire::validate::Validate;
 
 const GROUP: GroupId = GroupId(0);
 const VOLUME: VolumeId = VolumeId(0);
@@ -80,6 +83,37 @@ fn queued_chunks_are_dropped_when_their_attempt_ends() {
         source.stop(cx);
         assert!(cx.shared.resync.path(OTHER).is_empty());
     });
+}
+
+/// The store answers with a piece for each trim that the checkpoint in progress holds.
+#[test]
+fn a_range_that_was_trimmed_block_by_block_is_sent_in_valid_chunks() {
+    as_survivor(|cx, _| {
+        let (view_nonce, all) = (cx.shared.new_view_nonce(), Extent::of_blocks(0..100_000));
+        let dirty = &mut cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty;
+        dirty.add(blocks::BlockKind::Zeros, VOLUME, all);
+        let mut source = Source::start(cx, OTHER, view_nonce);
+        let begun = ResyncMessage::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: false };
+        source.handle_message(cx, begun);
+        let (mut id, mut sent) = (ChunkId(0), 0);
+        while sent < all.len {
+            id.0 += 1;
+            source.take_turn(cx);
+            let trim = |offset| Piece { offset, content: Content::Zero(BLOCK) };
+            let trims = (sent..all.len).step_by(BLOCK as usize).map(trim).collect();
+            source.handle_answer(cx, SourceQuery::Chunk(id), Answer::Read(trims));
+            let message = cx.shared.resync.path(OTHER).take_message();
+            assert_eq!(message.validate(), Ok(()));
+            sent += message_span(&message);
+            assert_eq!(source.dirty_log(cx).dirty.bytes(), all.len - sent);
+        }
+    });
+}
+
+fn message_span(message: &GroupMessage) -> u64 {
+    let GroupMessage::Resync(_, message) = message else { return 0 };
+    let ResyncMessage::Chunk { pieces, .. } = &**message else { return 0 };
+    pieces.iter().map(|piece| piece.content.len()).sum()
 }
 
 #[test]
