@@ -338,6 +338,10 @@ impl OpenView {
     /// Admits about [`BULK_PART`] bytes of writes of one class, and then lets other shards have a
     /// turn. With `refuse_data`, writes that carry data fail for lack of space.
     pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class, refuse_data: bool) {
+        // Each view has windows of its own, so they bound the tail only if it starts empty.
+        if cx.durable.log.unapplied().next().is_some_and(|(first, _)| first.view < self.id) {
+            return;
+        }
         let mut admitted_bytes = 0;
         while self.service.uncommitted[class] < SHARD_WINDOW[class]
             && !self.service.new_writes[class].is_empty()

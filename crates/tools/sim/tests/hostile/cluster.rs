@@ -17,7 +17,7 @@ use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message};
-use twinsite_protocol::witness::{GroupRecord, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{GroupRecord, SaveId, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 use twinsite_storage::{Checkpoint, Geometry, Journal, Recovered, SimDisk, Store, recover};
 
@@ -88,6 +88,9 @@ pub(crate) struct Cluster {
     nodes: Vec<RunningNode>,
     witness: Witness,
     pub(crate) witness_disk: BTreeMap<GroupId, GroupRecord>,
+    /// While this is set, the witness's disk finishes nothing.
+    pub(crate) witness_disk_hangs: bool,
+    witness_saves: Vec<(SaveId, GroupId, Option<GroupRecord>)>,
     gateways: Vec<Gateway>,
     layouts: BTreeMap<GroupId, Layout>,
     /// What is on its way over each open connection.
@@ -111,6 +114,8 @@ impl Cluster {
             nodes: (0..4).map(|id| RunningNode::start(NodeId(id), SimDisk::new(), now)).collect(),
             witness: Witness::new(WitnessId(0), 0, Vec::new(), now),
             witness_disk: BTreeMap::new(),
+            witness_disk_hangs: false,
+            witness_saves: Vec::new(),
             gateways: Site::BOTH.map(gateway).into(),
             layouts: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -206,7 +211,7 @@ impl Cluster {
         all_peers().for_each(|other| self.close((peer, other)));
     }
 
-    fn close(&mut self, (one, other): Path) {
+    pub(crate) fn close(&mut self, (one, other): Path) {
         for path @ (from, to) in [(one, other), (other, one)] {
             if self.in_flight.remove(&path).is_some() {
                 self.deliver(to, Event::Disconnected(from));
@@ -300,9 +305,13 @@ impl Cluster {
                 let polled = poll(&mut self.witness, now);
                 for output in self.carry_out(peer, polled) {
                     if let WitnessOutput::Save(save, group, record) = output {
-                        self.witness_disk.extend(record.map(|record| (group, record)));
-                        self.witness.handle(now, Event::Local(WitnessInput::Saved(save)));
+                        self.witness_saves.push((save, group, record));
                     }
+                }
+                let hangs = self.witness_disk_hangs;
+                for (save, group, record) in self.witness_saves.extract_if(.., |_| !hangs) {
+                    self.witness_disk.extend(record.map(|record| (group, record)));
+                    self.witness.handle(now, Event::Local(WitnessInput::Saved(save)));
                 }
             }
             Peer::Gateway(_) => {

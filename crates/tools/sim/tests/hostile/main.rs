@@ -5,5 +5,6 @@
 
 mod cluster;
 mod forgeries;
+mod honest;
 mod mutate;
 mod random;
