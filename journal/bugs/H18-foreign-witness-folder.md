@@ -10,3 +10,5 @@ The manager no longer believes one witness either: see [X3](X3-witness-removes-e
 **Test.** `a_list_from_another_cluster_removes_nobody` in `crates/roles/daemon/src/removals.rs`.
 
 **Cost.** The file's format changes. At its first start after the authority has been replaced, a process ignores its list and gets it again from the manager. The credentials that the list was meant to refuse are void by then.
+
+**Review.** An independent review started a witness on a foreign folder again, and no write failed.

@@ -9,3 +9,5 @@
 **Test.** `the_buffer_is_large_only_while_much_arrives_at_once` in `crates/io/nbd/src/transmission/inbox.rs`.
 
 **Cost.** A connection with a large buffer sets a timer whenever it waits for a request.
+
+**Review.** An independent review repeated the 4,000 connections. The gateway kept 211 MiB.

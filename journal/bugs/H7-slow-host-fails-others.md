@@ -12,3 +12,6 @@ a client that sends less than a quarter of its payload in 2 s is disconnected.
 **Cost.** A write whose payload takes over a second waits for its turn twice.
 
 **What remains.** Each slow connection can still hold a permit for up to a second, so many at once add up. And hosts that read their replies slowly but steadily are not disconnected, so sixteen of them with 32 MiB each make other hosts' large requests wait.
+
+**Review.** An independent review repeated the slow hosts, and the other hosts had no error. What remains is shown by `known_issue_many_slow_payloads_keep_another_write_waiting` in
+`crates/io/nbd/tests/server/flow.rs`, and `known_issue_a_client_that_reads_slowly_but_steadily_keeps_the_buffer_full` in `crates/io/nbd/src/transmission/slow_buffer.rs`.

@@ -14,3 +14,5 @@ An option may have 8 KiB instead of 64.
 **Test.** `crates/io/nbd/tests/server/strangers.rs`.
 
 **Cost.** When thousands of hosts connect at once, their handshakes take up to four times as long in all. A sustained flood still delays new connections, but not open ones.
+
+**Review.** An independent review repeated both floods, and opened 2,000 connections at once without TLS on a busy gateway. All opened, the last after 2.8 s instead of 0.7.

@@ -23,3 +23,6 @@ cuts, restarts, wiped disks and moves, and its messages are given hostile values
 
 **What remains.** A node is still trusted about its own groups. The manager still adopts the placements in a node's newer layout, because that is how it recovers from an old catalog, so a thief can put copies of its
 group on any node. There it can use up disk space, journal bandwidth and the memory of dirty maps, as a host that writes can. It cannot reach the data of other groups.
+
+**Review.** An independent review compared the bounds with what honest senders can produce. It found that [a chunk of zeros could have too many pieces](new-chunk-with-too-many-pieces.md), which is fixed.
+In a lab with 12,000 groups and one more of 1,000 volumes, no message was refused through a failover, large trims, a resync, and the loss of the catalog and the witness's disk.

@@ -13,3 +13,5 @@ room to rise makes the call invalid. `node add` also overrides a removal that on
 **Cost.** A manager on an old catalog learns of a removal a moment later, when a second process has called.
 
 **What remains.** Somebody who holds both a witness's credential and a node's or a gateway's can still remove nodes. `node add` brings them back, once those credentials are void.
+
+**Review.** An independent review found no way to remove a node with one credential. What remains is shown by `known_issue_a_witness_and_a_gateway_together_can_remove_a_working_node`, beside the test above.

@@ -14,3 +14,5 @@ The manager drops a status that is invalid, bounds the memory of all the statuse
 **Cost.** One node can introduce at most 131,072 groups to one run of a witness.
 
 **What remains.** Groups that a thief has made up stay in the witness's folder until it is emptied, and the quota starts again when the witness does. The manager does not delete them, because nothing is deleted for being unknown to it.
+
+**Review.** An independent review found that the calls of the randomised test depended on a random key, ids and stamp. Each seed now gives the same calls in every run.

@@ -16,3 +16,5 @@ and a node queues nothing for a group that it lacks. These relatives are bounded
 **Cost.** A tail or a seal of over 512 KiB is decoded once more by each end, to check that it fits.
 
 **What remains.** A node does not limit the rate of a peer's valid messages, beyond reading its peers in turn.
+
+**Review.** An independent review compared the bounds on frames, fetches, surveys and tails with what honest peers do. It found that [an honest tail could outgrow its bound](new-tail-grows-with-each-view.md), which is fixed.

@@ -21,3 +21,6 @@
 - A guessed key is believed by a witness with an empty disk if the thief speaks first, and by a manager whose catalog lacks the group.
 - NBD connections outlive a replaced authority, because QEMU cannot take up a new certificate. `volume detach` stops a host at once.
 - A member of a shard can still forge a gateway's origin within its own group, as it can any other data of that group.
+
+**Review.** An independent review added tests for the first two things that remain: `known_issue_an_old_disk_forgets_a_removal_until_a_manager_is_reached` in `crates/roles/daemon/src/removals.rs`, and
+`known_issue_a_witness_with_an_empty_disk_takes_a_guessed_key_if_it_comes_first` in `crates/tools/sim/tests/hostile/forgeries.rs`.

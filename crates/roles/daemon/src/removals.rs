@@ -50,4 +50,22 @@ mod tests {
         let refuses = |credential| load(dir.path(), credential).1.contains(Peer::Node(NodeId(1)));
         assert_eq!([&trial, &live].map(refuses), [true, false]);
     }
+
+    /// See `journal/bugs/X9-suspected-holes.md`.
+    #[test]
+    #[should_panic(expected = "a removed node is accepted")]
+    fn known_issue_an_old_disk_forgets_a_removal_until_a_manager_is_reached() {
+        let identity = Identity::new("witness", Role::Witness(WitnessId(0))).unwrap();
+        let credential =
+            Authority::generate().unwrap().issue(&identity, &Terms::default()).unwrap();
+        let (dir, mut removals) = (tempfile::tempdir().unwrap(), Removals::default());
+        removals.insert(NodeId(2), Removal { revision: 1, removed: true });
+        load(dir.path(), &credential).0.learn(removals.clone());
+        let old = std::fs::read(dir.path().join(FILE)).unwrap();
+        removals.insert(NodeId(1), Removal { revision: 2, removed: true });
+        load(dir.path(), &credential).0.learn(removals);
+        std::fs::write(dir.path().join(FILE), old).unwrap();
+        let refuses = load(dir.path(), &credential).1.contains(Peer::Node(NodeId(1)));
+        assert!(refuses, "a removed node is accepted");
+    }
 }

@@ -94,3 +94,40 @@ impl BufferShare {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::time::sleep;
+
+    use super::super::frames::Frames;
+    use super::*;
+
+    /// See `journal/bugs/H7-slow-host-fails-others.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a slow reader keeps another client's request waiting")]
+    async fn known_issue_a_client_that_reads_slowly_but_steadily_keeps_the_buffer_full() {
+        const LEN: usize = 1 << 20;
+        let buffer = SlowClientBuffer::new(LEN as u64);
+        let (slow, other) = (BufferShare::new(buffer.clone()), BufferShare::new(buffer));
+        let ((mut client, mut socket), mut reply) = (tokio::io::duplex(1024), Frames::default());
+        reply.data(vec![1; LEN].into());
+        slow.add(LEN as u64);
+        let deliver = async {
+            _ = reply.write_to(&mut socket, &slow).await;
+            slow.clear();
+            std::future::pending::<()>().await;
+        };
+        let read_slowly = async {
+            for _ in 0..8 {
+                sleep(Duration::from_secs(1)).await;
+                _ = timeout(Duration::from_millis(1), client.read_exact(&mut [0; 1024])).await;
+            }
+        };
+        tokio::select! {
+            () = other.room_for(LEN as u64) => {}
+            () = deliver => {}
+            () = read_slowly => panic!("a slow reader keeps another client's request waiting"),
+        }
+    }
+}

@@ -277,3 +277,21 @@ fn a_client_cannot_keep_the_slow_client_buffer_full_by_sending_a_little() {
         assert!(matches!(trickle(client, 1024).await, Err(ConnectionError::SlowClient)));
     });
 }
+
+/// See `journal/bugs/H7-slow-host-fails-others.md`.
+#[test]
+#[should_panic(expected = "the write waits behind slow payloads")]
+fn known_issue_many_slow_payloads_keep_another_write_waiting() {
+    run(async {
+        let holder =
+            Rc::new(Holder { room: Some(Arc::new(Semaphore::new(1))), ..Holder::default() });
+        for _ in 0..64 {
+            tokio::task::spawn_local(trickle(Client::new(holder.clone()).open(false).await, 1));
+        }
+        settle().await;
+        let mut other = Client::new(holder.clone()).open(false).await;
+        other.send(header(WRITE, 0, 4096), 1).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert!(holder.count().await == 1, "the write waits behind slow payloads");
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -10,14 +10,19 @@ use rand::{Rng, SeedableRng};
 use rustls::{ClientConnection, StreamOwned};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use twinsite_api::Name;
 use twinsite_api::admin::GroupOptions;
 use twinsite_api::sync::wire::{
     self, Call, Changes, GatewayReport, NodeReport, Notice, Report, RunId, Stamp, WitnessReport,
 };
-use twinsite_api::sync::{DiskUse, DivergedStatus, ProcessMetrics, Removal, Removals};
-use twinsite_identity::{Role, server_name};
-use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
-use twinsite_protocol::types::status::{Arbitration, ReplicaStatus, Rule};
+use twinsite_api::sync::{DiskUse, DivergedStatus, NodeOrder, ProcessMetrics, Removal, Removals};
+use twinsite_identity::{Role, group_id_of, server_name};
+use twinsite_protocol::types::ids::{
+    GatewayId, GroupKey, NodeId, ShardIndex, Site, VolumeId, WitnessId,
+};
+use twinsite_protocol::types::layout::{Layout, Placement, Resume, VolumeSpec, WhenStale};
+use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
+use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus, Rule};
 use twinsite_protocol::types::time::WallTime;
 
 use crate::deployment::*;
@@ -31,6 +36,7 @@ type Stream = StreamOwned<ClientConnection, TcpStream>;
 fn connect(lab: &Deployment, role: Role) -> Stream {
     let socket = TcpStream::connect(&lab.settings.listen).unwrap();
     socket.set_read_timeout(Some(LONG)).unwrap();
+    socket.set_nodelay(true).unwrap();
     let tls = ClientConnection::new(lab.contact(role).credential.client(), server_name());
     StreamOwned::new(tls.unwrap(), socket)
 }
@@ -114,6 +120,16 @@ fn a_removal_that_the_catalog_lacks_takes_the_word_of_more_than_a_witness() {
     assert!(!is_accepted(&lab, A0));
 }
 
+/// See `journal/bugs/X3-witness-removes-every-node.md`.
+#[test]
+#[should_panic(expected = "two stolen credentials have removed a working node")]
+fn known_issue_a_witness_and_a_gateway_together_can_remove_a_working_node() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    say_removed(&lab, WITNESS, WitnessId(7), A0, 5);
+    say_removed(&lab, GATEWAY, GatewayId(7), A0, 5);
+    assert!(is_accepted(&lab, A0), "two stolen credentials have removed a working node");
+}
+
 #[test]
 fn most_nodes_bring_back_a_removal_that_the_catalog_and_the_witnesses_have_lost() {
     let mut lab = Deployment::new(2);
@@ -163,7 +179,7 @@ fn a_call_cannot_take_much_more_memory_than_an_honest_one() {
 
     // The counts of an empty histogram are replaced with a thousand.
     let mut call = greeting::<_, GatewayReport>(GatewayId(7));
-    call.metrics.as_mut().unwrap().syncs.record(std::time::Duration::from_micros(1));
+    call.metrics.as_mut().unwrap().syncs.record(Duration::from_micros(1));
     let bytes = postcard::to_stdvec(&call).unwrap();
     let at = bytes.windows(3).rposition(|it| it == [1, 1, 1]).unwrap();
     let counts = postcard::to_stdvec(&vec![1_u64; 1000]).unwrap();
@@ -228,22 +244,74 @@ fn mutate<T: Serialize + DeserializeOwned>(value: &T, rng: &mut StdRng) -> T {
     }
 }
 
+/// Mutates a call as if its stamp were always the same, so that only `rng` decides the result.
+fn mutate_report<Id, Body>(mut call: Call<Id, Body>, rng: &mut StdRng) -> Call<Id, Body>
+where
+    Call<Id, Body>: Serialize + DeserializeOwned,
+{
+    let fixed = Stamp { manager: RunId(0x0123_4567_89ab_cdef), elapsed: Duration::new(5, 1 << 29) };
+    let real = std::mem::replace(&mut call.report.as_mut().unwrap().gathered_after, fixed);
+    let mut call = mutate(&call, rng);
+    if let Some(Report { gathered_after: stamp, .. }) = &mut call.report {
+        stamp.manager = if stamp.manager == fixed.manager { real.manager } else { stamp.manager };
+        stamp.elapsed = if stamp.elapsed == fixed.elapsed { real.elapsed } else { stamp.elapsed };
+    }
+    call
+}
+
+/// Starts a deployment with one group and one volume, whose key and ids are always the same.
+/// Returns the group's name, and what a node and the witness first report of it.
+fn with_fixed_group() -> (Deployment, Name, Vec<ReplicaStatus>, Vec<GroupStatus>) {
+    let (lab, key, shard) = (Deployment::new(1), GroupKey([7; 16]), ShardIndex(0));
+    let layout = Layout {
+        group: group_id_of(key),
+        key,
+        revision: 3,
+        prefer: Site::A,
+        when_stale: WhenStale::Forward,
+        resume: Resume::Auto,
+        placements: [(Site::A, A0), (Site::B, B0)]
+            .map(|(site, node)| Placement { shard, site, node })
+            .into(),
+        vacating: Vec::new(),
+        founded: true,
+        volumes: vec![VolumeSpec { id: VolumeId(u64::MAX / 3), shard, size: MIB }],
+        deleted_volumes: Vec::new(),
+        given_up_volumes: Vec::new(),
+        fences: Vec::new(),
+        verify: 0,
+        scrub_period: DEFAULT_PERIOD,
+        resync: Default::default(),
+    };
+    let (copies, groups) = {
+        let mut world = lab.world();
+        for node in [A0, B0] {
+            world.apply_orders(node, NodeOrder::Layout(layout.clone()));
+        }
+        (world.node_status(A0), world.witness_status())
+    };
+    eventually(1, || lab.client.status().unwrap().groups.len());
+    lab.client.adopt_unlisted().unwrap();
+    let name = lab.client.status().unwrap().groups.remove(0).name;
+    (lab, name, copies, groups)
+}
+
 /// `HOSTILE_SEEDS=100..5000` runs other seeds than the usual ones.
 #[test]
 fn calls_with_hostile_values_leave_the_manager_and_other_groups_working() {
     let seeds = std::env::var("HOSTILE_SEEDS").unwrap_or("0..100".to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    let (copies, groups) = {
-        let mut world = lab.world();
-        (world.node_status(A0), world.witness_status())
-    };
+    let (mut lab, own, copies, groups) = with_fixed_group();
     lab.create_group("other", GroupOptions::default()).unwrap();
+    // The witnesses now have an order, so the manager does not hold their calls.
+    lab.create_group("gone", GroupOptions::default()).unwrap();
+    lab.client.delete_group(&name("gone")).unwrap();
     lab.nodes.remove(&A0);
     let (group, config) = (groups[0].group, groups[0].config.clone());
     let arbitration = Arbitration { group, at: WallTime(1), config, rule: Rule::Silence };
+    let own = format!("groups/{own}");
     let look = |lab: &Deployment| {
-        for path in ["status", "vitals", "certificates", "events", "nodes", "resync", "groups/g"] {
+        for path in ["status", "vitals", "certificates", "events", "nodes", "resync", &own] {
             let (status, body) = request(lab, Role::Viewer, &format!("GET /v1/{path}"), 0, &[]);
             assert!(status == 200 && serde_json::from_slice::<IgnoredAny>(&body).is_ok(), "{path}");
         }
@@ -251,12 +319,12 @@ fn calls_with_hostile_values_leave_the_manager_and_other_groups_working() {
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let call = report(&lab, NODE, A0, node_report(copies.clone(), Vec::new()));
-        post(&lab, NODE, &mutate(&call, rng));
+        post(&lab, NODE, &mutate_report(call, rng));
         let body = WitnessReport {
             groups: Changes { changed: groups.clone(), gone: Vec::new() },
             notices: vec![(seed + 1, Notice::Arbitration(arbitration.clone()))],
         };
-        post(&lab, WITNESS, &mutate(&report(&lab, WITNESS, WitnessId(7), body), rng));
+        post(&lab, WITNESS, &mutate_report(report(&lab, WITNESS, WitnessId(7), body), rng));
         post(&lab, GATEWAY, &mutate(&greeting::<_, GatewayReport>(GatewayId(7)), rng));
         look(&lab);
     }

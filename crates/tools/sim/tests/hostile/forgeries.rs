@@ -248,3 +248,21 @@ fn a_member_cannot_make_a_tail_or_a_queue_of_fetches_grow_without_end() {
         assert!(has_left_the_view, "after {count} messages");
     }
 }
+
+/// See `journal/bugs/X9-suspected-holes.md`. Finding such a key takes about 2^47 hashes.
+#[test]
+#[should_panic(expected = "the witness believes a guessed key")]
+fn known_issue_a_witness_with_an_empty_disk_takes_a_guessed_key_if_it_comes_first() {
+    let (mut cluster, mut config) = (cluster_with_data(), config_of(1));
+    config.id.timeline.promotions = 9;
+    VICTIMS.into_iter().for_each(|victim| cluster.isolate(victim));
+    cluster.witness_disk.clear();
+    cluster.restart(WITNESS);
+    cluster.step();
+    tell_witness(&mut cluster, OTHER.group, GroupKey([1; 16]), config.clone());
+    cluster.run_for(100);
+    cluster.isolated.clear();
+    cluster.run_for(2000);
+    let saved = cluster.witness_disk[&OTHER.group].active_config();
+    assert!(*saved != config, "the witness believes a guessed key");
+}
