@@ -21,5 +21,6 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.
 
 **What remains.** In these cases a sector that was current is kept only as diverged data, and hosts get errors until the operator writes it back: a resync by comparison, and
-a write to part of a rotten block once the dirty log has 4,096 such runs. Only the joiner's store is saved. A write that it holds only in its staged layer or in the uncommitted end of its log is not,
-so that is lost if the members lose their copies of it and then send it again.
+a write to part of a rotten block once the dirty log has 4,096 such runs. The joiner's store and [the tail of its log](new-salvage-misses-the-log.md) are saved, but its staged layer is not.
+A write that was made without the joiner, and that the members lose after it has been staged, is therefore lost if they send it again, if the layer is begun anew, or if the joiner is replaced before it is admitted.
+Saving it needs a read of the staged layer before each of those steps, which the store does not offer, and this has not been tried. `known_issue_a_replaced_copy_drops_what_it_has_only_in_its_staged_layer` shows the last case.

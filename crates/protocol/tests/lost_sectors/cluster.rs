@@ -187,6 +187,16 @@ impl Cluster {
         self.tell(node, NodeInput::Layout(self.layout.clone()));
     }
 
+    /// Takes from a stopped node the last records that nothing had forced to its disk.
+    pub(crate) fn lose_lazy_records(&mut self, node: NodeId) {
+        let host = &mut self.hosts[node.0 as usize];
+        while host.journal.pop_if(|record| record.is_lazy()).is_some() {}
+        let (mut durable_state, mut changes) = (DurableState::default(), Vec::new());
+        host.journal.iter().for_each(|record| durable_state.apply(record, &mut changes));
+        host.store = Store::default();
+        changes.into_iter().for_each(|change| host.store.apply(change));
+    }
+
     /// Restarts a node that has lost its data file, and whose recovery has noticed.
     pub(crate) fn restart_without_data(&mut self, node: NodeId) {
         self.rot(node, 0..u64::MAX);

@@ -18,11 +18,7 @@ fn rotten_survivor() -> Cluster {
 #[test]
 fn a_replaced_copy_saves_what_the_members_have_lost_before_it_is_dropped() {
     let mut cluster = rotten_survivor();
-    cluster.place(&[A, SPARE_B], &[B]);
-    cluster.await_members(&[A, SPARE_B]);
-    cluster.place(&[A, SPARE_B], &[]);
-    cluster.restart(B);
-    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
+    replace_b(&mut cluster);
     assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, Some(1)))));
 }
 
@@ -47,4 +43,44 @@ fn a_new_copy_is_not_missed_until_it_has_had_time_to_connect() {
     assert_eq!(cluster.status(A).unwrap().within_reach, [SPARE_B]);
     cluster.run_for(2000);
     assert_eq!(cluster.status(A).unwrap().within_reach, []);
+}
+
+/// Builds a new copy at site b, and waits until node b has returned and dropped its own.
+fn replace_b(cluster: &mut Cluster) {
+    cluster.place(&[A, SPARE_B], &[B]);
+    cluster.await_members(&[A, SPARE_B]);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.restart(B);
+    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
+}
+
+#[test]
+fn a_replaced_copy_saves_an_acknowledged_write_that_it_has_only_in_its_log() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..64, 1);
+    cluster.run_for(100);
+    cluster.write(Site::A, 8..12, 2);
+    cluster.stop(B);
+    cluster.lose_lazy_records(B);
+    cluster.await_members(&[A]);
+    cluster.rot(A, 8..16);
+    replace_b(&mut cluster);
+    let value = |sector| Some(if sector < 12 { 2 } else { 1 });
+    assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, value(sector)))));
+}
+
+#[test]
+#[should_panic(expected = "the last readable copy was dropped")]
+fn known_issue_a_replaced_copy_drops_what_it_has_only_in_its_staged_layer() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..16_384, 2);
+    cluster.restart(B);
+    let copied = |it: &Cluster| it.status(A).unwrap().resyncs[0].copied_bytes;
+    cluster.run_until("some chunks are staged", |it| copied(it) > 1 << 20);
+    cluster.stop(B);
+    cluster.rot(A, 0..8);
+    replace_b(&mut cluster);
+    assert!(cluster.diverged(B).contains(&(0, Some(2))), "the last readable copy was dropped");
 }

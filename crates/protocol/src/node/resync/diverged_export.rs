@@ -7,7 +7,8 @@
 //!
 //! Any other joiner saves in the same way the data that is about to be replaced by lost sectors.
 //! Nothing shows that this data is current, but it may be the last copy that can be read. So does a
-//! replica that has been replaced, before it is dropped.
+//! replica that has been replaced, before it is dropped. The writes in the tail of its log may or may
+//! not have been acknowledged, so they are saved as a second image, and the store is left as it is.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -19,9 +20,10 @@ use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece};
 use crate::types::ids::{GroupId, GroupKey, VolumeId};
-use crate::types::log::Index;
+use crate::types::log::{Applied, Index, Log};
 use crate::types::scrub::LostSectors;
 use crate::types::store::Query;
+use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{Attempt, ChunkId};
 
 /// Blocks of a replica's image that are about to be replaced, and that no member has.
@@ -51,8 +53,8 @@ struct Batch {
 #[derive(Default)]
 pub(super) struct DivergedExport {
     batches: VecDeque<Batch>,
-    /// Whether part of the first batch is being read or saved.
-    busy: bool,
+    /// How many reads or saves of part of the first batch are under way.
+    pending: usize,
     /// The old blocks of this chunk and all earlier ones have been saved.
     saved: ChunkId,
     /// Whether it saves only data that the members have lost.
@@ -158,7 +160,7 @@ impl DivergedExport {
         let replaced = pieces.iter().filter(|piece| piece.is_lost() || !self.salvages);
         let extents = Vec::from_iter(replaced.map(Piece::extent));
         let start = extents.first().map(|extent| extent.offset);
-        let begun = usize::from(self.busy);
+        let begun = usize::from(self.pending > 0);
         let follows = |batch: &&mut Batch| {
             batch.volume == volume && batch.extents.last().map(|extent| extent.end()) <= start
         };
@@ -172,38 +174,59 @@ impl DivergedExport {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Cx, attempt: Attempt) {
-        while let Some(batch) =
-            self.batches.pop_front_if(|batch| !self.busy && batch.extents.is_empty())
-        {
+        if self.pending > 0 {
+            return;
+        }
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.extents.is_empty()) {
             self.saved = batch.last;
         }
-        if let Some(Batch { volume, extents, .. }) = self.batches.front().filter(|_| !self.busy) {
+        if let Some(Batch { volume, extents, .. }) = self.batches.front() {
             let read =
                 Query::Read { volume: *volume, extents: extents.clone(), budget: READ_BUDGET };
             cx.query(read, Purpose::DivergedExport(attempt));
-            self.busy = true;
+            self.pending = 1;
         }
     }
 
     pub(super) fn handle_read(&mut self, cx: &mut Cx, attempt: Attempt, mut pieces: Vec<Piece>) {
         let batch = self.batches.front_mut().expect("a read without a batch");
         batch.extents = unread_extents(&batch.extents, &pieces);
-        pieces.retain(|piece| piece.payload() > 0 || !self.salvages);
-        if pieces.is_empty() {
-            return self.handle_saved();
-        }
-        let diverged = Diverged {
-            group: cx.group,
-            key: cx.durable.layout.key,
-            timeline: cx.durable.timeline,
-            salvaged_at: self.salvages.then(|| cx.durable.log.committed().index),
-            volume: batch.volume,
-            pieces,
+        let (volume, log) = (batch.volume, &cx.durable.log);
+        let images = if self.salvages {
+            let newer = unapplied_writes(log, volume, &pieces);
+            pieces.retain(|piece| piece.payload() > 0);
+            vec![(Some(log.committed().index), pieces), (Some(log.end().index), newer)]
+        } else {
+            vec![(None, pieces)]
         };
-        cx.shared.save_diverged(attempt, diverged);
+        self.pending = 0;
+        for (salvaged_at, pieces) in images.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
+            let (group, key, timeline) = (cx.group, cx.durable.layout.key, cx.durable.timeline);
+            let diverged = Diverged { group, key, timeline, salvaged_at, volume, pieces };
+            cx.shared.save_diverged(attempt, diverged);
+            self.pending += 1;
+        }
     }
 
     pub(super) fn handle_saved(&mut self) {
-        self.busy = false;
+        self.pending = self.pending.saturating_sub(1);
     }
+}
+
+/// What the tail of `log` would write to the sectors that have been `read`, in ascending order.
+fn unapplied_writes(log: &Log, volume: VolumeId, read: &[Piece]) -> Vec<Piece> {
+    let (mut log, mut writes) = (log.clone(), Vec::new());
+    while log.committed().index < log.end().index {
+        if let Some(Applied::Write(_, write)) = log.apply_next() {
+            writes.extend((write.volume == volume).then_some(write.piece));
+        }
+    }
+    let (mut wanted, mut newest) = (ExtentSet::default(), Vec::new());
+    read.iter().for_each(|piece| wanted.insert(volume, piece.extent()));
+    for piece in writes.iter().rev() {
+        newest.extend(wanted.within(volume, piece.extent()).filter_map(|part| piece.clip(part)));
+        wanted.remove(volume, piece.extent());
+    }
+    newest.sort_by_key(|piece| piece.offset);
+    newest
 }
