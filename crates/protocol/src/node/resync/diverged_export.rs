@@ -173,6 +173,8 @@ impl DivergedExport {
         }
     }
 
+    /// A read waits for the saves of the group's earlier exports, or else each new attempt would add
+    /// to the queue of a driver that cannot save.
     pub(super) fn advance(&mut self, cx: &mut Cx, attempt: Attempt) {
         if self.pending > 0 {
             return;
@@ -180,7 +182,9 @@ impl DivergedExport {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.extents.is_empty()) {
             self.saved = batch.last;
         }
-        if let Some(Batch { volume, extents, .. }) = self.batches.front() {
+        if let Some(Batch { volume, extents, .. }) = self.batches.front()
+            && !cx.shared.diverged_saves.has_any_of(cx.group)
+        {
             let read =
                 Query::Read { volume: *volume, extents: extents.clone(), budget: READ_BUDGET };
             cx.query(read, Purpose::DivergedExport(attempt));
@@ -189,7 +193,8 @@ impl DivergedExport {
     }
 
     pub(super) fn handle_read(&mut self, cx: &mut Cx, attempt: Attempt, mut pieces: Vec<Piece>) {
-        let batch = self.batches.front_mut().expect("a read without a batch");
+        // A source that begins one attempt twice leaves a read of the first export behind.
+        let Some(batch) = self.batches.front_mut() else { return };
         batch.extents = unread_extents(&batch.extents, &pieces);
         let (volume, log) = (batch.volume, &cx.durable.log);
         let images = if self.salvages {

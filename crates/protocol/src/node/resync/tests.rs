@@ -224,3 +224,54 @@ fn a_joiner_that_cannot_save_diverged_data_gives_the_window_back() {
         assert!(source.rank(cx).is_some());
     });
 }
+
+/// Begins an attempt, and sends the joiner its one block as lost.
+fn send_as_lost(cx: &mut Cx, joiner: &mut Joiner, alone: &Config, attempt: Attempt) {
+    let mut without = alone.keeping(alone.absent.to_vec());
+    without.id.epoch += 1;
+    let (config, staging, staged) = (without.id, StagingId(1), None);
+    cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(without))));
+    let (basis, volumes) = (Some(Basis::Store), [VOLUME].into());
+    let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes };
+    let pieces = vec![Piece { offset: 0, content: Content::Lost(BLOCK) }];
+    let chunk = ResyncMessage::Chunk { id: ChunkId(1), volume: VOLUME, pieces, needs: 0 };
+    [begin, chunk].into_iter().for_each(|it| joiner.handle_message(cx, OTHER, attempt, it));
+    joiner.advance(cx);
+}
+
+fn answer_with_data(cx: &mut Cx, joiner: &mut Joiner) {
+    for (_, (_, purpose)) in std::mem::take(&mut cx.shared.queries.pending) {
+        let Purpose::DivergedExport(attempt) = purpose else { panic!("nothing else is read") };
+        let content = Content::Data(vec![1; BLOCK as usize].into());
+        joiner.handle_answer(cx, attempt, Answer::Read(vec![Piece { offset: 0, content }]));
+    }
+}
+
+#[test]
+fn new_attempts_add_nothing_to_a_save_that_is_stuck() {
+    as_survivor(|cx, alone| {
+        let mut joiner = Joiner::default();
+        for attempt in (1..10).map(Attempt) {
+            send_as_lost(cx, &mut joiner, &alone, attempt);
+            answer_with_data(cx, &mut joiner);
+        }
+        assert_eq!(cx.shared.diverged_saves.pending.len(), 1);
+        cx.shared.diverged_saves.pending.clear();
+        joiner.advance(cx);
+        answer_with_data(cx, &mut joiner);
+        assert_eq!(cx.shared.diverged_saves.pending[0].2, Attempt(9));
+    });
+}
+
+#[test]
+fn a_source_that_begins_an_attempt_twice_does_not_crash_the_joiner() {
+    as_survivor(|cx, alone| {
+        let mut joiner = Joiner::default();
+        (0..2).for_each(|_| send_as_lost(cx, &mut joiner, &alone, Attempt(1)));
+        let first = std::mem::take(&mut cx.shared.queries.pending).into_iter();
+        for _ in first {
+            joiner.handle_answer(cx, Attempt(1), the_block());
+            joiner.advance(cx);
+        }
+    });
+}

@@ -37,6 +37,10 @@ impl DivergedSaves {
         DivergedSaves { pending: VecDeque::new(), last: GiveUpId(0) }
     }
 
+    pub(in crate::node) fn has_any_of(&self, group: GroupId) -> bool {
+        self.pending.iter().any(|(_, of, _)| *of == group)
+    }
+
     pub(super) fn begin(&mut self, group: GroupId, attempt: Attempt) -> GiveUpId {
         self.last.0 += 1;
         self.pending.push_back((self.last, group, attempt));
