@@ -6,9 +6,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Step;
+use super::shared::Cx;
 use crate::types::extent::Extent;
 use crate::types::ids::VolumeId;
-use crate::types::scrub::LostSectors;
+use crate::types::scrub::{LostSectors, Rescrub};
 use crate::util::extent_set::ExtentSet;
 use crate::wire::message::PART_MAX;
 
@@ -121,6 +123,17 @@ impl Lacking {
 
     fn has_grown_too_large(&self, before: usize) -> bool {
         self.run_count() > before.max(LostSectors::RUNS_MAX)
+    }
+}
+
+impl Cx<'_> {
+    /// Records sectors that could not be read, unless they are known or a pass will find them.
+    pub(super) fn note_lacking(&mut self, volume: VolumeId, mut lost: Vec<Extent>) {
+        let (lacking, rescrub) = (&self.durable.lacking, self.durable.rescrub);
+        lost.retain(|extent| lacking.is_news(volume, *extent));
+        if !lost.is_empty() && rescrub == Rescrub::NotNeeded && !lacking.has_overflowed() {
+            self.record(Step::Lacks(volume, lost));
+        }
     }
 }
 

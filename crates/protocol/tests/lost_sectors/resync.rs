@@ -87,3 +87,13 @@ fn a_copy_that_is_moved_during_a_split_inherits_a_large_dirty_map() {
             .all(|it| cluster.holds(*it, OLD, 1) && cluster.holds(*it, 0..written, 2))
     );
 }
+
+#[test]
+fn a_source_has_the_lost_sectors_repaired_that_it_left_out() {
+    let mut cluster = split();
+    cluster.rot(A, OLD);
+    cluster.write(Site::A, OLD.start..OLD.start + 1, 2);
+    cluster.heal_link();
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, OLD.start + 1..OLD.start + 8, 1));
+}

@@ -179,7 +179,13 @@ impl DirtyLog {
         })
     }
 
-    /// Leaves out of a chunk the lost sectors that the joiner is known to have.
+    /// The lost sectors of a chunk that the joiner is known to have.
+    pub(super) fn needless_losses(&self, volume: VolumeId, pieces: &[Piece]) -> Vec<Extent> {
+        let lost = pieces.iter().filter(|piece| piece.is_lost());
+        lost.flat_map(|piece| self.unwritten.within(volume, piece.extent())).collect()
+    }
+
+    /// Leaves those sectors out of a chunk.
     pub(super) fn without_needless_losses(
         &self,
         volume: VolumeId,

@@ -497,6 +497,9 @@ impl Source {
             self.cursor = self.cursor.min((pending.kind, (volume, first.blocks().start)));
             self.record(cx, DirtyLogStep::Unsent { id, volume, extents });
         }
+        // What is sent as lost is asked for before the seal. What is left out must be repaired too.
+        let left_out = self.dirty_log(cx).needless_losses(volume, &pieces);
+        cx.note_lacking(volume, left_out);
         let pieces = self.dirty_log(cx).without_needless_losses(volume, pieces);
         let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
         if !lost.is_empty() {

@@ -20,7 +20,6 @@ use crate::node::shared::{Caller, Cx};
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::Entry;
-use crate::types::scrub::Rescrub;
 use crate::types::store::Digests;
 use crate::wire::message::{PART_MAX, Reply, ViewMessage};
 
@@ -117,13 +116,10 @@ impl OpenView {
 
     /// Records the lost sectors in what was read for another member, so that they are repaired too.
     pub(super) fn note_damage(&mut self, cx: &mut Cx, volume: VolumeId, pieces: &[Piece]) {
-        let (lacking, rescrub) = (&cx.durable.lacking, cx.durable.rescrub);
+        let rescrub = cx.durable.rescrub;
         let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
-        let lost: Vec<_> = lost.filter(|extent| lacking.is_news(volume, *extent)).collect();
-        if !lost.is_empty() && rescrub == Rescrub::NotNeeded && !lacking.has_overflowed() {
-            cx.record(Step::Lacks(volume, lost));
-            self.follows_layout &= cx.durable.rescrub == rescrub;
-        }
+        cx.note_lacking(volume, lost.collect());
+        self.follows_layout &= cx.durable.rescrub == rescrub;
     }
 
     /// A member that is alone keeps its unasked sectors until there is another member to ask.
