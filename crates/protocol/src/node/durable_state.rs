@@ -398,6 +398,7 @@ impl DurableReplica {
 
     pub(super) fn commit(&mut self, index: Index, changes: &mut Vec<Change>) {
         self.refused.clear();
+        let passes = self.log.scrub().passes;
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
             self.dirty_logs.values_mut().for_each(|dirty_log| dirty_log.note_applied(&applied));
@@ -425,6 +426,12 @@ impl DurableReplica {
         if self.rescrub == Rescrub::Running && !self.log.scrub().after_damage {
             let again = std::mem::take(&mut self.rescrub_again);
             self.rescrub = if again { Rescrub::Wanted } else { Rescrub::NotNeeded };
+        }
+        // No write clears a record that has overflowed. It is made anew once a pass finds no loss.
+        let scrub = self.log.scrub();
+        let is_clean = scrub.last_pass.is_some_and(|it| it.blocks_lost + it.blocks_unrepaired == 0);
+        if scrub.passes != passes && is_clean && self.rescrub == Rescrub::NotNeeded {
+            self.scrub_if_overflowed();
         }
     }
 

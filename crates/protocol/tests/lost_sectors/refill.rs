@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use twinsite_protocol::types::ids::Site;
-use twinsite_protocol::types::scrub::Completeness;
+use twinsite_protocol::types::scrub::{Completeness, LostSectors};
 
 use crate::cluster::{A, B, Cluster, SPARE_A};
 
@@ -70,4 +70,27 @@ fn sectors_that_no_member_could_read_are_repaired_when_a_copy_that_has_them_retu
     cluster.restart(B);
     cluster.await_whole(&[A, SPARE_A, B]);
     assert!([A, SPARE_A, B].iter().all(|node| cluster.holds(*node, 0..64, 1)));
+}
+
+#[test]
+fn a_verification_ends_the_count_of_lost_blocks_that_were_too_many_to_list() {
+    let (mut cluster, blocks) = (Cluster::in_sync(), 2 * (LostSectors::RUNS_MAX as u64 + 1));
+    cluster.write(Site::A, 0..8 * blocks / 2, 1);
+    cluster.write(Site::A, 8 * blocks / 2..8 * blocks, 1);
+    cluster.run_for(100);
+    for sector in (0..8 * blocks).step_by(16) {
+        [A, B].into_iter().for_each(|node| cluster.rot(node, sector..sector + 8));
+    }
+    let lost = |it: &Cluster| [A, B].map(|node| it.status(node).unwrap().lost_blocks);
+    let passes = |it: &Cluster| it.status(A).unwrap().scrub.unwrap().passes;
+    let after = passes(&cluster) + 1;
+    cluster.change_layout(|layout| layout.verify += 1);
+    cluster.run_until("the pass has ended", |it| passes(it) == after);
+    cluster.run_for(5000);
+    assert_eq!((lost(&cluster), passes(&cluster)), ([LostSectors::RUNS_MAX as u64; 2], after));
+
+    cluster.write(Site::A, 0..8 * blocks, 0);
+    cluster.change_layout(|layout| layout.verify += 1);
+    cluster.run_until("no block is counted as lost", |it| lost(it) == [0; 2]);
+    cluster.await_whole(&[A, B]);
 }

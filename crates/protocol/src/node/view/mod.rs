@@ -323,9 +323,9 @@ impl OpenView {
                 break;
             }
         }
-        let was_rescrubbing = cx.durable.rescrub == Rescrub::Running;
+        let was_wanted = cx.durable.rescrub == Rescrub::Wanted;
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
-        self.follows_layout &= !(was_rescrubbing && cx.durable.rescrub == Rescrub::Wanted);
+        self.follows_layout &= was_wanted || cx.durable.rescrub != Rescrub::Wanted;
         self.service.note_refusals(&cx.durable.refused);
         if let Some((index, volume, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume));
