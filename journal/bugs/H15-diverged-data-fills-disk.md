@@ -13,3 +13,5 @@ which gives those chunks' share of the window back, and reads no more for that a
 **Cost.** One `statvfs` for each save, and one new message.
 
 **What remains.** A node saves diverged data in one queue. While that is stuck, its other groups that have something to save wait too, and a resync that lacks room for diverged data shows as a warning and not as `no-room`.
+
+**Review.** An independent review reran the three reproductions, and saw the test of the free space fail without the fix. It found that [the queue of a stuck saver grew with each attempt](new-stuck-saver-queue-grows.md).

@@ -9,3 +9,5 @@
 **Test.** `hosts_that_keep_trimming_do_not_keep_their_group_on_one_site`.
 
 **Cost.** None. A freeze may begin with a few chunks of zeros left to send.
+
+**Review.** An independent review read the fix and reran the reproduction, and found nothing.

@@ -15,3 +15,5 @@ Every repaired block was also marked dirty, and counted as if a host had written
 **Test.** `a_move_that_one_site_outpaces_ends_and_starves_neither_site`, `writes_wait_for_about_a_second_at_most_whatever_else_adds_to_the_remainder` and `a_repair_dirties_only_what_the_joiner_was_sent_as_lost`.
 
 **Cost.** Hosts at the other site are now slowed too when they outpace a move. There is one new message, which is sent only then.
+
+**Review.** An independent review read the fix, and reran both reproductions and the check's `move_under_load_from_other_site`, whose longest stall was 1.0 s. It found nothing more.

@@ -11,3 +11,6 @@ reports a copy, or last reported one and had begun to save. The exception is a n
 **Test.** `diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_saved`.
 
 **Cost.** None.
+
+**Review.** An independent review reran the reproduction, and saw the test fail without the fix. `--discard` is still accepted for an incomplete set while a node has no room or the resync is paused, and the listing then says that more may follow.
+It also deletes what was saved of blocks that the members have lost, whether or not that has been written back.

@@ -24,3 +24,6 @@ There are two new messages, and the journal, the checkpoint and the names of div
 a write to part of a rotten block once the dirty log has 4,096 such runs. The joiner's store and [the tail of its log](new-salvage-misses-the-log.md) are saved, but its staged layer is not.
 A write that was made without the joiner, and that the members lose after it has been staged, is therefore lost if they send it again, if the layer is begun anew, or if the joiner is replaced before it is admitted.
 Saving it needs a read of the staged layer before each of those steps, which the store does not offer, and this has not been tried. `known_issue_a_replaced_copy_drops_what_it_has_only_in_its_staged_layer` shows the last case.
+
+**Review.** An independent review looked for a sector that is left out although the joiner's is stale, through comparisons, resumed layers and inherited maps, and found none. It saw the tests of the store and the saver fail without the fix.
+It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the source forgot what it had left out](new-source-forgets-what-it-left-out.md).

@@ -12,3 +12,5 @@ If there are more, an admission starts a pass of the scrub at full speed instead
 **Test.** `sectors_that_no_member_could_read_are_repaired_when_a_copy_that_has_them_returns`.
 
 **Cost.** While a shard has lost sectors, each admission costs one fetch for every 256 KiB of them. The journal and the checkpoint have changed.
+
+**Review.** An independent review ran 12,000 fresh seeds each of `decay` and `bad-files`, and none failed. It found that [a record that had overflowed did not clear](new-overflowed-record-never-clears.md).
