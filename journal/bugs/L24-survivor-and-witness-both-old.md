@@ -7,7 +7,7 @@
 **Fix.** There are two parts.
 - The manager's first order to a witness lists the last known configuration of each group. A witness that has started waits for that before it decides: 3 s for a group with no trusted member, and 0.5 s for the others. The survivor then finds that it has
   forgotten a configuration, and the group waits for a promotion.
-- A member that has restarted, and that no trusted member vouches for, waits for the witness that it had promised last. A survivor waits for [every listed witness](L12-survivor-loses-newest-writes.md). So a standby that was out of touch decides nothing on its own.
+- A member that has restarted, and that no trusted member vouches for, waits for the witness that it had promised last. A survivor waits for [every listed witness](L12-survivor-loses-newest-writes.md). A standby that was out of touch [decides nothing on its own](new-standby-forgets-a-split.md).
 
 **Test.** `the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten` and `a_split_that_only_the_standby_knows_of_is_not_forgotten`. The simulator's manager does not send the list, so the first part has no planted bug.
 

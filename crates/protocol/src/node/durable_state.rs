@@ -18,7 +18,7 @@ use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::config::{Config, Timeline};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
-use crate::types::ids::{GroupId, NodeId, VolumeId};
+use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
 use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, View};
 use crate::types::scrub::Rescrub;
@@ -69,6 +69,8 @@ pub enum Step {
     FellShort,
     /// This copy is out, and saves how far the members' log has got.
     Watermark(Timeline, Position),
+    /// The copy is out, or is trusted and has a witness that decides. It need not hear the earlier ones.
+    ForgetFormerWitnesses,
     /// The store has lost blocks of this copy, so the copy is owed a pass of the scrub.
     BlocksLost,
 }
@@ -260,6 +262,9 @@ pub(super) struct DurableReplica {
     pub(super) promised_view: u32,
     /// The furthest position that a survivor has had this copy save.
     pub(super) watermark: Option<(Timeline, Position)>,
+    /// The witnesses that this member has turned from since it was last trusted. Any of them may have
+    /// let the other members go on alone, so a further restart must not end the wait for them.
+    pub(super) former_witnesses: SmallVec<WitnessId>,
     pub(super) staging: Option<Staging>,
     /// The entries that the latest commit refused, for the leader that has to answer them.
     #[serde(skip)]
@@ -288,6 +293,7 @@ impl DurableReplica {
             omitted: SmallVec::new(),
             promised_view: 0,
             watermark: None,
+            former_witnesses: SmallVec::new(),
             staging: None,
             refused: Vec::new(),
         })
@@ -314,8 +320,16 @@ impl DurableReplica {
                     self.acceptor.apply(step);
                     self.omitted.clear();
                 }
+                step @ AcceptorStep::Promise(term) => {
+                    let last = self.acceptor.promised.map(|last| last.witness);
+                    let is_new = |it: &WitnessId| !self.former_witnesses.contains(it);
+                    let former = last.filter(|it| *it != term.witness && is_new(it));
+                    self.former_witnesses.extend(former);
+                    self.acceptor.apply(step);
+                }
                 step => self.acceptor.apply(step),
             },
+            Step::ForgetFormerWitnesses => self.former_witnesses.clear(),
             Step::Probe => {}
             Step::Watermark(timeline, position) => {
                 let both = self.watermark.into_iter().chain([(*timeline, *position)]);

@@ -118,10 +118,8 @@ impl Node {
 
     /// Creates the replica for `group` if the node has a copy without one, and makes it reconcile.
     fn wake(&mut self, now: Instant, group: GroupId) {
-        if let Some(durable) = self.durable_state.replica(group)
-            && !self.replicas.contains_key(&group)
-        {
-            let replica = Replica::new(durable, &mut self.shared, self.shutdown.is_some());
+        if self.durable_state.replica(group).is_some() && !self.replicas.contains_key(&group) {
+            let replica = Replica::new(&mut self.shared, self.shutdown.is_some());
             self.replicas.insert(group, Box::new(replica));
             self.with(now, group, Replica::meet_peers);
         }

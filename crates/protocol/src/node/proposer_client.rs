@@ -35,6 +35,8 @@ pub(super) struct ProposerClient {
     /// Whether the copy has learnt since it started that its configuration is the newest, from a
     /// witness that can decide or from all the other members.
     confirmed: bool,
+    /// Whether the copy has made a promise since it was last confirmed.
+    has_promised_since: bool,
     /// Whether this run has heard a witness decide, and has promised no other since.
     witness_has_decided: bool,
     /// The highest watermark from a witness that can decide. It outlasts the connection.
@@ -61,6 +63,7 @@ impl ProposerClient {
         ProposerClient {
             announcement: None,
             confirmed: false,
+            has_promised_since: false,
             witness_has_decided: false,
             watermark: None,
             undecided_since: None,
@@ -93,7 +96,12 @@ impl ProposerClient {
     }
 
     pub(super) fn confirm(&mut self) {
-        self.confirmed = true;
+        (self.confirmed, self.has_promised_since) = (true, false);
+    }
+
+    /// Drops a confirmation from an earlier term, whose witness may have been replaced unawares.
+    pub(super) fn require_recent_confirmation(&mut self) {
+        self.confirmed &= !self.has_promised_since;
     }
 
     /// Whether a witness that can decide is within reach.
@@ -134,6 +142,7 @@ impl ProposerClient {
             self.witness_has_decided &=
                 cx.durable.acceptor.promised.is_some_and(|last| last.witness == term.witness);
             (self.announcement, self.undecided_since, self.answered) = (None, None, HealthCheck(0));
+            self.has_promised_since = true;
             self.repeat_progress();
         }
         self.acceptor_lsn = cx.record_and_wait(Step::Acceptor(Box::new(step)));
@@ -170,7 +179,8 @@ impl ProposerClient {
         let Announcement { decides, health_check, active_config, watermark, .. } =
             self.announcement.clone()?;
         if let Some(config) = active_config.as_ref().filter(|_| decides) {
-            (self.confirmed, self.witness_has_decided) = (true, true);
+            self.confirm();
+            self.witness_has_decided = true;
             self.watermark = self.watermark.max(Some((config.id.timeline, watermark)));
         }
         if health_check > self.answered {

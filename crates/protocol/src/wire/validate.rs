@@ -358,6 +358,7 @@ impl Validate for Report {
             incarnation: _,
             promised: _,
             has_sole_witness: _,
+            has_unheard_witness: _,
             active_config,
             accepted,
             reaccepted: _,

@@ -114,6 +114,13 @@ fn a_split_that_only_the_standby_knows_of_is_not_forgotten() {
     cluster.restart(B, cluster.disk(B));
     cluster.run_for(8000);
     assert_eq!(cluster.serving_nodes(), []);
+    // Both have promised the first witness by now, which must not make them forget the standby.
+    for _ in 0..2 {
+        cluster.restart(A, cluster.disk(A));
+        cluster.restart(B, cluster.disk(B));
+        cluster.run_for(8000);
+        assert_eq!(cluster.serving_nodes(), []);
+    }
 }
 
 #[test]
@@ -200,4 +207,96 @@ fn it_does_not_return_beside_a_site_that_the_standby_has_promoted() {
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     cluster.run_for(8000);
     assert_eq!(cluster.serving_nodes(), [B]);
+}
+
+fn promote(cluster: &mut Cluster, witness: Peer, site: Site) {
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site, known, accept_older: false, emptied };
+    cluster.tell_witness(witness, WitnessInput::Promote(layout().group, promotion));
+    cluster.run_for(4000);
+}
+
+#[test]
+fn a_promotion_ends_the_wait_for_a_witness() {
+    let mut cluster = split(2);
+    cluster.stop(STANDBY);
+    cluster.restart(A, cluster.disk(A));
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Witness));
+    promote(&mut cluster, WITNESS, Site::A);
+    commit(&mut cluster);
+}
+
+#[test]
+fn a_promotion_ends_the_wait_for_a_stale_copy() {
+    let mut cluster = split(1);
+    cluster.heal(&[A], &[B]);
+    cluster.run_for(1000);
+    cluster.stop(B);
+    cluster.restart(A, cluster.disk(A));
+    assert_ne!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+    promote(&mut cluster, WITNESS, Site::A);
+    commit(&mut cluster);
+}
+
+/// Site b is cut off and stays trusted, so it would vouch for the winner's old disk.
+#[test]
+fn a_loser_that_kept_running_does_not_serve_beside_the_winners_old_disk() {
+    for (knows_standby, last_to_heal) in
+        [false, true].into_iter().flat_map(|it| [(it, A), (it, WITNESS)])
+    {
+        let mut cluster = Cluster::new(&layout(), 2);
+        cluster.run_for(2000);
+        let older = cluster.disk(A);
+        cluster.cut(&[A, B], &[WITNESS]);
+        cluster.run_for(3000);
+        let old = cluster.disk(A);
+        cluster.cut(&[B], &[A, STANDBY]);
+        cluster.run_for(3000);
+        commit(&mut cluster);
+        cluster.stop(STANDBY);
+        cluster.restart(A, if knows_standby { old } else { older });
+        cluster.heal(&[A], &[WITNESS]);
+        cluster.run_for(2000);
+        for healed in [if last_to_heal == A { WITNESS } else { A }, last_to_heal] {
+            cluster.heal(&[B], &[healed]);
+            for _ in 0..1000 {
+                cluster.run_for(5);
+                assert_eq!(cluster.serving_nodes(), []);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_member_that_restarts_as_the_witness_fails_waits_only_until_that_is_back() {
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    cluster.stop(WITNESS);
+    cluster.restart(A, cluster.disk(A));
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Witness));
+    cluster.restart_witness(WITNESS, Default::default());
+    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+}
+
+#[test]
+fn a_promotion_ends_the_wait_for_a_former_witness() {
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    cluster.stop(WITNESS);
+    cluster.restart(A, cluster.disk(A));
+    cluster.run_for(8000);
+    promote(&mut cluster, STANDBY, Site::A);
+    commit(&mut cluster);
+}
+
+#[test]
+fn a_member_that_restarts_after_a_takeover_does_not_wait_for_the_first_witness() {
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    cluster.stop(WITNESS);
+    cluster.run_for(3000);
+    for nodes in [&[A][..], &[B], &[A, B]] {
+        nodes.iter().for_each(|node| cluster.restart(*node, cluster.disk(*node)));
+        cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+    }
 }

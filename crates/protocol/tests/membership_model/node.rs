@@ -271,6 +271,7 @@ impl Node {
             answered: self.run.answered,
             suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             has_sole_witness: self.run.witness_has_decided || !self.has_standby,
+            has_unheard_witness: false,
             omissions: self.omissions(),
             trusted_members: Default::default(),
             reaches_other_site: false,
@@ -347,6 +348,10 @@ impl Node {
         match step {
             AcceptorStep::Promise(term) => {
                 self.run.answered = HealthCheck(0);
+                // As `Replica::follow_promise`.
+                self.run.confirmed &= self.run.trusted
+                    || !self.has_standby
+                    || self.has(Flaw::Planted(Mutant::OmitUnheard));
                 if self.acceptor().promised.is_none_or(|last| last.witness != term.witness) {
                     self.run.witness_has_decided = false;
                 }

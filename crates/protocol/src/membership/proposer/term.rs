@@ -182,8 +182,19 @@ impl Proposer {
             (report.fitness == Fitness::Trusted || (self.has_decided && !report.is_out()))
                 && (report.has_sole_witness || mutants::active(Mutant::StandbySkipsMember))
         };
-        active_config.members.iter().all(|placement| self.promise(placement.node).is_some())
-            || !active_config.could_go_on_with(|node| !self.promise(node).is_some_and(is_reliable))
+        let are_enough =
+            active_config.members.iter().all(|placement| self.promise(placement.node).is_some())
+                || !active_config
+                    .could_go_on_with(|node| !self.promise(node).is_some_and(is_reliable));
+        are_enough && !self.may_have_missed_a_split(active_config)
+    }
+
+    /// Whether the members that have restarted may have gone on alone under a witness that nobody has
+    /// heard since. If their disks are old, a loser that is still trusted would vouch for them.
+    fn may_have_missed_a_split(&self, active_config: &Config) -> bool {
+        let is_trusted = |node| self.promise(node).is_some_and(|it| it.fitness == Fitness::Trusted);
+        self.members_promises().any(|report| report.has_unheard_witness)
+            && active_config.could_go_on_with(|node| !is_trusted(node))
     }
 
     /// The nodes whose promises are missing, while too few have promised.

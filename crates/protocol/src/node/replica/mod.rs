@@ -28,7 +28,7 @@ use crate::connections::Change;
 use crate::membership::Fitness;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId};
-use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
+use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId};
 use crate::types::log::View;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
@@ -58,8 +58,6 @@ pub(super) struct Replica {
     suspects_a_peer: bool,
     other_shards: OtherShards,
     proposer_client: ProposerClient,
-    /// The witness that this copy had promised last when it started.
-    witness_at_start: Option<WitnessId>,
     recorders: Recorders,
     watermark_answers: Answers,
     omission: Omission,
@@ -100,11 +98,7 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub(super) fn new(
-        durable: &DurableReplica,
-        shared: &mut Shared,
-        shutting_down: bool,
-    ) -> Replica {
+    pub(super) fn new(shared: &mut Shared, shutting_down: bool) -> Replica {
         Replica {
             needs_reconcile: true,
             report_due: None,
@@ -112,7 +106,6 @@ impl Replica {
             suspects_a_peer: false,
             other_shards: OtherShards::default(),
             proposer_client: ProposerClient::new(),
-            witness_at_start: durable.acceptor.promised.map(|term| term.witness),
             recorders: Recorders::default(),
             watermark_answers: Answers::default(),
             omission: Omission::default(),
@@ -202,8 +195,10 @@ impl Replica {
     /// Works out the copy's position again from its current state, and sends any changes to its
     /// peers, the witnesses and the gateways.
     fn reconcile(&mut self, cx: &mut Cx) {
+        self.follow_promise(cx);
         self.seek_confirmation(cx);
         self.seek_trust(cx);
+        self.forget_former_witnesses(cx);
         self.forget_omissions(cx);
         self.choose_omission(cx);
         self.plan_resyncs(cx);

@@ -34,6 +34,8 @@ pub(super) struct Recorders {
     saved: Index,
     /// The highest watermark in any answer.
     highest: Option<Index>,
+    /// In a shard that has both sites, the witness that the copy had promised when it asked.
+    promised: Option<WitnessId>,
 }
 
 #[derive(Default)]
@@ -126,16 +128,20 @@ fn is_exposed(durable: &DurableReplica) -> bool {
 
 impl Replica {
     /// The recorders that may know better than this copy's disk, and that it has not heard since it
-    /// started. In a shard that seems to have both sites, that is the witness that the copy had
-    /// promised last, which may have let the other members go on alone.
+    /// started. In a shard that seems to have both sites, those are the witnesses that the copy has
+    /// promised since it was last trusted, which may have let the other members go on alone.
     pub(super) fn unheard_recorders(
         &self,
         durable: &DurableReplica,
         shared: &Shared,
     ) -> SmallVec<Peer> {
+        let was_promised = |witness: &WitnessId| {
+            durable.acceptor.promised.is_some_and(|term| term.witness == *witness)
+                || durable.former_witnesses.contains(witness)
+        };
         let is_needed = |witness: &&WitnessId| match is_exposed(durable) {
             true => shared.witnesses.len() == 1 || !mutants::active(Mutant::HearOneWitness),
-            false => shared.witnesses.len() > 1 && Some(**witness) == self.witness_at_start,
+            false => shared.witnesses.len() > 1 && was_promised(witness),
         };
         let witnesses = shared.witnesses.iter().filter(is_needed).map(|id| Peer::Witness(*id));
         let listed = self.recorders.answers().flat_map(|answer| &answer.recorders);
@@ -145,10 +151,45 @@ impl Replica {
         witnesses.chain(copies).filter(|peer| !self.recorders.has_heard(*peer)).collect()
     }
 
+    pub(super) fn has_unheard_former_witness(&self, cx: &Cx) -> bool {
+        let mut listed = cx.durable.former_witnesses.iter();
+        listed.any(|it| {
+            cx.shared.witnesses.contains(it) && !self.recorders.has_heard(Peer::Witness(*it))
+        })
+    }
+
+    /// Discards what a new promise has made too old to rely on, if there is more than one witness.
+    pub(super) fn follow_promise(&mut self, cx: &Cx) {
+        if cx.shared.witnesses.len() == 1 {
+            return;
+        }
+        // This rule would hide that planted bug, since either rule prevents its history.
+        if self.trust != Fitness::Trusted && !mutants::active(Mutant::OmitUnheard) {
+            self.proposer_client.require_recent_confirmation();
+        }
+        let promised = cx.durable.acceptor.promised.map(|term| term.witness);
+        if self.recorders.promised != promised && !is_exposed(cx.durable) {
+            self.recorders = Recorders { promised, ..Recorders::default() };
+        }
+    }
+
+    pub(super) fn forget_former_witnesses(&self, cx: &mut Cx) {
+        let is_settled = (self.trust == Fitness::Trusted && self.proposer_client.has_witness())
+            || cx.membership().is_none();
+        if is_settled && !cx.durable.former_witnesses.is_empty() {
+            cx.record(Step::ForgetFormerWitnesses);
+        }
+    }
+
     /// Sends each recorder that is within reach what it should be asked next.
     pub(super) fn ask_recorders(&mut self, cx: &mut Cx) {
         let is_trusted = self.trust == Fitness::Trusted;
         let is_needed = is_exposed(cx.durable) || (!is_trusted && cx.shared.witnesses.len() > 1);
+        for witness in cx.durable.former_witnesses.clone().into_iter().map(Peer::Witness) {
+            if !is_needed && cx.shared.connections.is_up(witness) {
+                self.recorders.ask(cx, witness, None);
+            }
+        }
         let Some(config) = cx.membership().filter(|_| is_needed) else { return };
         // A copy that has sent its status is connected, and knows the group.
         let outsiders = self.peers.iter().filter(|peer| {

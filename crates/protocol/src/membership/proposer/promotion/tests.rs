@@ -79,6 +79,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         answered: HealthCheck(0),
         suspects: SmallVec::new(),
         has_sole_witness: true,
+        has_unheard_witness: false,
         trusted_members: Default::default(),
         reaches_other_site: false,
         met: SmallVec::new(),

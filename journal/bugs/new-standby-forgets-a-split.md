@@ -1,0 +1,20 @@
+# A witness that had missed a split still brought back the losing side
+
+**How it showed.** An independent review of [L24](L24-survivor-and-witness-both-old.md) found two histories. In both, the standby had left the group to site a while the first witness was out of touch.
+Site a then returned on a disk from before the split, the standby was away, and the first witness took the group back. Both sites served old data, and nothing was reported.
+
+1. Both nodes had restarted, and rightly waited for the standby. They served once they were restarted a second time.
+2. Site b had only been cut off, and had never restarted. They served at once.
+
+**Cause.** In the first, a member waited for the witness that it had promised when it started. By its second start it had promised the other. In the second, only a member that had restarted waited at all. Site b was still trusted, so it vouched for site a.
+
+**Fix.**
+- A member durably lists the witnesses that it turns from, until it is trusted and has a witness that decides. While it is not trusted, it waits for them all.
+- A trusted member reports whether it has heard those witnesses since it turned from them. While it has not, a witness decides nothing if the members that are not trusted are enough to have gone on by themselves.
+- With more than one witness, a member that is not trusted needs a new confirmation after each promise. Otherwise a witness that had not yet learnt of its replacement could confirm an old disk.
+
+**Test.** `a_split_that_only_the_standby_knows_of_is_not_forgotten` now restarts the nodes again, and `a_loser_that_kept_running_does_not_serve_beside_the_winners_old_disk` plays the second history in four ways.
+The model has only the third rule. It therefore allows more than the real code, and still leaves these histories out.
+
+**Cost.** If all of a site's copies of a group restart while the deciding witness is away, and before a standby has taken over, the group waits for that witness or for `group promote`. A witness on an empty folder is enough.
+To everybody within reach, that looks like the second history. A takeover costs each member one more journal record. A report and a node's durable state each have one more field.
