@@ -107,6 +107,27 @@ fn is_safe_but_for(bug: Mutant, ends_badly: fn() -> bool) {
     assert!(!cfg!(debug_assertions) || ends_badly(), "the history does not show {bug:?}");
 }
 
+/// b1 restarts, and a1 never hears that it has been confirmed. So a1 suspects it while it serves.
+fn an_omitted_member_still_holds_its_leases() -> bool {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[WITNESS, STANDBY]);
+    cluster.run_for(2000);
+    cluster.restart(B1, cluster.disk(B1));
+    cluster.cut(&[B1], &[B0]);
+    cluster.run_for(500);
+    cluster.hold_notes(B1, A1);
+    cluster.heal(&[B1], &[B0]);
+    cluster.run_until("b1 serves", |it| it.serving_nodes().contains(&B1));
+    [A0, A1, B0].into_iter().for_each(|node| cluster.hold_notes(node, B1));
+    cluster.run_until("the three serve", |it| it.serving_nodes().contains(&A1));
+    cluster.serving_nodes().contains(&B1)
+}
+
+#[test]
+fn three_members_wait_out_the_leases_that_they_gave_to_the_fourth() {
+    is_safe_but_for(Mutant::OmitWithoutLeaseWait, an_omitted_member_still_holds_its_leases);
+}
+
 #[test]
 fn a_restarted_member_omits_no_peer_that_it_has_not_heard() {
     is_safe_but_for(Mutant::OmitUnheard, a_replaced_witness_confirms_an_old_disk);
