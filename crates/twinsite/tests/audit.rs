@@ -3,6 +3,7 @@
 //! They assert safety and the 10 s promise. The stall is printed but not held to its 2 s target;
 //! `twinsite-audit run --strict-timing` does that.
 
+use twinsite_audit::check::Promise;
 use twinsite_audit::scenarios::{ALL, Options, Scenario};
 
 fn audit(name: &str) {
@@ -10,6 +11,9 @@ fn audit(name: &str) {
     let options = Options { binary, seed: 1, strict_timing: false };
     let report = Scenario::named(name).expect("a scenario").run(&options).expect("a report");
     println!("{report}");
+    let broken = || report.verdict.violations.iter().map(|violation| violation.promise);
+    assert!(broken().all(|promise| promise == Promise::ShortStall), "a promise was broken");
+    assert!(broken().next().is_none(), "writes stalled, and no other promise was broken");
     assert!(report.passed());
 }
 
@@ -97,7 +101,7 @@ scenarios! {
     node_then_witness_lost,
     witness_and_node_lost_node_returns,
     // It is expected to fail: journal/bugs/L11-sites-disagree-after-a-rollback.md says why.
-    #[should_panic]
+    #[should_panic(expected = "writes stalled, and no other promise was broken")]
     both_sites_dip_one_returns,
     both_sites_dip_one_returns_on_an_old_disk,
     fenced_writers,
