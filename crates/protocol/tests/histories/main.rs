@@ -5,6 +5,7 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod dropped_replica;
+mod hung_recorder;
 mod staged_faults;
 mod standby;
 mod survivor;

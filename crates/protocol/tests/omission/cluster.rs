@@ -10,11 +10,14 @@ use twinsite_protocol::node::{
     DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, Step,
 };
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::types::ids::{
+    GatewayId, GroupId, Lsn, NodeId, Peer, ShardIndex, Site, WitnessId,
+};
 use twinsite_protocol::types::layout::{Layout, Placement};
+use twinsite_protocol::types::log::RequestId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::{GroupMessage, Message, Opening};
+use twinsite_protocol::wire::message::{GroupMessage, Message, Opening, Request};
 use twinsite_protocol::witness::{GroupRecord, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -46,6 +49,8 @@ pub(crate) struct Cluster {
     cut: BTreeSet<Path>,
     /// The paths on which only heartbeats arrive.
     held: BTreeSet<Path>,
+    /// The witnesses whose saves never end.
+    hung: BTreeSet<Peer>,
 }
 
 impl Cluster {
@@ -76,6 +81,7 @@ impl Cluster {
             in_flight: BTreeMap::new(),
             cut: BTreeSet::new(),
             held: BTreeSet::new(),
+            hung: BTreeSet::new(),
         }
     }
 
@@ -97,6 +103,20 @@ impl Cluster {
 
     pub(crate) fn release_notes(&mut self, from: Peer, to: Peer) {
         self.held.remove(&(from, to));
+    }
+
+    pub(crate) fn hang_disk(&mut self, witness: Peer) {
+        self.hung.insert(witness);
+    }
+
+    /// A gateway at site a connects to the node and sends the requests. It hears no answer.
+    pub(crate) fn request(&mut self, node: Peer, group: GroupId, requests: Vec<Request>) {
+        let path = (Peer::Gateway(GatewayId(0)), node);
+        let requests = (0..).zip(requests).map(|(id, it)| GroupMessage::Request(RequestId(id), it));
+        self.deliver(path, None);
+        for message in [GroupMessage::Watch { site: Site::A }].into_iter().chain(requests) {
+            self.deliver(path, Some(Message::Group(group, message)));
+        }
     }
 
     pub(crate) fn disk(&self, node: Peer) -> Disk {
@@ -274,7 +294,9 @@ impl Cluster {
 
     fn poll_witness(&mut self, id: Peer) {
         for effect in poll(&mut self.witnesses[index(id)].0, self.now) {
-            if let Some(WitnessOutput::Save(save, group, record)) = self.carry_out(id, effect) {
+            if let Some(WitnessOutput::Save(save, group, record)) = self.carry_out(id, effect)
+                && !self.hung.contains(&id)
+            {
                 let disk = &mut self.witnesses[index(id)].1;
                 disk.remove(&group);
                 disk.extend(record.map(|record| (group, record)));

@@ -12,6 +12,8 @@ use crate::window::Window;
 pub(in crate::node) struct WriteAdmission {
     pub(in crate::node) small: Window,
     pub(in crate::node) bulk: BulkWindow,
+    /// The bytes that have left those windows, and have yet to commit.
+    pub(in crate::node) unrecorded: u64,
     /// The groups that have writes to admit, indexed by [`Class`].
     pub(in crate::node) waiting: [ReadyQueue<GroupId>; 2],
 }
@@ -21,6 +23,7 @@ impl WriteAdmission {
         WriteAdmission {
             small: Window::for_requests(),
             bulk: BulkWindow::new(),
+            unrecorded: 0,
             waiting: Default::default(),
         }
     }

@@ -31,6 +31,9 @@ use crate::wire::validate::Validate;
 /// writes. It bounds the log tail that a view change must carry.
 const SHARD_WINDOW: [u64; 2] = [4 << 20, 6 << 20];
 
+/// Once so many of a node's bytes wait for recorders, a survivor admits one write at a time to each shard.
+const UNRECORDED_MAX: u64 = 64 << 20;
+
 /// The most requests that may wait at a replica. The gateways' windows keep the number far lower.
 const QUEUE_MAX: usize = 1 << 16;
 
@@ -134,7 +137,10 @@ impl Service {
         self.unchecked.into_iter().for_each(|(_, caller, _)| cx.reply(caller, Reply::Retry));
         for (at, (_, admitted)) in self.numbered.into_iter().enumerate() {
             match at < self.released {
-                true => cx.reply(admitted.caller, Reply::Retry),
+                true => {
+                    cx.shared.writes.unrecorded -= admitted.cost;
+                    cx.reply(admitted.caller, Reply::Retry)
+                }
                 false => admitted.cancel(cx),
             }
         }
@@ -170,6 +176,7 @@ impl Service {
         let is_local = cx.durable.at_risk.is_exposed();
         while let Some((_, done)) = self.numbered.get(self.released).filter(|it| it.0 <= durable) {
             self.released += 1;
+            cx.shared.writes.unrecorded += done.cost;
             match done.class {
                 Class::Small => {
                     cx.shared.writes.small.complete(done.cost, cx.now.since(done.at));
@@ -188,6 +195,7 @@ impl Service {
         self.release(cx, committed);
         while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
             self.released -= 1;
+            cx.shared.writes.unrecorded -= done.cost;
             self.uncommitted[done.class] -= done.cost;
             let reply = match done.refusal {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
@@ -335,6 +343,14 @@ impl OpenView {
         self.service.uncommitted[Class::Small] == 0
     }
 
+    /// Whether a survivor must have a commit before it admits more. A recorder may give leases and yet
+    /// save nothing, and the node's windows do not count what waits for it.
+    fn awaits_recorder(&self, cx: &Cx) -> bool {
+        cx.durable.at_risk.is_exposed()
+            && cx.shared.writes.unrecorded >= UNRECORDED_MAX
+            && self.uncommitted() > 0
+    }
+
     /// Admits about [`BULK_PART`] bytes of writes of one class, and then lets other shards have a
     /// turn. With `refuse_data`, writes that carry data fail for lack of space.
     pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class, refuse_data: bool) {
@@ -345,6 +361,7 @@ impl OpenView {
         let mut admitted_bytes = 0;
         while self.service.uncommitted[class] < SHARD_WINDOW[class]
             && !self.service.new_writes[class].is_empty()
+            && !self.awaits_recorder(cx)
         {
             let room = match class {
                 Class::Small => {
