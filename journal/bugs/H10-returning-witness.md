@@ -9,3 +9,5 @@
 **Test.** `a_witness_that_comes_back_within_reach_takes_over_from_a_dead_standby`.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix and reran its script, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `two_unfinished_proposals_of_two_witnesses_do_not_stop_both`.
 
 **Cost.** None.
+
+**Review.** An independent review read the rule, and ran the simulator and the model's walks with fresh seeds. It found nothing.

@@ -13,3 +13,5 @@ waits for the witness as well. So members of one site no longer vouch for each o
 **Test.** `what_it_committed_with_the_stale_copy_alone_is_not_lost_in_silence`, the model's `a_site_returns_alone_with_both_disks_old`, and the simulator's script `one_site_returns_without_its_last_writes`. The last two catch the planted bug `TrustSibling`.
 
 **Cost.** After a loss of power at both sites, one site is no longer enough, even with two copies. It needs `group promote`, which loses nothing if its disks are sound. The audit's `both_sites_dip_one_returns` is expected to fail for that reason.
+
+**Review.** An independent review reran both scripts. It found that the audit's expected failure would also have passed on lost data, and narrowed it to a stall.

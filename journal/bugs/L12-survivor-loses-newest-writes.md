@@ -27,3 +27,6 @@ It does not rot a survivor's last batch, which has the same effect as such a rol
 | A survivor restarts just as it loses the copy that it was resyncing | That copy is back, or `group promote`. |
 
 **What remains.** The recorder's disk may be lost or rolled back too. That is L24.
+
+**Review.** An independent review restarted the stale copy while the witness was down, promoted a survivor out of its waits for a witness and for a copy, and ran 12,000 groups on one survivor through a cut, restarts and a resync. No request failed there, and the longest stall was 1.7 s, against 1.3 s before, in one run each on a busy machine.
+It found that [writes piled up](new-writes-pile-up-behind-a-recorder.md) behind a witness with a hung disk.

@@ -14,3 +14,5 @@ We did not take the cheaper rule, which asks for one check for each new connecti
 **Cost.** Every read takes one or two round trips over the link longer, 1.5 to 3 ms at 40 km. At a survivor those are round trips to the witness, unless the stale copy is nearer. Heartbeats have two more fields.
 
 **What remains.** The expiry of a write that its gateway has given up on still rests on the clocks of that gateway and of the node.
+
+**Review.** An independent review read the lease checks for echoes that are early, deferred or from an old connection, and reran the script. It found nothing. The checks had left the wait for an omitted member's leases with no test, so it added `three_members_wait_out_the_leases_that_they_gave_to_the_fourth`.

@@ -12,3 +12,5 @@ Every member that a promotion leaves out saves the blocks that its resync replac
 **Test.** `a_member_that_is_being_resynced_is_an_older_image`, and the simulator's script `resyncing_member_is_promoted`, which catches the planted bug `PromoteResigned`.
 
 **Cost.** One more flag in that case, and disk space for the diverged data of the promoted copy's siblings. A configuration has one more field for each removed copy.
+
+**Review.** An independent review read the fix and reran its script, and found nothing.

@@ -12,3 +12,5 @@ member's promise. Any other member's image is `unconfirmed`. `status` and the pr
 **Cost.** The API has a new kind of image. Some promotions that do lose nothing are no longer said to, such as one through a witness on an empty folder.
 
 **What remains.** A witness or a member with an old disk can still be wrong about this, which the preview says.
+
+**Review.** An independent review read the fix and reran its script, and found nothing.

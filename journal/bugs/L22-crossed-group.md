@@ -11,3 +11,5 @@
 **Cost.** A write to a crossed group takes one or two round trips over the link longer.
 
 **What remains.** The second cause is not fixed. If a site is lost while the group is crossed, the other site's image mixes two moments. Its promotion says so, and needs `--accept-older-image`. The only cure is to refuse writes while the group is crossed.
+
+**Review.** An independent review read the fix and reran the script for the first cause, and found nothing more.

@@ -14,3 +14,5 @@ A copy that is out reports the trusted members that it is connected to, and a wi
 
 **What remains.** If the operator's word is false, a survivor that never stopped can serve on with another witness that has not heard of the promotion. To the two of them that looks like the loss of the other site and its witness, through which they must serve.
 An ex-survivor also returns beside the promoted site if the witness's disk is from before the promotion, and neither the manager nor that site can be reached.
+
+**Review.** An independent review read the fix and reran both scripts, and found nothing.

@@ -16,3 +16,5 @@
 **What remains.** Two histories still give old data, and both need the witness's disk to be lost or old as well as the survivor's.
 - The manager does not answer the witness within the wait, or never heard of the split. The nodes and the witness then see what they would after a loss of power, and waiting for good would put the manager on the path of recovery.
 - The survivor goes back only to a time after the split, since the manager keeps configurations and not positions. With an empty witness, `status` then reports possible loss. With an old one it does not.
+
+**Review.** An independent review found [two more histories](new-standby-forgets-a-split.md) in which a witness that was out of touch brought back the losing side. Both are fixed.

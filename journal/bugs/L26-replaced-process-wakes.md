@@ -12,3 +12,5 @@ position names the view that numbered the entry, so a different entry with the s
 **Cost.** One more round trip to the witness before a survivor serves.
 
 **What remains.** Two processes with one credential that run at the same time, and that each reach a different recorder, can both serve.
+
+**Review.** An independent review read the fix and reran its script, and found nothing.

@@ -14,3 +14,5 @@ Eight histories in the model's `counterexamples` each fork with one planted bug.
 **Cost.** An inheritance takes one more round trip and one sync, and so does a standby's takeover. A member that dies within that round holds up the term until it returns. Reports, announcements, configurations and a node's durable state have new fields.
 
 **What remains.** The model leaves out the rollback of a configuration's only member while a witness has never heard of that configuration. That is L24.
+
+**Review.** An independent review read the rules, reran the script, and ran the model's walks with fresh seeds. It found nothing.

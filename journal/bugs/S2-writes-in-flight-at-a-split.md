@@ -10,3 +10,5 @@ later parts are at risk counts too. This is ported from `64be1f4`.
 **Test.** `a_write_that_was_under_way_at_the_split_counts_once_it_is_sent_again` and `a_write_counts_if_only_its_later_parts_are_at_risk`. The simulator's P2 now expects such writes to be counted, and catches the planted bug `ForgetWritesInDoubt`.
 
 **Cost.** A node's durable state, and a resync's snapshot, list the writes in doubt.
+
+**Review.** An independent review read the fix and the stricter check, and reran the script. It found nothing.
