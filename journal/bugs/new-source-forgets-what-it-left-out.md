@@ -9,3 +9,6 @@
 **Test.** `a_source_has_the_lost_sectors_repaired_that_it_left_out`.
 
 **Cost.** One journal record for each chunk that has such sectors.
+
+**Review.** An independent review made these sectors overflow the record, and then cut the resync short. The source wanted a pass of the scrub but did not ask for one, so it stayed unscrubbed until its view or layout changed.
+It now asks at once, and `a_source_that_leaves_out_more_than_it_can_list_scrubs_although_the_resync_is_cut_short` tests that.

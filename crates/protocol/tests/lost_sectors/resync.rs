@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::scrub::{Completeness, LostSectors};
 
 use crate::cluster::{A, B, Cluster, SPARE_A};
 
@@ -96,4 +99,30 @@ fn a_source_has_the_lost_sectors_repaired_that_it_left_out() {
     cluster.heal_link();
     cluster.await_whole(&[A, B]);
     assert!(cluster.holds(A, OLD.start + 1..OLD.start + 8, 1));
+}
+
+#[test]
+fn a_source_that_leaves_out_more_than_it_can_list_scrubs_although_the_resync_is_cut_short() {
+    let (mut cluster, end) = (Cluster::in_sync(), 16 * (LostSectors::RUNS_MAX as u64 + 1));
+    cluster.write(Site::A, 0..end / 2, 1);
+    cluster.write(Site::A, end / 2..end, 1);
+    cluster.run_for(100);
+    cluster.cut_link();
+    cluster.await_members(&[A]);
+    // A host's read finds the first lost run, and the resync finds the others.
+    (0..end).step_by(16).for_each(|at| cluster.rot(A, at..at + 8));
+    let mut tags = vec![cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)))];
+    tags.extend((16..end).step_by(16).map(|at| cluster.submit(Site::A, at..at + 1, 2)));
+    cluster.run_until("all are answered", |it| tags.iter().all(|tag| it.outcome(*tag).is_some()));
+
+    let is_unscrubbed = |it: &Cluster| it.completeness(A) == Some(Completeness::Unscrubbed);
+    cluster.heal_link();
+    cluster.run_until("the record has overflowed", is_unscrubbed);
+    cluster.cut_link();
+    cluster.run_until("the source has been scrubbed", |it| !is_unscrubbed(it));
+
+    cluster.heal_link();
+    cluster.await_whole(&[A, B]);
+    let is_kept = |at| [A, B].iter().all(|node| cluster.holds(*node, at + 1..at + 16, 1));
+    assert!((0..end).step_by(16).all(is_kept));
 }

@@ -476,7 +476,11 @@ impl Replica {
                 }
             }
             Purpose::Source(joiner, attempt, query) => {
+                let rescrub = cx.durable.rescrub;
                 self.sources.handle_answer(cx, joiner, attempt, query, answer);
+                if cx.durable.rescrub != rescrub {
+                    self.handle_lost_blocks();
+                }
             }
             Purpose::Survey(attempt) | Purpose::DivergedExport(attempt) => {
                 self.joiner.handle_answer(cx, attempt, answer)
