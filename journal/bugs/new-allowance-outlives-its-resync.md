@@ -9,3 +9,5 @@
 **Test.** `a_move_that_one_site_outpaces_ends_and_starves_neither_site` now also times a write at each site after the move.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

@@ -11,3 +11,5 @@ It then waited for the answer for as long as the attempt lasted, and the copy st
 **Test.** `a_range_that_was_trimmed_block_by_block_is_sent_in_valid_chunks` in `crates/protocol/src/node/resync/tests.rs`.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

@@ -11,3 +11,5 @@
 **Cost.** That entry grows by a token, on the wire and in the journal.
 
 **What remains.** Connections that may write [can still do this](new-many-new-writers.md).
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

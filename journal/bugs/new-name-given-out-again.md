@@ -23,3 +23,5 @@ because a gateway that had missed a deletion would then serve another volume und
 **What remains.** The catalog has forgotten the name, every gateway that knows it is unheard, another gateway that never learned it is heard, and the volume's current copies are unheard or were adopted without the name.
 Nothing that the manager hears then differs from a history in which the name was never used. Refusing there would stop all creation whenever a manager starts while a site is down.
 `known_issue_a_name_that_only_unheard_nodes_and_gateways_know_is_given_out` shows the case.
+
+**Review.** An independent review, by reading, found no further way to give a name out again. The manager believes a gateway's directory, so a stolen gateway's credential can have names refused until the manager restarts.

@@ -10,3 +10,5 @@ So `status` went on advising a restore, and a replaced copy would have saved its
 **Test.** `a_verification_ends_the_count_of_lost_blocks_that_were_too_many_to_list`.
 
 **Cost.** One more pass at full speed, during which the group is `degraded`.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

@@ -9,3 +9,5 @@
 **Test.** `requests_that_a_connection_sends_later_do_not_hold_the_next_one_up` in `crates/io/nbd/tests/server/hangups.rs`.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

@@ -14,3 +14,5 @@ recorded as lost first. A byte of the next reply would not do here, since an idl
 **Cost.** A handshake for an exclusive volume takes one more round trip if its client has an idle connection, and 3 s more if that connection is dead. A connection that is cut off at that moment is closed at once, and not after 100 s.
 
 **What remains.** The old connection passes for alive if a proxy keeps it open, if it was heard in the last second, or if its window was closed when the host left.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

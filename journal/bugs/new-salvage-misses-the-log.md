@@ -11,3 +11,5 @@ When it returned, it saved the sectors' contents from before that write as diver
 **Test.** `a_replaced_copy_saves_an_acknowledged_write_that_it_has_only_in_its_log`.
 
 **Cost.** One pass over the tail for each read of data that is to be saved.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

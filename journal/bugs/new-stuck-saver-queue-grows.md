@@ -10,3 +10,5 @@ A source that began one attempt twice also made the joiner abort.
 **Test.** `new_attempts_add_nothing_to_a_save_that_is_stuck` and `a_source_that_begins_an_attempt_twice_does_not_crash_the_joiner`.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

@@ -11,3 +11,5 @@ the survivor's two copies breaks several times while hosts write. The test shows
 **Test.** `a_tail_that_cannot_commit_does_not_grow_with_each_view` in `crates/tools/sim/tests/hostile/honest.rs`.
 
 **Cost.** If a survivor's view begins with uncommitted entries, its first writes wait for one more save at a witness or a stale copy.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

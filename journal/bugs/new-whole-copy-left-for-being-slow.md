@@ -12,3 +12,5 @@ blocks that no member could give it, for as long as the slow copy was kept out. 
 **Cost.** A slow disk holds up its shard until the refill has ended.
 
 **What remains.** A site leaves as a whole. So a slow disk in one shard of a group can still take with it the only whole copy of another shard, as the loss of that node would.
+
+**Review.** An independent review read the fix and the code around it, and found no fault.

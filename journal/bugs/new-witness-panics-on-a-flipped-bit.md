@@ -12,3 +12,5 @@ If it had saved nothing since its last start, 69 of 7,552 did. The file stayed i
 **Cost.** None in practice. A witness never closes its file, so nearly every start verified it already.
 
 **What remains.** As before, one damaged page costs the witness its last save or all its records, and not only those in that page.
+
+**Review.** An independent review tried 720 more damaged files: cut short or extended, a page filled or rolled back, and each bit of the first 40 bytes. The witness opened its records and saved after each.

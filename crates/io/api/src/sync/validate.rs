@@ -51,7 +51,7 @@ impl ValidateBody for NodeReport {
     }
 }
 
-/// The manager keeps only the names and hosts of the volumes that it has asked about.
+/// The manager keeps one report for each gateway, and adopts only names and hosts from it.
 impl ValidateBody for GatewayReport {
     fn validate_body(&self) -> Validity {
         Ok(())
