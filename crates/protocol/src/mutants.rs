@@ -102,8 +102,7 @@ pub enum Mutant {
     TrustLoneDisk,
     /// Three members go on without the fourth, although its log does not say that they may.
     OmitWithoutConsent,
-    /// Three members go on without waiting out the leases that they gave to the fourth. The simulator
-    /// cannot catch this, since the fourth's lease checks fail too, and so it answers no read.
+    /// Three members go on without waiting out the leases that they gave to the fourth.
     OmitWithoutLeaseWait,
     /// A view that may omit a member is numbered from the logs alone, with no promises.
     ReuseViewNumber,
@@ -189,6 +188,7 @@ impl Mutant {
         Mutant::StandbySkipsMember,
         Mutant::TrustLoneDisk,
         Mutant::OmitWithoutConsent,
+        Mutant::OmitWithoutLeaseWait,
         Mutant::ReuseViewNumber,
         Mutant::KeepOmitted,
         Mutant::TrustOmitted,

@@ -115,6 +115,7 @@ impl Referee {
         }
         p10_fences::on_copy(world, evidence, copy);
         p5_one_winner::on_copy(evidence, copy)?;
+        p5_one_winner::on_omissions(world, copy)?;
         p8_humble_resync::on_copy(evidence, copy)?;
         p9_recovery::on_copy(evidence, copy)
     }

@@ -147,6 +147,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::TrustLoneDisk
             | Mutant::TrustSibling
             | Mutant::OmitWithoutConsent
+            | Mutant::OmitWithoutLeaseWait
             | Mutant::ReuseViewNumber
             | Mutant::KeepOmitted
             | Mutant::TrustOmitted => Family::Counterexamples,

@@ -165,6 +165,21 @@ pub(crate) fn on_copy(evidence: &Evidence, copy: &ReplicaStatus) -> Verdict {
     Ok(())
 }
 
+/// A member has stopped serving by the time the others serve without it.
+pub(crate) fn on_omissions(world: &World, copy: &ReplicaStatus) -> Verdict {
+    let serves = |it: &ReplicaStatus| it.group == copy.group && it.state == ReplicaState::Serving;
+    for node in copy.omitted.iter().filter(|_| serves(copy)) {
+        require!(
+            !world.copies(*node).iter().any(serves),
+            "P5 an omitted member still serves",
+            "{:?} {node:?} beside {:?}",
+            copy.group,
+            copy.placement
+        );
+    }
+    Ok(())
+}
+
 /// The hosts of a site that lost get errors, where the group is set that way.
 pub(crate) fn on_success(evidence: &Evidence, request: &Request) -> Verdict {
     let (group, site) = (request.address.group, request.site());
