@@ -30,3 +30,6 @@ It does not rot a survivor's last batch, which has the same effect as such a rol
 
 **Review.** An independent review restarted the stale copy while the witness was down, promoted a survivor out of its waits for a witness and for a copy, and ran 12,000 groups on one survivor through a cut, restarts and a resync. No request failed there, and the longest stall was 1.7 s, against 1.3 s before, in one run each on a busy machine.
 It found that [writes piled up](new-writes-pile-up-behind-a-recorder.md) behind a witness with a hung disk.
+
+**The races.** The wait for a recorder cut the writes of the simulator's races to a twelfth, since each host there had one write open. They no longer kept their volumes dirty, and one test failed for never reaching the state that it checks.
+Each host now has sixteen writes open until its group is in sync, which restores the rate.

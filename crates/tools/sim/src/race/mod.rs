@@ -5,7 +5,7 @@
 
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
@@ -29,7 +29,19 @@ const WRITE: u64 = 8 * BLOCK;
 const TOPOLOGY: Topology = Topology { nodes: 6, gateways: 1, witnesses: 1 };
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
 
-/// Each has one volume, to which one host writes at random, two at a time.
+/// A survivor's writes wait for a recorder, which takes a dozen times as long as its disk. So a
+/// host has this many writes open until its group is in sync, or it would not outrun a resync.
+const SURVIVOR_DEPTH: usize = 16;
+
+/// One of a host's open writes, which is followed by another when it is answered.
+#[derive(Clone, Copy)]
+struct Stream {
+    address: VolumeAddress,
+    size: u64,
+    ends_in_sync: bool,
+}
+
+/// Each has one volume, to which two hosts write at random.
 #[derive(Clone, Copy)]
 struct Shard {
     group: u64,
@@ -47,8 +59,10 @@ impl Shard {
 struct Race {
     world: World,
     layouts: BTreeMap<GroupId, Layout>,
-    /// The volume of each write that has not been answered, and its size.
-    open: BTreeMap<Tag, (VolumeAddress, u64)>,
+    /// The writes that have not been answered.
+    open: BTreeMap<Tag, Stream>,
+    /// The groups that a node has last reported to have one site.
+    exposed: BTreeSet<GroupId>,
     writes: u64,
     /// What each shard's source last said while it had a resync.
     resyncs: BTreeMap<(GroupId, NodeId), ResyncStatus>,
@@ -72,8 +86,8 @@ impl Race {
     ) -> Race {
         let world =
             World::new(TOPOLOGY, Medium::Narrow(LINK), true, Rng::new(seed), Trace::new(false));
-        let (layouts, open, resyncs) = Default::default();
-        let mut race = Race { world, layouts, open, writes: 0, resyncs };
+        let (layouts, open, exposed, resyncs) = Default::default();
+        let mut race = Race { world, layouts, open, exposed, writes: 0, resyncs };
         let volumes: Vec<_> =
             (0..).zip(shards).map(|(id, it)| race.add(VolumeId(id), *it)).collect();
         TOPOLOGY.peers().for_each(|peer| race.world.start(peer));
@@ -133,10 +147,17 @@ impl Race {
 
     /// Starts a host that writes to the first `size` bytes of a volume for ever.
     fn write(&mut self, address: VolumeAddress, size: u64) {
+        for nth in 0..SURVIVOR_DEPTH {
+            self.write_next(Stream { address, size, ends_in_sync: nth > 0 });
+        }
+    }
+
+    fn write_next(&mut self, stream: Stream) {
+        let Stream { address, size, .. } = stream;
         let offset = self.world.rng.below(size / WRITE) * WRITE;
         let data = |tag| sector::fill(tag, Extent { offset, len: WRITE }, sector::Pattern::Plain);
         let tag = self.request(address, data);
-        self.open.insert(tag, (address, size));
+        self.open.insert(tag, stream);
     }
 
     fn trim(&mut self, address: VolumeAddress, Extent { offset, len }: Extent) {
@@ -171,12 +192,19 @@ impl Race {
         match notice {
             Notice::Answer { tag, result, .. } => {
                 assert!(result.is_ok(), "a write failed: {result:?}");
-                if let Some((address, size)) = self.open.remove(&tag) {
-                    self.write(address, size);
+                if let Some(stream) = self.open.remove(&tag)
+                    && (!stream.ends_in_sync || self.exposed.contains(&stream.address.group))
+                {
+                    self.write_next(stream);
                 }
             }
             Notice::Copies(node, copies) => {
-                for ReplicaStatus { group, resyncs, .. } in copies {
+                for ReplicaStatus { group, resyncs, config, placement, .. } in copies {
+                    match config.and_then(|config| config.sole_site()) {
+                        _ if placement.site != Site::A => {}
+                        Some(_) => _ = self.exposed.insert(group),
+                        None => _ = self.exposed.remove(&group),
+                    }
                     self.resyncs.extend(resyncs.into_iter().map(|it| ((group, node), it)));
                 }
             }

@@ -36,13 +36,7 @@ fn a_shard_makes_only_one_pass_while_its_sibling_is_queued() {
     let shards = [shard(0, 0, 16), shard(1, 0, 8), shard(1, 1, 8)];
     let mut has_rested = false;
     for seed in SEEDS {
-        // Each write waits for the survivor's recorder, so it takes more than two at a time for the
-        // first group to outrun its resync while the second makes a pass.
-        let mut race = Race::begin_with(seed, &shards, |race, volumes| {
-            for (address, size) in volumes.iter().flat_map(|volume| [*volume; 4]) {
-                race.write(address, size);
-            }
-        });
+        let mut race = Race::begin(seed, &shards);
         race.set_priority(0, 1);
         let deadline = race.world.now + ms(120_000);
         let (mut copied, mut copied_at) = (0, race.world.now);
