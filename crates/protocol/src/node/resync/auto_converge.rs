@@ -1,10 +1,10 @@
 //! Decides when a resync has converged, and slows hosts' writes if it otherwise would not, like
 //! QEMU's auto-converge.
 //!
-//! Writes outpace a resync if a pass fails to halve the remaining bytes, or if those keep growing
-//! during copying. From then on there is a **ceiling**, and writes wait whenever more than the
-//! ceiling remains. Each staged chunk lowers the ceiling, so the resync must converge. The other
-//! members slow their hosts by [allowances](super::allowance).
+//! Writes outpace a resync if a pass fails to halve the remaining bytes, or if those keep growing or
+//! stay level during copying. From then on there is a **ceiling**, and writes wait whenever more
+//! than the ceiling remains. Each staged chunk lowers the ceiling, so the resync must converge. The
+//! other members slow their hosts by [allowances](super::allowance).
 
 use std::time::Duration;
 
@@ -22,6 +22,19 @@ const HOLD_MAX: Duration = Duration::from_secs(1);
 /// quarter to them.
 const BURST: Duration = Duration::from_secs(2);
 
+/// The remaining bytes cannot grow once all that the hosts write to is dirty, and on a full link a
+/// pass may take days. So they count as level if this much copying changes them by less than a quarter
+/// of what it staged.
+const LEVEL: Duration = Duration::from_secs(20);
+
+/// The copying since the remaining bytes were last tested for being level.
+#[derive(Clone, Copy)]
+struct Period {
+    began: Instant,
+    began_with: u64,
+    staged: u64,
+}
+
 /// The progress of one resync against its shard's writes.
 #[derive(Default)]
 pub(super) struct AutoConverge {
@@ -32,6 +45,7 @@ pub(super) struct AutoConverge {
     passes: u32,
     /// The fewest bytes that have remained since copying was last interrupted, and when that was.
     best: Option<(u64, Instant)>,
+    period: Option<Period>,
     /// Set once writes have outpaced the resync. They wait while more than this many bytes remain.
     ceiling: Option<u64>,
     /// Since when every staged chunk has left more than the ceiling.
@@ -64,8 +78,8 @@ impl AutoConverge {
         if bytes == 0 {
             return;
         }
-        let progressing =
-            now.since(std::mem::replace(&mut self.last_staged, now)) < PROGRESS_TIMEOUT;
+        let gap = now.since(std::mem::replace(&mut self.last_staged, now));
+        let progressing = gap < PROGRESS_TIMEOUT;
         let gained = bytes / if self.in_lockstep { 3 } else { 4 };
         self.ceiling = self.ceiling.map(|ceiling| match progressing {
             true => ceiling.saturating_sub(gained).max(self.freeze_bytes / 2),
@@ -84,6 +98,17 @@ impl AutoConverge {
         if now.since(at) > BURST && remaining - least > self.freeze_bytes.max(least / 4) {
             self.ceiling.get_or_insert(remaining);
         }
+
+        // On a full link, seconds may pass between the chunks of a resync that is not queued.
+        let fresh = Period { began: now, began_with: remaining, staged: 0 };
+        let period = self.period.filter(|_| gap < LEVEL && !self.comparing);
+        let period = period.map_or(fresh, |it| Period { staged: it.staged + bytes, ..it });
+        let is_over = now.since(period.began) >= LEVEL;
+        let is_level = remaining.abs_diff(period.began_with) < period.staged / 4;
+        if is_over && is_level && remaining > self.freeze_bytes {
+            self.ceiling.get_or_insert(remaining);
+        }
+        self.period = Some(if is_over { fresh } else { period });
     }
 
     /// Whether the remaining bytes are at or near the ceiling, so that writes wait or soon will.
@@ -99,7 +124,7 @@ impl AutoConverge {
     /// Removes the ceiling. Writes must not wait for a resync that is capped, blocked or yielding
     /// to other shards.
     pub(super) fn release_writes(&mut self) {
-        (self.ceiling, self.best) = (None, None);
+        (self.ceiling, self.best, self.period) = (None, None, None);
     }
 
     /// If writes must wait, returns the time at which they may go on even without further progress.
@@ -174,6 +199,33 @@ mod tests {
         let mut race = Race::begin(100 * MIB);
         race.run(600, 2);
         assert!(race.remaining <= MIB, "{} remain", race.remaining);
+    }
+
+    #[test]
+    fn writes_that_keep_the_remainder_level_yield_before_the_pass_ends() {
+        let mut race = Race::begin(1000 * MIB);
+        race.run(4300, 1);
+        assert!(race.remaining <= MIB, "{} remain", race.remaining);
+    }
+
+    #[test]
+    fn a_level_remainder_is_noticed_although_chunks_are_seconds_apart() {
+        let mut race = Race::begin(1000 * MIB);
+        for _ in 0..12 {
+            race.now = race.now + 2 * PROGRESS_TIMEOUT;
+            race.run(1, 1);
+        }
+        assert!(race.auto_converge.is_blocking_writes(race.remaining));
+    }
+
+    #[test]
+    fn writes_that_leave_a_resync_half_of_its_progress_are_not_held_up() {
+        let mut race = Race::begin(1000 * MIB);
+        for _ in 0..900 {
+            race.run(1, 1);
+            race.run(1, 0);
+            assert!(!race.auto_converge.is_blocking_writes(race.remaining));
+        }
     }
 
     #[test]

@@ -57,6 +57,14 @@ impl Path {
         chunks.sort_by_key(|chunk| chunk.urgency != Urgency::Frozen);
     }
 
+    /// Sends the queued chunks as if writes waited for them, which they now do. Those chunks may fill
+    /// the node's window, and no urgent chunk could then be read until they had gone.
+    pub(super) fn hasten(&mut self) {
+        if let Some(last) = self.waiting.back_mut() {
+            last.urgency = last.urgency.max(Urgency::BlockingWrites);
+        }
+    }
+
     /// Drops the chunks of an attempt that has ended. The joiner would ignore them, and the window
     /// no longer counts them.
     pub(super) fn cancel(&mut self, group: GroupId) {

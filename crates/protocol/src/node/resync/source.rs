@@ -296,7 +296,7 @@ impl Source {
         {
             self.auto_converge.release_writes();
         }
-        let was_frozen = self.urgency == Urgency::Frozen;
+        let earlier = self.urgency;
         let pressing = self.auto_converge.is_blocking_writes(self.dirty_log(cx).data_bytes());
         self.urgency = match pressing
             || self.group_backlog().is_some_and(|group_backlog| group_backlog.pressing)
@@ -305,8 +305,10 @@ impl Source {
             true => Urgency::BlockingWrites,
             false => Urgency::Background,
         };
-        if self.urgency == Urgency::Frozen && !was_frozen {
-            cx.shared.resync.path(self.joiner).prioritize(cx.group);
+        match self.urgency {
+            _ if self.urgency <= earlier => {}
+            Urgency::Frozen => cx.shared.resync.path(self.joiner).prioritize(cx.group),
+            _ => cx.shared.resync.path(self.joiner).hasten(),
         }
 
         if self.urgency == Urgency::Frozen && is_complete {

@@ -6,7 +6,7 @@ use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::{GroupId, NodeId};
 use twinsite_protocol::types::status::ResyncState;
 
-use super::{MIB, Race, Shard};
+use super::{MIB, Race, Shard, Stream};
 use crate::agenda::ms;
 
 const SEEDS: std::ops::Range<u64> = 0..2;
@@ -83,6 +83,30 @@ fn three_groups_in_a_ring_of_nodes_all_end() {
     for seed in SEEDS {
         finish(&mut Race::begin(seed, &shards), &shards, TIMES_MAX);
     }
+}
+
+/// The hosts of the group that ends first fill the link, so the other's resync hardly moves. All of it
+/// is dirty by then, so what is left of it cannot grow.
+#[test]
+fn a_group_that_is_wholly_dirty_ends_on_a_full_link() {
+    let shards = [shard(0, 0, 4), shard(0, 1, 32), shard(1, 0, 32), shard(1, 1, 4)];
+    let mut race = Race::begin_with(0, &shards, |race, volumes| {
+        for (address, size) in volumes.iter().flat_map(|volume| [*volume; 8]) {
+            race.write_next(Stream { address, size, ends_in_sync: false });
+        }
+    });
+    race.finish(1);
+    let (deadline, mut is_outpaced) = (race.world.now + ms(120_000), false);
+    while !race.is_in_sync(0) {
+        let before = race.copied(0);
+        race.run_for(ms(1000));
+        let copied = race.copied(0) - before;
+        // Once the hosts wait for it, it must not fall back to what the link has to spare.
+        assert!(copied >= MIB || !is_outpaced || race.is_in_sync(0), "{:?}", race.resyncs);
+        assert!(race.world.now < deadline, "it never ended: {:?}", race.resyncs);
+        is_outpaced |= copied >= 4 * MIB;
+    }
+    finish(&mut race, &shards, 6);
 }
 
 /// The hosts write to the start of the volume, and the rest of it has been trimmed.

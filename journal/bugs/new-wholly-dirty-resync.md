@@ -1,0 +1,16 @@
+# A resync that hosts kept wholly dirty hardly moved on a full link, and its hosts were not slowed
+
+**How it showed.** In the simulator's races, with eight writes at a time, one group was admitted and its hosts filled the link. The other group then copied 45 kB/s, and after two minutes it had as much left as before.
+It would have been found to be outpaced at the end of its pass, which at that rate takes months for a terabyte. Until then the group has one site.
+
+**Cause.** There were two, and neither is new.
+- Within a pass, a resync counted as outpaced only if the amount left grew by a quarter. That amount cannot grow once all that the hosts write to is dirty.
+- When writes began to wait for a resync, only the chunks that were read from then on were urgent. The older ones could fill the node's window, so that none was read. The resync then stalled for over a second at a time, and each stall raised its ceiling.
+
+**Fix.** A resync also counts as outpaced if 20 s of copying change the amount left by less than a quarter of what was copied. And the chunks that are already queued for a joiner become urgent when writes begin to wait.
+
+**Test.** The race `a_group_that_is_wholly_dirty_ends_on_a_full_link` fails without either part. `writes_that_keep_the_remainder_level_yield_before_the_pass_ends` and its neighbours test the rule.
+
+**Cost.** Hosts that undo a resync's progress for 20 s are now slowed then, and not at the end of the pass. That resync takes its 8 MB/s of a full link sooner.
+
+**What remains.** A shard that yields to a sibling must be found to be outpaced again, which can take 40 s. A resync whose own hosts write little still gets only what a full link has to spare.
