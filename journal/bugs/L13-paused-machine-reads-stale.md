@@ -16,6 +16,4 @@ We did not take the cheaper rule, which asks for one check for each new connecti
 **What remains.** The expiry of a write that its gateway has given up on still rests on the clocks of that gateway and of the node.
 
 **Review.** An independent review read the lease checks for echoes that are early, deferred or from an old connection, and reran the script. It found nothing. The checks had left the wait for an omitted member's leases with no test, so it added `three_members_wait_out_the_leases_that_they_gave_to_the_fourth`.
-
-**Review.** With lease checks, a member that three others have omitted answers no read even if they do not wait out its leases, so the planted bug `OmitWithoutLeaseWait` no longer gave a wrong read. That member would still say that it serves.
-The simulator's P5 now forbids that, as it does for a removed copy, and catches the planted bug again.
+Without that wait the omitted member answers no read, since its checks fail, but it still says that it serves. The simulator's P5 now forbids that, as it does for a removed copy, and catches the planted bug `OmitWithoutLeaseWait` again.

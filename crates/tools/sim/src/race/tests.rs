@@ -62,7 +62,8 @@ fn a_shard_makes_only_one_pass_while_its_sibling_is_queued() {
 #[test]
 fn a_small_shard_rests_until_a_large_one_has_caught_up() {
     let shards = [shard(0, 0, 16), shard(0, 1, 2)];
-    for seed in SEEDS {
+    // Without its rest, the small shard exceeds the limit in only some seeds.
+    for seed in 0..8 {
         finish(&mut Race::begin(seed, &shards), &shards, 6);
     }
 }
@@ -96,15 +97,17 @@ fn a_group_that_is_wholly_dirty_ends_on_a_full_link() {
         }
     });
     race.finish(1);
-    let (deadline, mut is_outpaced) = (race.world.now + ms(120_000), false);
+    let deadline = race.world.now + ms(120_000);
+    let (mut oldest, mut since) = (None, race.world.now);
     while !race.is_in_sync(0) {
-        let before = race.copied(0);
-        race.run_for(ms(1000));
-        let copied = race.copied(0) - before;
-        // Once the hosts wait for it, it must not fall back to what the link has to spare.
-        assert!(copied >= MIB || !is_outpaced || race.is_in_sync(0), "{:?}", race.resyncs);
-        assert!(race.world.now < deadline, "it never ended: {:?}", race.resyncs);
-        is_outpaced |= copied >= 4 * MIB;
+        let (now, first) = (race.world.now, race.open.keys().next().copied());
+        if first != oldest {
+            (oldest, since) = (first, now);
+        }
+        // A resync that writes wait for must keep copying, so that none waits out the timeout.
+        assert!(now < since + ms(900), "a write has stalled: {:?}", race.resyncs);
+        assert!(now < deadline, "group 0 never ended: {:?}", race.resyncs);
+        race.run_for(ms(20));
     }
     finish(&mut race, &shards, 6);
 }
