@@ -266,7 +266,8 @@ impl PeerReplicas {
     ) -> Vec<NodeId> {
         let absent = self.all.iter().filter(|peer| !config.has(peer.placement.node));
         let reached = absent.filter(|peer| {
-            shared.connections.is_up(peer.id()) || now < peer.known_since + FIRST_CONTACT
+            let is_new = peer.met.is_none() && now < peer.known_since + FIRST_CONTACT;
+            shared.connections.is_up(peer.id()) || is_new
         });
         reached.map(|peer| peer.placement.node).collect()
     }

@@ -45,6 +45,18 @@ fn a_new_copy_is_not_missed_until_it_has_had_time_to_connect() {
     assert_eq!(cluster.status(A).unwrap().within_reach, []);
 }
 
+#[test]
+fn a_new_copy_that_has_been_a_member_is_missed_at_once() {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, SPARE_B], &[B]);
+    cluster.await_members(&[A, SPARE_B]);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.stop(B);
+    cluster.stop(SPARE_B);
+    cluster.await_members(&[A]);
+    assert_eq!(cluster.status(A).unwrap().within_reach, []);
+}
+
 /// Builds a new copy at site b, and waits until node b has returned and dropped its own.
 fn replace_b(cluster: &mut Cluster) {
     cluster.place(&[A, SPARE_B], &[B]);
