@@ -1,0 +1,109 @@
+//! One test for each known issue of the README. Each is expected to fail.
+//!
+//! A test runs a script of `checks/known-issues/`, which stages the bug on real processes, and exits
+//! with 1 if the bug showed, with 0 if it did not, and with 2 if it could not be staged. Known issues
+//! that need no processes are `#[should_panic]` tests beside the code, which the README names too.
+
+use std::process::Command;
+use std::sync::{Condvar, Mutex};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+#[derive(PartialEq)]
+enum Shows {
+    /// The test fails if the bug does not show, so that a fix is noticed.
+    Always,
+    /// The bug depends on a race or on the machine's speed, so the outcome is only printed.
+    ByTiming,
+}
+
+/// Limits how many scripts run at once, because their labs stage faults by the clock.
+struct Turn;
+
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn take() -> Turn {
+        let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(5));
+        *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
+        Turn
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.lock().unwrap() -= 1;
+        ENDED.notify_one();
+    }
+}
+
+fn expect_failure(name: &str, shows: Shows) {
+    let script = format!("{ROOT}/checks/known-issues/{name}.py");
+    assert!(std::fs::exists(&script).unwrap(), "there is no {script}");
+    let (_turn, labs) = (Turn::take(), tempfile::tempdir().unwrap());
+    let output = Command::new("timeout")
+        .args(["300", "python3", "-B", &script, env!("CARGO_BIN_EXE_twinsite")])
+        .env("LAB_ROOT", labs.path())
+        .env_remove("CONTROL")
+        .output()
+        .unwrap();
+    // Python also exits with 1 if it cannot load the script.
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.stdout.is_empty(), "{name} gave no verdict: {errors}");
+    let verdict = match output.status.code() {
+        Some(1) => "failed as expected",
+        Some(0) => "did not show its bug",
+        _ => "could not be staged",
+    };
+    let said = String::from_utf8_lossy(&output.stdout);
+    // The test harness would hide what `println!` prints for a test that passes.
+    let line = format!("known issue {name} {verdict}: {}\n", said.lines().last().unwrap_or(""));
+    std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
+    assert!(
+        !(output.status.success() && shows == Shows::Always),
+        "the bug is gone: give it an ordinary test, and take it out of the README's known issues"
+    );
+}
+
+macro_rules! expected_to_fail {
+    ($($name:ident: $shows:ident,)*) => {
+        $(
+            #[test]
+            fn $name() {
+                expect_failure(stringify!($name), Shows::$shows);
+            }
+        )*
+
+        #[test]
+        fn the_readme_names_every_test() {
+            let readme = std::fs::read_to_string(format!("{ROOT}/README.md")).unwrap();
+            let (_, known_issues) = readme.split_once("\n## Known issues\n").unwrap();
+            for name in [$(stringify!($name)),*] {
+                assert!(known_issues.contains(&format!("`{name}`")), "{name} is not listed");
+            }
+        }
+    };
+}
+
+expected_to_fail! {
+    closed_connection_writes_over_a_running_one: ByTiming,
+    frozen_host_writes_late: ByTiming,
+    resent_write_applied_twice: ByTiming,
+    hosts_without_certificates_are_one_writer: Always,
+    replaced_client_reconnects: ByTiming,
+    manual_resume_forgets_a_cut: ByTiming,
+    sector_fails_for_seconds_at_a_survivor: ByTiming,
+    crossed_breaks_write_order: ByTiming,
+    survivor_and_witness_both_go_back: Always,
+    split_is_forgotten_without_the_manager: ByTiming,
+    both_sites_lose_their_last_writes: ByTiming,
+    promotion_beside_a_hidden_survivor: ByTiming,
+    witness_dies_during_change: ByTiming,
+    dirty_map_rewritten_whole: ByTiming,
+    overload_gives_eio: ByTiming,
+    both_restarted_link_down: Always,
+    both_sites_dip_one_returns: Always,
+    site_returns_while_witness_down: ByTiming,
+    survivor_loses_witness_then_site_returns: Always,
+}
