@@ -12,6 +12,7 @@ We did not take the cheaper rule, which asks for one check for each new connecti
 **Test.** The simulator's P5 now requires that a shard which needs both sites answers nothing that is issued after a cut, and catches the planted bug `ReadOnLease`. It does not stop a clock. That check is stricter, since it allows no use of an old lease at all.
 
 **Cost.** Every read takes one or two round trips over the link longer, 1.5 to 3 ms at 40 km. At a survivor those are round trips to the witness, unless the stale copy is nearer. Heartbeats have two more fields.
+[Measured](../../docs/performance.md#what-the-fixes-of-03-cost), a lone read went from 0.16 to 1.8 ms, and to 10.6 ms at a survivor.
 
 **What remains.** The expiry of a write that its gateway has given up on still rests on the clocks of that gateway and of the node.
 
