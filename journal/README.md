@@ -95,3 +95,115 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
 - [open-loop-pacing](open-loop-pacing.md): pacing the load, and what the floor is.
 - [verifying-every-read](verifying-every-read.md): checking answers at full speed.
+
+## Bugs
+One file for each bug of the search on `74beba3`: how it showed, its cause, its fix, its test, its cost and what remains. L is lost data or a wrong answer, S a false statement about safety,
+H a hang or an outage, X a security hole, and T a test that failed now and then. The new ones were found while these were fixed, or came from [the refused work on the write path](refused-write-path-work.md).
+The README's [known issues](../README.md#known-issues) say which are open.
+
+- [L1](bugs/L1-copy-lacks-blocks.md): A copy that knew that it lacked blocks counted as in sync, and could win a split.
+- [L2](bugs/L2-resync-spreads-loss.md): A resync replaced the only good copy of a block with "lost".
+- [L3](bugs/L3-replaced-copy-erased.md): A copy that had been replaced was erased although it had the last good copy of a block.
+- [L4](bugs/L4-passing-read-error.md): One read that failed in passing destroyed blocks that were intact.
+- [L5](bugs/L5-read-error-in-recovery.md): Two reads that failed in passing during recovery cut the journal or emptied the node.
+- [L6](bugs/L6-forgotten-groups.md): The manager ignored the groups and volumes that the nodes reported and its catalog lacked.
+- [L7](bugs/L7-closed-connection.md): A closed connection's write lands over a newer, acknowledged one.
+- [L8](bugs/L8-same-gateway.md): An exclusive volume fences nobody behind the same gateway.
+- [L9](bugs/L9-detached-host-writes-on.md): `volume detach` succeeds, and the host goes on writing.
+- [L10](bugs/L10-fenced-client-returns.md): A fenced client takes its volume back, and the rightful writer is fenced.
+- [L11](bugs/L11-sites-disagree-after-a-rollback.md): After a rollback, two sites that were in sync held different data.
+- [L12](bugs/L12-journal-end.md): One fault at the end of the journal lost durable records with no report of damage.
+- [L12](bugs/L12-survivor-loses-newest-writes.md): A survivor lost its newest writes in silence, by a short rollback or one flipped bit.
+- [L13](bugs/L13-paused-machine-reads-stale.md): A node in a paused virtual machine served stale reads.
+- [L14](bugs/L14-resyncing-copy-promoted.md): A member that was being resynced was promoted as current, and the copy that had the writes was overwritten.
+- [L15](bugs/L15-promotion-said-to-lose-nothing.md): With a standby, a promotion was said to lose nothing, and lost every write since the split.
+- [L16](bugs/L16-diverged-complete-too-early.md): A partial set of diverged data was called complete, and could be discarded.
+- [L17](bugs/L17-only-current-copy-removed.md): `node remove`, and the runbook's check before a wipe, accepted the node that had the only current copy.
+- [L18](bugs/L18-failed-commit-runs-later.md): A `volume delete` that had failed was carried out at the manager's next restart.
+- [L19](bugs/L19-flipped-bit-in-the-catalog.md): One flipped bit in the catalog gave hosts zeros, or another volume's data.
+- [L20](bugs/L20-old-size.md): A gateway that has missed a growth exports the old size.
+- [L21](bugs/L21-manual-resume.md): `--resume manual` holds nobody after maintenance and a cut.
+- [L22](bugs/L22-crossed-group.md): A group with crossed shards is half on each side.
+- [L23](bugs/L23-promotion-does-not-stop-the-survivor.md): A promotion did not stop the survivor, even when the operator's word was true.
+- [L24](bugs/L24-survivor-and-witness-both-old.md): A survivor on an old disk was believed if the witness was old, empty or out of touch.
+- [L25](bugs/L25-witness-forgets.md): A witness discarded its sound records after any I/O error at its start.
+- [L26](bugs/L26-replaced-process-wakes.md): A process that had been replaced was still trusted when it woke.
+- [L27](bugs/L27-standby-forks.md): A standby witness and one old or empty disk could fork a group.
+- [L28](bugs/L28-diverged-checksums.md): Diverged data had no checksum, and was exported wrong or cut short with exit 0.
+- [L29](bugs/L29-given-up-volume-erased.md): A volume that was given up was erased, and not kept, when its nodes returned.
+- [L30](bugs/L30-staged-index-page.md): One flipped bit in a staged index page freed intact data, and the node said nothing.
+- [L31](bugs/L31-backup-without-checksum.md): A catalog backup had no checksum.
+- [L32](bugs/L32-resent-write.md): After a gateway's restart, a resent write lands again over another host's.
+- [L33](bugs/L33-reverted-gateway.md): A gateway that is reverted to a snapshot of its memory acknowledges writes that are never applied.
+- [S1](bugs/S1-witness-shown-as-ready.md): The witness was shown as ready when no node reached it, or when its disk had hung.
+- [S2](bugs/S2-writes-in-flight-at-a-split.md): Writes that were in flight at a split were never counted as at risk.
+- [S3](bugs/S3-hosts-get-errors-unnoticed.md): `status` and `doctor` passed while hosts got errors.
+- [S4](bugs/S4-advice-that-misleads.md): `status` said to mend a link that was sound, or to wait a few seconds for ever.
+- [S5](bugs/S5-group-created-during-a-cut.md): `group create` during a cut succeeded, and left a group that did not serve.
+- [S6](bugs/S6-both-copies-on-one-machine.md): A site's two copies stayed on one machine, and `doctor` passed.
+- [S7](bugs/S7-false-alarms.md): `status` raised a false alarm during a drain, and `doctor` warned of sound disks and missed volumes attached at one site.
+- [S8](bugs/S8-site-returns-while-witness-is-down.md): The runbook promised a recovery that cannot be safe.
+- [S9](bugs/S9-catalog-cannot-be-written.md): `status` said OK while the catalog could not be written, and a promotion was then refused.
+- [S10](bugs/S10-expired-certificates.md): `status` said OK when certificates had expired.
+- [H1](bugs/H1-link-passes-only-heartbeats.md): A link that passed heartbeats but not data stopped both sites, and nothing was arbitrated.
+- [H2](bugs/H2-slow-name-lookups.md): If name lookups took over a second, no connection was ever made.
+- [H3](bugs/H3-move-starves-writes.md): A drain stopped one site's writes with no fault at all, and so could repairs during a resync.
+- [H4](bugs/H4-one-slow-disk.md): One slow disk failed most requests, beside healthy copies.
+- [H5](bugs/H5-witness-dies-during-a-change.md): The loss of the witness alone stops a group whose members are being changed.
+- [H6](bugs/H6-witness-with-a-hung-disk.md): A witness with a hung disk started a change that it could not save, and defeated the standby.
+- [H7](bugs/H7-slow-host-fails-others.md): One slow host gave other hosts `EIO`.
+- [H8](bugs/H8-very-slow-link.md): A very slow link failed most writes, and a resync over it failed the survivor's.
+- [H9](bugs/H9-site-fails-in-stages.md): One site that failed in stages stopped the other.
+- [H10](bugs/H10-returning-witness.md): A witness that came back within reach stayed deposed.
+- [H11](bugs/H11-two-witnesses-wait.md): Two witnesses could wait for each other for ever.
+- [H12](bugs/H12-sound-members-stay-down.md): Sound members stayed down after another member's disk was harmed.
+- [H13](bugs/H13-current-site-does-not-serve.md): A site had a current copy of everything and reached the witness, yet nothing served.
+- [H14](bugs/H14-long-cut-swells-survivor.md): A long cut takes a survivor far beyond its documented memory, and stalls it.
+- [H15](bugs/H15-diverged-data-fills-disk.md): Saving diverged data filled the disk, and one joiner that waited stopped all of a node's resyncs.
+- [H16](bugs/H16-harmless-damage.md): One bad sector or bit that touched no data stopped a node for good.
+- [H17](bugs/H17-no-manager-to-promote-with.md): There was no manager to promote with when etcd was full, or a certificate had expired or been rotated.
+- [H18](bugs/H18-foreign-witness-folder.md): A witness folder from another cluster removed a live node.
+- [H19](bugs/H19-trims-prevent-admission.md): Hosts that kept trimming kept their group on one site.
+- [H20](bugs/H20-first-writes-fail.md): New connections' first writes fail under load.
+- [H21](bugs/H21-gateway-memory-per-connection.md): A gateway kept 128 KiB for every connection that had ever been busy.
+- [H21](bugs/H21-half-closed-host.md): A host that takes no replies holds any amount of the gateway's memory.
+- [H21](bugs/H21-leaked-blocks.md): The blocks that a damaged index page referred to kept their space for good.
+- [H21](bugs/H21-node-descriptors.md): A node that could not open one more file exited, and blamed its disk.
+- [H22](bugs/H22-overload.md): A host that queues more than the link carries in 10 s gets an error or a late answer.
+- [H23](bugs/H23-senseless-record.md): A journal record that passes its checksum but breaks an invariant aborts a node at each start.
+- [X1](bugs/X1-stranger-stops-gateway.md): A caller with no credential could stop all I/O through a gateway.
+- [X2](bugs/X2-node-destroys-other-groups.md): One node's credential could destroy the data of unrelated groups, at both sites.
+- [X3](bugs/X3-witness-removes-every-node.md): One call with a witness's credential removed every node for good.
+- [X4](bugs/X4-node-hangs-witness-or-manager.md): One node could hang the witness or the manager, across restarts.
+- [X5](bugs/X5-node-crashes-gateway-or-swells-node.md): One node could crash a gateway, or swell and stall any other node.
+- [X6](bugs/X6-callers-swell-processes.md): A stranger, a viewer, a host, a gateway or a removed node could make a process take gigabytes.
+- [X7](bugs/X7-file-modes.md): Exported data and the groups' keys could be read by every user.
+- [X7](bugs/X7-one-user-for-all-roles.md): The package ran every role as the same user.
+- [X8](bugs/X8-detachment-goes-back.md): On an old catalog, a detached host could read again.
+- [X9](bugs/X9-suspected-holes.md): Six suspected ways for a stolen credential to do more than the documents say.
+- [T1](bugs/T1-misplaced-header.md): A misplaced write at the start of the journal's ring lost durable records with no report of damage.
+- [T2](bugs/T2-quadratic-fake-nodes.md): The test that imports twelve thousand groups failed now and then on a busy machine.
+- [T3](bugs/T3-faults-of-the-simulator.md): Five seeds failed through faults of the simulator, and any change could bring one like them into CI.
+- [New](bugs/new-a-wait-for-each-bad-sector.md): A range of bad sectors held up a node's writes for two seconds a block.
+- [New](bugs/new-allowance-outlives-its-resync.md): Writes waited for up to a second after a resync had ended.
+- [New](bugs/new-chunk-with-too-many-pieces.md): A resync could stop at a range that had been trimmed block by block.
+- [New](bugs/new-cut-of-a-new-group.md): For three seconds after a group was created, `status` gave no advice about a cut.
+- [New](bugs/new-dropped-replica-forgot.md): A node that dropped its copy forgot its promise and its configuration.
+- [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
+- [New](bugs/new-folder-stays-locked.md): A folder could stay locked for a moment after it had been let go.
+- [New](bugs/new-late-takeover.md): A lost survivor's takeover that arrives late fences the new writer.
+- [New](bugs/new-lost-sectors-not-asked-again.md): Sectors that no member could read were not repaired when a copy that had them returned.
+- [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
+- [New](bugs/new-name-given-out-again.md): A manager with an old catalog gave the name of a live volume to an empty one.
+- [New](bugs/new-overflowed-record-never-clears.md): A record of lost sectors that had overflowed stayed so after every block had been written again.
+- [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
+- [New](bugs/new-reset-at-the-host.md): A reset that reaches only the host lets a fenced client take its volume back.
+- [New](bugs/new-salvage-misses-the-log.md): A copy saved older data in place of an acknowledged write that it had only in its log.
+- [New](bugs/new-source-forgets-what-it-left-out.md): A source forgot the lost sectors that it left out of a chunk, and counted as in sync without them.
+- [New](bugs/new-standby-forgets-a-split.md): A witness that had missed a split still brought back the losing side.
+- [New](bugs/new-stuck-saver-queue-grows.md): Each new attempt added to the queue of a node that could not save diverged data.
+- [New](bugs/new-tail-grows-with-each-view.md): A survivor's uncommitted tail could grow until no view could open.
+- [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.
+- [New](bugs/new-wholly-dirty-resync.md): A resync that hosts kept wholly dirty hardly moved on a full link, and its hosts were not slowed.
+- [New](bugs/new-witness-panics-on-a-flipped-bit.md): One flipped bit in a witness's records made it panic at every start.
+- [New](bugs/new-writes-pile-up-behind-a-recorder.md): A survivor whose recorder saved nothing went on taking writes into memory.
