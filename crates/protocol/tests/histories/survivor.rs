@@ -137,6 +137,21 @@ fn a_process_that_was_replaced_does_not_serve_when_it_wakes() {
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
 }
 
+/// The deliberate bug must end in a wrong state that a checker can see, and not in an endless loop.
+#[cfg(debug_assertions)]
+#[test]
+fn a_replaced_process_that_takes_its_disk_on_trust_settles() {
+    use twinsite_protocol::mutants::{Mutant, plant};
+
+    let mut cluster = split(1);
+    commit(&mut cluster);
+    let sleeper = cluster.replace_by_clone(A);
+    commit(&mut cluster);
+    plant(Some(Mutant::TrustOwnDisk));
+    cluster.wake(A, sleeper);
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+}
+
 #[test]
 fn the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten() {
     for is_witness_empty in [false, true] {

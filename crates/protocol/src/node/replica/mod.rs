@@ -39,6 +39,10 @@ use crate::wire::message::{
     ViewNonce,
 };
 
+/// How often a copy may work out its position again with no new event. A few rounds settle it. Two
+/// rules that undid each other would go on, and queue messages until the machine had no memory left.
+const ROUNDS_MAX: u32 = 1000;
+
 /// Why a query was sent to the store, which decides who handles the answer.
 pub(super) enum Purpose {
     Client(Caller, VolumeId),
@@ -143,7 +147,8 @@ impl Replica {
 
     pub(super) fn advance(&mut self, cx: &mut Cx) {
         self.needs_reconcile |= self.report_due.take_if(|lsn| cx.is_synced(*lsn)).is_some();
-        loop {
+        for round in 0.. {
+            assert!(round < ROUNDS_MAX, "a copy does not settle on a position");
             if std::mem::take(&mut self.needs_reconcile) {
                 self.reconcile(cx);
             }

@@ -73,7 +73,9 @@ impl Replica {
         // Another process may have gone on from a copy of this one's disk, or its memory may have gone back.
         let meets_recorders = self.recorders.are_met_by(&cx.durable.log);
         let is_exposed = cx.durable.at_risk.is_exposed();
-        if self.trust == Fitness::Trusted && is_exposed && !meets_recorders {
+        // No rule below may restore the trust that this one takes away, or the two would never end.
+        let is_behind = is_exposed && !meets_recorders && !mutants::active(Mutant::TrustOwnDisk);
+        if self.trust == Fitness::Trusted && is_behind {
             self.trust = Fitness::Unvouched;
             self.leave_view(cx);
         }
