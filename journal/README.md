@@ -196,6 +196,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
 - [New](bugs/new-name-given-out-again.md): A manager with an old catalog gave the name of a live volume to an empty one.
 - [New](bugs/new-overflowed-record-never-clears.md): A record of lost sectors that had overflowed stayed so after every block had been written again.
+- [New](bugs/new-planted-bug-never-settles.md): A deliberate bug made a copy loop until the simulator had used all memory.
 - [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
 - [New](bugs/new-reset-at-the-host.md): A reset that reaches only the host lets a fenced client take its volume back.
 - [New](bugs/new-salvage-misses-the-log.md): A copy saved older data in place of an acknowledged write that it had only in its log.

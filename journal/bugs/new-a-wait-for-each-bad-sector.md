@@ -1,4 +1,4 @@
-# New: a range of bad sectors held up a node's writes for two seconds a block
+# A range of bad sectors held up a node's writes for two seconds a block
 
 **How it showed.** An independent review of [L4](L4-passing-read-error.md) made 14 blocks unreadable, and one query paused for 28 seconds. At that rate one bad MiB takes more than eight minutes.
 A checkpoint that met them took as long, and a query holds up the next checkpoint but one. The journal of a busy node would fill meanwhile, and stop the writes of all its groups.

@@ -1,4 +1,4 @@
-# New: writes waited for up to a second after a resync had ended
+# Writes waited for up to a second after a resync had ended
 
 **How it showed.** In one of 2,500 fresh seeds of the simulator, a large write took 996 ms just after a node had been admitted again.
 

@@ -1,4 +1,4 @@
-# New: one flipped bit in a witness's records made it panic at every start
+# One flipped bit in a witness's records made it panic at every start
 
 **How it showed.** An independent review of [L25](L25-witness-forgets.md) flipped bits of `group-records.redb`, one at a time. If the witness had saved nothing yet, 5,479 of 8,504 flips made redb panic.
 If it had saved nothing since its last start, 69 of 7,552 did. The file stayed in place, so every later start ended the same way.
