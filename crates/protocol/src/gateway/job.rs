@@ -1,6 +1,7 @@
 //! Splitting a host's request into parts, and combining the results of the parts.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::{Command, Failure, GatewayOutput, Outcome, ShardId, Tag};
 use crate::types::class::BULK_PART;
@@ -28,6 +29,8 @@ struct Job {
     stamp: Option<WriterStamp>,
     /// The parts that wait for the driver to do so.
     unconfirmed: Vec<RequestId>,
+    /// The longest that a part has waited at its node for a lease check or a recorder.
+    peer_wait: Duration,
 }
 
 /// The requests that are not yet answered, and the answers that the driver has yet to take.
@@ -52,6 +55,7 @@ impl Jobs {
             shard,
             stamp: None,
             unconfirmed: Vec::new(),
+            peer_wait: Duration::ZERO,
         };
         assert!(self.open.insert(tag, job).is_none(), "a tag is in use twice");
         let part = move |(n, command)| Part { tag, command, first: n == 0 };
@@ -93,6 +97,10 @@ impl Jobs {
         self.open.get(&tag).is_some_and(|job| !job.abandoned && !matches!(job.result, Some(Err(_))))
     }
 
+    pub(super) fn note_peer_wait(&mut self, tag: Tag, wait: Duration) {
+        self.open.entry(tag).and_modify(|job| job.peer_wait = job.peer_wait.max(wait));
+    }
+
     /// Records the result of one part. The request is answered only when all its parts have
     /// finished, so that no part can still be ordered after the host has seen an error.
     pub(super) fn finish_part(&mut self, tag: Tag, result: Result<Outcome, Failure>) {
@@ -113,8 +121,8 @@ impl Jobs {
         if let Ok(Outcome::Read(pieces)) = &mut result {
             pieces.sort_by_key(|piece| piece.offset);
         }
+        self.answers.push(GatewayOutput::Done(tag, result, job.peer_wait));
         self.open.remove(&tag);
-        self.answers.push(GatewayOutput::Done(tag, result));
     }
 
     pub(super) fn take_answers(&mut self) -> impl Iterator<Item = GatewayOutput> {

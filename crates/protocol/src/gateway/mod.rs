@@ -161,7 +161,8 @@ pub enum GatewayInput {
 /// What the gateway tells the driver.
 #[derive(Debug)]
 pub enum GatewayOutput {
-    Done(Tag, Result<Outcome, Failure>),
+    /// The duration is the longest [peer wait](GroupMessage::Reply) of the request's parts.
+    Done(Tag, Result<Outcome, Failure>, Duration),
     /// The log has refused a part of this write because the volume has this stamp. The write waits
     /// for [`GatewayInput::Confirmed`] or [`GatewayInput::Abandon`], or else fails in time.
     Confirm(Tag, WriterStamp),
@@ -260,7 +261,8 @@ impl Gateway {
         };
         match message {
             GroupMessage::Route(route) => shard.set_route(now, node, Some(route)),
-            GroupMessage::Reply(request, reply) => {
+            GroupMessage::Reply(request, reply, peer_wait) => {
+                let reply = (reply, peer_wait);
                 shard.handle_reply(now, &mut self.context, &mut self.jobs, node, request, reply);
             }
             _ => return,

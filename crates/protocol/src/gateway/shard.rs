@@ -380,7 +380,7 @@ impl Shard {
         jobs: &mut Jobs,
         from: NodeId,
         id: RequestId,
-        reply: Reply,
+        (reply, peer_wait): (Reply, Duration),
     ) {
         let has_better_target =
             |shard: &Shard| shard.target(&context.connections).is_some_and(|node| node != from);
@@ -396,7 +396,10 @@ impl Shard {
             return context.connections.reject(Peer::Node(from), self.group, invalid);
         }
         let Some((_, sent)) = pending.in_flight.take_if(|(to, _)| *to == from) else { return };
-        context.window(from, pending.class()).complete(pending.cost(), now.since(sent));
+        let took = now.since(sent);
+        let peer_wait = peer_wait.min(took);
+        context.window(from, pending.class()).complete(pending.cost(), took - peer_wait);
+        jobs.note_peer_wait(pending.part.tag, peer_wait);
         match reply {
             Reply::Done(outcome) => {
                 jobs.finish_part(pending.part.tag, Ok(outcome));

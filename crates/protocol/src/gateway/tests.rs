@@ -114,7 +114,7 @@ impl Fixture {
         self.gateway.poll(self.now, &mut effects);
         for effect in effects {
             match effect {
-                Effect::Local(GatewayOutput::Done(_, answer)) => self.answer = Some(answer),
+                Effect::Local(GatewayOutput::Done(_, answer, _)) => self.answer = Some(answer),
                 Effect::Local(GatewayOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
                 Effect::Send(Peer::Node(NodeId(node)), message) => {
                     self.deliver(node as usize, Event::Message(GATEWAY, message));
@@ -138,7 +138,7 @@ impl Fixture {
                     content: Content::Zero(512),
                 }])),
             };
-            self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply));
+            self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply, Duration::ZERO));
         }
     }
 

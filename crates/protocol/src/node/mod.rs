@@ -208,7 +208,8 @@ impl Node {
                 }
             }
             (Peer::Gateway(_), GroupMessage::Request(id, _)) if !known => {
-                self.shared.connections.send(peer, group, GroupMessage::Reply(id, Reply::Retry));
+                let retry = GroupMessage::Reply(id, Reply::Retry, Default::default());
+                self.shared.connections.send(peer, group, retry);
             }
             (Peer::Node(_), GroupMessage::Probe) => {
                 self.shared.connections.send(peer, group, GroupMessage::Receipt)

@@ -4,6 +4,7 @@
 //! sent whenever that state changes and on every new connection, so nothing needs a retry timer.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -66,7 +67,9 @@ pub enum GroupMessage {
     },
     Route(Route),
     Request(RequestId, Request),
-    Reply(RequestId, Reply),
+    /// The duration is the request's **peer wait**: how long it waited at the node for a lease check
+    /// or a recorder. Fewer requests in flight would not shorten it, so it is no sign of a queue.
+    Reply(RequestId, Reply, Duration),
 
     // Between a node and a witness. The key proves that the node has been given a placement.
     Report(GroupKey, Box<Report>),
@@ -123,7 +126,7 @@ impl GroupMessage {
                 ViewMessage::Forward { entry, .. } | ViewMessage::Append(_, entry),
             ) => entry.payload(),
             GroupMessage::InView(_, ViewMessage::Fetched(pieces))
-            | GroupMessage::Reply(_, Reply::Done(Outcome::Read(pieces))) => sum(pieces),
+            | GroupMessage::Reply(_, Reply::Done(Outcome::Read(pieces)), _) => sum(pieces),
             GroupMessage::Resync(_, message) => match &**message {
                 ResyncMessage::Chunk { pieces, .. } => sum(pieces),
                 _ => 0,

@@ -186,7 +186,7 @@ impl Validate for GroupMessage {
                 | Request::Write { write: _, expires: _ }
                 | Request::Session { update: _, expires: _ } => Ok(()),
             },
-            GroupMessage::Reply(_, reply) => reply.validate(),
+            GroupMessage::Reply(_, reply, _) => reply.validate(),
             GroupMessage::Report(_, report) => report.validate(),
             GroupMessage::Active { key: _, config, promised: _ } => config.validate(),
             GroupMessage::Progress(Progress { config: _, committed, at_risk }) => {

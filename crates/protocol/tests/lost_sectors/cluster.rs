@@ -55,6 +55,8 @@ pub(crate) struct Cluster {
     /// How long a store takes for each query.
     pub(crate) query_time: Duration,
     pub(crate) witness_disk_hangs: bool,
+    /// The witness's messages arrive only once in so many steps.
+    pub(crate) witness_period: u64,
     /// Whether a copy has told the witness that its exit would be clean.
     pub(crate) has_claimed_clean_exit: bool,
     layout: Layout,
@@ -111,6 +113,7 @@ impl Cluster {
             now,
             query_time: Duration::ZERO,
             witness_disk_hangs: false,
+            witness_period: 1,
             has_claimed_clean_exit: false,
             layout: layout(),
             hosts: NODES.map(host).into(),
@@ -304,7 +307,9 @@ impl Cluster {
     pub(crate) fn step(&mut self) {
         self.now = self.now + TICK / 5;
         self.connect();
-        let arrived = self.in_flight.iter_mut().map(|(path, queue)| (*path, std::mem::take(queue)));
+        let is_due = (self.now.0 / (Instant(0) + TICK / 5).0).is_multiple_of(self.witness_period);
+        let due = self.in_flight.iter_mut().filter(|((from, _), _)| *from != WITNESS || is_due);
+        let arrived = due.map(|(path, queue)| (*path, std::mem::take(queue)));
         for (path, queue) in arrived.collect::<Vec<_>>() {
             queue.into_iter().for_each(|message| self.deliver(path, Some(message)));
         }
@@ -323,7 +328,7 @@ impl Cluster {
         for id in 0..2 {
             for effect in poll(&mut self.gateways[id], self.now) {
                 let output = self.carry_out(Peer::Gateway(GatewayId(id as u32)), effect);
-                if let Some(GatewayOutput::Done(tag, result)) = output {
+                if let Some(GatewayOutput::Done(tag, result, _)) = output {
                     self.answers.insert(tag, result);
                 }
             }

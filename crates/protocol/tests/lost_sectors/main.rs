@@ -4,6 +4,7 @@
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
+mod distant_witness;
 mod given_up;
 mod moves;
 mod pacing;

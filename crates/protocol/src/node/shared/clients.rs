@@ -1,6 +1,7 @@
 //! The gateways that are connected, and the groups that they watch.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::types::ids::{GatewayId, GroupId, Site};
 use crate::types::log::RequestId;
@@ -19,6 +20,8 @@ pub(in crate::node) struct Caller {
     connection: u64,
     pub(super) id: RequestId,
     pub(in crate::node) site: Site,
+    /// How long the request has waited for a lease check or a recorder.
+    pub(in crate::node) peer_wait: Duration,
 }
 
 /// The gateways that are connected to this node.
@@ -66,7 +69,7 @@ impl Clients {
 
     pub(in crate::node) fn caller(&self, gateway: GatewayId, id: RequestId) -> Option<Caller> {
         let (connection, site) = *self.connected.get(&gateway)?;
-        Some(Caller { gateway, connection, id, site })
+        Some(Caller { gateway, connection, id, site, peer_wait: Duration::ZERO })
     }
 
     pub(super) fn is_current(&self, caller: Caller) -> bool {

@@ -47,6 +47,8 @@ pub(super) struct Admitted {
     cost: u64,
     class: Class,
     at: Instant,
+    /// When it became durable at every member. From then on it waits only for a recorder.
+    durable_at: Option<Instant>,
     /// Set when its entry is applied, if the log refuses it.
     refusal: Option<Failure>,
 }
@@ -81,8 +83,8 @@ enum Read {
 /// The requests that wait at one replica. Arrays are indexed by [`Class`].
 #[derive(Default)]
 pub(super) struct Service {
-    /// The requests that wait for a lease check, the oldest first.
-    unchecked: VecDeque<(LeaseCheck, Caller, Request)>,
+    /// The requests that wait for a lease check, each with its time of arrival, the oldest first.
+    unchecked: VecDeque<(LeaseCheck, Instant, Caller, Request)>,
     new_writes: [FairQueue<QueuedWrite>; 2],
     new_reads: Vec<Read>,
     /// The bytes of the admitted writes that are not yet answered.
@@ -134,7 +136,7 @@ impl Service {
     }
 
     pub(super) fn close(self, cx: &mut Cx) {
-        self.unchecked.into_iter().for_each(|(_, caller, _)| cx.reply(caller, Reply::Retry));
+        self.unchecked.into_iter().for_each(|(_, _, caller, _)| cx.reply(caller, Reply::Retry));
         for (at, (_, admitted)) in self.numbered.into_iter().enumerate() {
             match at < self.released {
                 true => {
@@ -174,8 +176,11 @@ impl Service {
     /// and the link, so a survivor's wait for its recorder must neither fill nor shrink them.
     pub(super) fn release(&mut self, cx: &mut Cx, durable: Index) {
         let is_local = cx.durable.at_risk.is_exposed();
-        while let Some((_, done)) = self.numbered.get(self.released).filter(|it| it.0 <= durable) {
+        while let Some((_, done)) =
+            self.numbered.get_mut(self.released).filter(|it| it.0 <= durable)
+        {
             self.released += 1;
+            done.durable_at = Some(cx.now);
             cx.shared.writes.unrecorded += done.cost;
             match done.class {
                 Class::Small => {
@@ -193,8 +198,10 @@ impl Service {
     fn acknowledge(&mut self, cx: &mut Cx) {
         let committed = cx.durable.log.committed().index;
         self.release(cx, committed);
-        while let Some((_, done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed) {
+        while let Some((_, mut done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed)
+        {
             self.released -= 1;
+            done.caller.peer_wait += cx.now.since(done.durable_at.expect("it has been released"));
             cx.shared.writes.unrecorded -= done.cost;
             self.uncommitted[done.class] -= done.cost;
             let reply = match done.refusal {
@@ -243,7 +250,9 @@ impl OpenView {
             }
         };
         match needs_check {
-            true => unchecked.push_back((cx.shared.connections.begin_check(), caller, request)),
+            true => {
+                unchecked.push_back((cx.shared.connections.begin_check(), cx.now, caller, request))
+            }
             false => self.enqueue(cx, caller, request),
         }
     }
@@ -254,7 +263,8 @@ impl OpenView {
     }
 
     pub(in crate::node) fn pass_check(&mut self, cx: &mut Cx) {
-        if let Some((_, caller, request)) = self.service.unchecked.pop_front() {
+        if let Some((_, arrived, mut caller, request)) = self.service.unchecked.pop_front() {
+            caller.peer_wait += cx.now.since(arrived);
             self.enqueue(cx, caller, request);
         }
     }
@@ -391,7 +401,15 @@ impl OpenView {
                     Class::Small => cx.shared.writes.small.take(cost),
                     Class::Bulk => cx.shared.writes.bulk.take(cx.now, cost),
                 }
-                let admitted = Admitted { caller, volume, cost, class, at: cx.now, refusal: None };
+                let admitted = Admitted {
+                    caller,
+                    volume,
+                    cost,
+                    class,
+                    at: cx.now,
+                    durable_at: None,
+                    refusal: None,
+                };
                 self.submit(cx, admitted, entry, expires);
             }
         }

@@ -18,7 +18,7 @@
 use std::cell::{Cell, LazyCell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use twinsite_nbd::RequestInfo;
@@ -215,6 +215,10 @@ impl Permit {
         self.request.address.volume
     }
 
+    pub(super) fn note_peer_wait(&mut self, wait: Duration) {
+        self.admitted.peer_wait = wait;
+    }
+
     /// Marks the request as abandoned. If it is a write, new writes to its volume wait until it has
     /// been answered.
     pub(super) fn mark_abandoned(&mut self) {
@@ -255,7 +259,6 @@ impl Drop for Permit {
 mod tests {
     use std::pin::Pin;
     use std::task::{Context, Poll, Waker};
-    use std::time::Duration;
 
     use super::*;
 

@@ -31,6 +31,8 @@ pub(super) struct AdmissionStamp {
     completed: u64,
     /// Whether the limit was at its minimum, in which case a long delay was not caused by queueing.
     at_min_limit: bool,
+    /// How long it then waited at its node for a lease check or a recorder, which is not queueing.
+    pub(super) peer_wait: Duration,
 }
 
 impl Default for InflightLimit {
@@ -50,7 +52,12 @@ impl InflightLimit {
 
     pub(super) fn take(&mut self, now: Instant, bytes: u64) -> AdmissionStamp {
         self.held += bytes;
-        AdmissionStamp { at: now, completed: self.completed, at_min_limit: self.limit == LIMIT_MIN }
+        AdmissionStamp {
+            at: now,
+            completed: self.completed,
+            at_min_limit: self.limit == LIMIT_MIN,
+            peer_wait: Duration::ZERO,
+        }
     }
 
     /// Completes a request and recomputes the limit. Throughput is measured over all the bytes that
@@ -58,15 +65,16 @@ impl InflightLimit {
     /// not inflate it.
     pub(super) fn release(&mut self, now: Instant, bytes: u64, admitted: AdmissionStamp) {
         let took = now - admitted.at;
-        if took < TARGET_DELAY {
+        if took < TARGET_DELAY + admitted.peer_wait {
             self.target_delay = TARGET_DELAY;
         } else if admitted.at_min_limit {
             self.target_delay = SLOW_TARGET_DELAY;
         }
         self.held -= bytes;
         self.completed += bytes;
+        let target = self.target_delay + admitted.peer_wait;
         let within_target =
-            (self.completed - admitted.completed) as f64 * self.target_delay.div_duration_f64(took);
+            (self.completed - admitted.completed) as f64 * target.div_duration_f64(took);
         self.limit = (within_target as u64).max(LIMIT_MIN);
     }
 }
@@ -112,6 +120,24 @@ mod tests {
                 "{flows}: {answered}, {longest:?}"
             );
         }
+    }
+
+    #[test]
+    fn a_wait_for_a_distant_witness_does_not_hold_the_limit_down() {
+        const MIB: u64 = 1 << 20;
+        let peer_wait = Duration::from_millis(320);
+        let (mut inflight_limit, mut now) = (InflightLimit::default(), Instant::now());
+        for _ in 0..8 {
+            let mut stamps = Vec::new();
+            while inflight_limit.has_room() {
+                stamps.push(inflight_limit.take(now, MIB));
+            }
+            now += peer_wait + Duration::from_millis(5);
+            for stamp in stamps {
+                inflight_limit.release(now, MIB, AdmissionStamp { peer_wait, ..stamp });
+            }
+        }
+        assert!(inflight_limit.completed > 96 * MIB, "{}", inflight_limit.completed);
     }
 
     #[test]

@@ -248,7 +248,7 @@ impl World {
             (Effect::Local(Output::Witness(output)), Peer::Witness(witness)) => {
                 self.file(witness, output);
             }
-            (Effect::Local(Output::Gateway(GatewayOutput::Done(tag, result))), _) => {
+            (Effect::Local(Output::Gateway(GatewayOutput::Done(tag, result, _))), _) => {
                 self.notices.push_back(Notice::Answer { tag, result, from: cause });
             }
             (Effect::Local(_), _) => unreachable!("an output came from a process of another role"),

@@ -317,7 +317,7 @@ impl Cluster {
             Peer::Gateway(_) => {
                 let polled = poll(&mut self.gateways[index(peer)], now);
                 for output in self.carry_out(peer, polled) {
-                    let GatewayOutput::Done(tag, answer) = output else { continue };
+                    let GatewayOutput::Done(tag, answer, _) = output else { continue };
                     let command = self.requests.remove(&tag).expect("a request has one answer");
                     answer.iter().for_each(|outcome| assert_fits(&command, outcome));
                     self.answers.insert(tag, answer);

@@ -128,12 +128,24 @@ fn a_reply_that_does_not_fit_its_request_costs_the_node_its_connection() {
         cluster.call(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK)).unwrap();
         let tag = cluster.submit(GATEWAYS[0], OWN, command);
         cluster.step();
-        let reply = GroupMessage::Reply(RequestId(2), Reply::Done(outcome));
+        let reply = GroupMessage::Reply(RequestId(2), Reply::Done(outcome), Default::default());
         cluster.forge((THIEF, GATEWAYS[0]), OWN.group, reply);
         cluster.run_for(1000);
         assert!(cluster.take_answer(tag).is_some_and(|answer| answer.is_ok()));
         assert_eq!(cluster.rejected, [(THIEF, GATEWAYS[0])].into());
     }
+}
+
+#[test]
+fn a_peer_wait_counts_for_no_more_than_the_request_has_taken() {
+    let mut cluster = cluster_with_data();
+    cluster.call(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK)).unwrap();
+    let tag = cluster.submit(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK));
+    cluster.step();
+    let reply = GroupMessage::Reply(RequestId(2), Reply::Retry, std::time::Duration::MAX);
+    cluster.forge((THIEF, GATEWAYS[0]), OWN.group, reply);
+    cluster.run_for(1000);
+    assert!(cluster.take_answer(tag).is_some_and(|answer| answer.is_ok()));
 }
 
 /// The forged write says that the other gateway has answered all its requests, so that its next

@@ -379,13 +379,14 @@ impl Environment<Gateway> for &NbdBackend {
     }
 
     fn output(&mut self, output: GatewayOutput) {
-        let (tag, result) = match output {
-            GatewayOutput::Done(tag, result) => (tag, result),
+        let (tag, result, peer_wait) = match output {
+            GatewayOutput::Done(tag, result, peer_wait) => (tag, result, peer_wait),
             GatewayOutput::Confirm(tag, stamp) => return self.confirm(tag, stamp),
         };
-        let Some(running) = self.running.borrow_mut().remove(&tag) else {
+        let Some(mut running) = self.running.borrow_mut().remove(&tag) else {
             return self.queue.answer_call(tag, result);
         };
+        running.permit.note_peer_wait(peer_wait);
         if matches!(result, Err(twinsite_protocol::gateway::Failure::Unavailable)) {
             self.monitor.borrow_mut().vitals.unserved += 1;
         }

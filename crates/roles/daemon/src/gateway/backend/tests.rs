@@ -106,7 +106,7 @@ async fn next_request(backend: &NbdBackend) -> Tag {
 }
 
 fn answer(mut backend: &NbdBackend, tag: Tag, result: Result<Outcome, Failure>) {
-    backend.output(GatewayOutput::Done(tag, result));
+    backend.output(GatewayOutput::Done(tag, result, Default::default()));
     backend.end_turn();
 }
 
