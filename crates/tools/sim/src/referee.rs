@@ -10,8 +10,9 @@ use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus}
 
 use crate::agenda::Time;
 use crate::check::{
-    Verdict, Violation, p1_durable, p2_exposure, p3_fresh_reads, p4_write_order, p5_one_winner,
-    p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery, p10_fences, require,
+    Verdict, Violation, p1_durable, p2_diverged, p2_exposure, p2_previews, p3_fresh_reads,
+    p4_write_order, p5_one_winner, p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery,
+    p10_fences, require,
 };
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Image, Inquest, Reign, Verb};
@@ -26,6 +27,8 @@ pub(crate) struct Referee {
     inquests: Vec<Inquest>,
     pub(crate) admissions: p9_recovery::Admissions,
     reports: p2_exposure::Reports,
+    previews: p2_previews::Previews,
+    pub(crate) diverged: p2_diverged::DivergedData,
     stopwatch: p6_short_stall::Stopwatch,
     pub(crate) isolation: p7_isolation::Isolation,
     pub(crate) split: p5_one_winner::Split,
@@ -43,12 +46,12 @@ impl Referee {
         require!(evidence.history.open.contains(&tag), "P9 an answer to no request", "{tag:?}");
         let (request, now) = (*evidence.history.request(tag), world.now);
         trace!(world, "answer", "{request} after {:.3?}: {}", now - request.issued, tell(result));
-        let timeline = evidence.membership(request.address.group).timeline_began();
+        let spans_promotion = evidence.spans_promotion(&request);
         evidence.history.answer(
             tag,
             result.as_ref().map(drop).map_err(|failure| *failure),
             now,
-            timeline,
+            spans_promotion,
         );
         self.stopwatch.check(&request, now)?;
         let outcome = match result {
@@ -113,6 +116,7 @@ impl Referee {
                 p4_write_order::on_promotion(inquest)?;
             }
         }
+        self.diverged.on_copy(world, copy);
         p10_fences::on_copy(world, evidence, copy);
         p5_one_winner::on_copy(evidence, copy)?;
         p5_one_winner::on_omissions(world, copy)?;
@@ -122,12 +126,13 @@ impl Referee {
 
     pub(crate) fn on_group(
         &mut self,
-        world: &World,
+        world: &mut World,
         evidence: &Evidence,
         witness: WitnessId,
         status: &GroupStatus,
     ) -> Verdict {
         p2_exposure::on_preview(world, evidence, witness, status)?;
+        self.previews.on_status(world, evidence, witness, status)?;
         self.reports.on_status(evidence, witness, status, world.now)
     }
 
@@ -160,6 +165,7 @@ impl Referee {
         }
         let reign = Reign { since: world.now, config: config.clone() };
         evidence.memberships[group.0 as usize].reigns.push(reign);
+        evidence.note_unreadable(world);
         for placement in &config.absent {
             let copies = world.copies(placement.node);
             copies
@@ -239,13 +245,17 @@ impl Referee {
         };
         let left_early =
             left_early || config.members.iter().any(|placement| omitted(placement).is_some());
-        let left = |placement: Placement| match is_unknown(&placement) {
-            true => Time::ZERO,
-            false => membership
-                .absent_since(placement.node)
-                .into_iter()
-                .chain(omitted(&placement))
-                .fold(world.now, Ord::min),
+        let left = |placement: Placement| {
+            let absent = membership.absent_since(placement.node);
+            let left = absent.into_iter().chain(omitted(&placement)).fold(world.now, Ord::min);
+            match (is_unknown(&placement), accepted_older) {
+                (false, _) => left,
+                // A disk may have gone back unnoticed, but only as far as the witness's watermark.
+                (true, false) => {
+                    evidence.watermarks.horizon(evidence, group, placement.shard, left)
+                }
+                (true, true) => Time::ZERO,
+            }
         };
         let split = |shard| Some((shard, config.members_of(shard).map(left).min()?));
         let splits: BTreeMap<_, _> =
@@ -261,6 +271,8 @@ impl Referee {
             let (config, images) = (config.clone(), Vec::new());
             self.inquests.push(Inquest { group, config, splits, left_early, history, images });
         }
+        self.diverged.on_promotion(world, evidence, group, &config);
+        evidence.replies.on_promotion(group);
         // A shard loses nothing for the sake of another shard's older image.
         for (shard, split) in splits {
             let candidates = config.members_of(shard).map(|placement| placement.node);
@@ -268,6 +280,16 @@ impl Referee {
             evidence.history.forfeit(group, shard, split, world.now);
         }
         Ok(())
+    }
+
+    /// To be called after each step of the nemesis.
+    pub(crate) fn after_fault(&mut self, world: &mut World, evidence: &mut Evidence) {
+        self.isolation.survey(world);
+        self.split.survey(world);
+        self.diverged.after_fault(evidence);
+        if world.take_disk_harm() {
+            evidence.note_unreadable(world);
+        }
     }
 
     /// Looks for requests that are never answered at all.

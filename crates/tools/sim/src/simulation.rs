@@ -1,5 +1,6 @@
 //! One seed, from the first start to the last check.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinsite_protocol::types::config::Config;
@@ -24,6 +25,10 @@ use crate::world::{Notice, World};
 
 /// How long after the storm everything must be well again. It may take a promotion and a resync.
 const CONVERGENCE_TIME: Duration = ms(30_000);
+
+/// How long after the storm a group that needs no operator must serve again: the promised ten seconds,
+/// and the one in which the last processes start.
+const RETURN_TIME: Duration = ms(11_000);
 
 /// How long it must stay well, since trouble from before the calm may still be on its way.
 const SETTLING_TIME: Duration = ms(2000);
@@ -75,12 +80,14 @@ impl Simulation {
         self.verify()?;
         // Reads and the scrub have repaired most of the storm's rot, and left a comparison little to do.
         if self.nemesis.decay_once_more(&mut self.world, &mut self.evidence) {
+            self.referee.after_fault(&mut self.world, &mut self.evidence);
             self.verify()?;
         }
         self.probe(Verb::Read)?;
         for group in self.evidence.groups() {
             p9_recovery::at_end(&mut self.world, &self.evidence, group)?;
         }
+        self.referee.diverged.at_end(&self.evidence)?;
         p9_recovery::after_deletions(&mut self.world, &self.evidence)?;
         p6_short_stall::at_end(&self.evidence)?;
         self.lose_data_file()
@@ -104,15 +111,27 @@ impl Simulation {
     }
 
     fn converge(&mut self) -> Verdict {
-        let mut unwell = self.world.now;
+        let (calm, has_siege) = (self.world.now, self.nemesis.has_siege());
+        let (mut unwell, mut served) = (calm, BTreeMap::new());
         let converged = self.wait_for(CONVERGENCE_TIME, |simulation| {
             let Simulation { world, evidence, nemesis, .. } = simulation;
+            for group in evidence.groups().filter(|it| p9_recovery::is_served(evidence, *it)) {
+                served.entry(group).or_insert(world.now);
+            }
             if !nemesis.is_done() || !p9_recovery::has_converged(evidence) {
                 unwell = world.now;
             }
             world.now > unwell + SETTLING_TIME && evidence.history.open.is_empty()
         })?;
         require!(converged, "P9 no convergence", "{}", p9_recovery::describe(&self.evidence));
+        for (group, at) in served.into_iter().filter(|_| !has_siege) {
+            let was_promoted = self.evidence.membership(group).timeline_began() > calm;
+            require!(
+                at <= calm + RETURN_TIME || was_promoted,
+                "P6 no service 10 s after the last fault",
+                "{group:?} first served at {at:.3?}"
+            );
+        }
         Ok(())
     }
 
@@ -190,8 +209,7 @@ impl Simulation {
                 if nemesis.step(world, evidence) {
                     clients.burst(&mut world.rng, world.now);
                 }
-                self.referee.isolation.survey(world);
-                self.referee.split.survey(world);
+                self.referee.after_fault(world, evidence);
             }
             self.events += 1;
             require!(self.events < EVENTS_MAX, "P9 a livelock", "{EVENTS_MAX} events");
@@ -232,6 +250,15 @@ impl Simulation {
                 evidence.departures.on_grant(group, &grant);
                 evidence.timelines_proposed.entry((group, grant.id.timeline)).or_insert(world.now);
             }
+            Notice::Served(node, gateway, group) if !evidence.is_deleted(group) => {
+                let newest = evidence.membership(group).newest();
+                let config = evidence.copy(group, node).and_then(|copy| copy.config.as_ref());
+                let is_current =
+                    config.is_some_and(|it| it.has(node) && it.id.timeline == newest.id.timeline);
+                evidence.replies.on_success(group, gateway, is_current, world.now);
+            }
+            Notice::Served(..) => {}
+            Notice::Saved(node, diverged) => referee.diverged.on_saved(node, &diverged),
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Admitted(node, group) => {
@@ -275,6 +302,7 @@ impl Simulation {
             let is_news = |node: &&NodeId| old.is_some_and(|old| !old.omitted.contains(node));
             for omitted in copy.omitted.iter().filter(is_news) {
                 self.evidence.omitted.entry((*omitted, copy.group)).or_insert(self.world.now);
+                self.evidence.note_unreadable(&mut self.world);
             }
             for mark in coverage::news(old, copy) {
                 self.mark(Peer::Node(node), mark);
@@ -311,10 +339,10 @@ impl Simulation {
             if self.world.has_saved_all(witness) {
                 self.take_config(status.group, &status.config)?;
             }
-            self.referee.on_group(&self.world, &self.evidence, witness, status)?;
+            self.referee.on_group(&mut self.world, &self.evidence, witness, status)?;
         }
         self.evidence.verdicts[usize::from(witness.0)] = groups;
-        self.nemesis.watch(&self.world, &self.evidence);
+        self.evidence.watch(&self.world);
         Ok(())
     }
 

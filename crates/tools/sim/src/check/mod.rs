@@ -4,7 +4,9 @@
 
 pub(crate) mod p10_fences;
 pub(crate) mod p1_durable;
+pub(crate) mod p2_diverged;
 pub(crate) mod p2_exposure;
+pub(crate) mod p2_previews;
 pub(crate) mod p3_fresh_reads;
 pub(crate) mod p4_write_order;
 pub(crate) mod p5_one_winner;

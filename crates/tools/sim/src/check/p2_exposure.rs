@@ -6,6 +6,7 @@ use std::time::Duration;
 use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Peer, ShardIndex, Site, WitnessId};
+use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ImageAge, PromotedImage};
 use twinsite_protocol::witness::PromotionRefused;
 
@@ -78,7 +79,10 @@ impl Reports {
 
         let hears_all =
             status.config.members.iter().all(|placement| status.heard.contains(&placement.node));
-        let informed = hears_all && status.waiting_for.is_empty() && evidence.harmed.is_empty();
+        let is_harmed = |placement: &Placement| evidence.harmed.contains(&(placement.node, group));
+        let informed = hears_all
+            && status.waiting_for.is_empty()
+            && !status.config.members.iter().any(is_harmed);
         let informed_since =
             informed.then(|| last.and_then(|last| last.informed_since).unwrap_or(now));
         if informed_since.is_some_and(|since| since + STALENESS < now) {

@@ -48,8 +48,7 @@ pub(crate) fn on_outcome(
 }
 
 fn observe(evidence: &mut Evidence, read: &Request, piece: &Piece, now: Time) -> Verdict {
-    // It was under way at a promotion, so it may have seen either history.
-    if read.issued < evidence.membership(read.address.group).timeline_began() {
+    if evidence.spans_promotion(read) {
         return Ok(());
     }
     let registers = &mut evidence.history.volume_mut(read.address.volume).registers;

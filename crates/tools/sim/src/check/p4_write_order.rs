@@ -19,6 +19,11 @@ pub(crate) fn on_promotion(inquest: &Inquest) -> Verdict {
     unless("P4 a promoted site is out of order", gap)
 }
 
+/// So are the copies that a witness says left with their site.
+pub(crate) fn on_preview(evidence: &Evidence, images: &[Image]) -> Verdict {
+    unless("P4 a site that is out has no ordered image", gap(&evidence.history, images))
+}
+
 fn gap(history: &History, images: &[Image]) -> Option<String> {
     let horizon = images.iter().map(|image| image.horizon(history)).max()?;
     let gap = images.iter().find_map(|image| image.gap(history, horizon))?;

@@ -6,14 +6,14 @@ use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::types::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::types::layout::{Placement, Resume};
-use twinsite_protocol::types::status::ReplicaStatus;
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::LEASE;
 
 use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
 use crate::coverage::Mark;
-use crate::evidence::sector::Value;
+use crate::evidence::sector::{Value, sectors};
 use crate::evidence::{Evidence, Image, Request};
 use crate::topology::Name;
 use crate::world::{JournalWatch, World};
@@ -66,8 +66,7 @@ impl Admissions {
         let Some(copy) = evidence.copy(group, node).filter(|_| relevant) else { return Ok(()) };
         let Some(config) = &copy.config else { return Ok(()) };
         let seal = config.admission_of(node);
-        let is_excused = self.scarred.contains(&(group, node))
-            || evidence.rot.iter().any(|(_, rotten)| *rotten == node);
+        let is_excused = self.scarred.contains(&(group, node)) || evidence.has_rotted(node);
         let reigns = evidence.membership(group).reigns.iter().map(|reign| &reign.config);
         let before = reigns.take_while(|it| it.admission_of(node) != seal).last();
         let elders: Vec<_> = config
@@ -115,12 +114,17 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         Failure::NoSpace => request.has_payload && met_a_full_member(evidence, request),
         Failure::TooManySessions | Failure::IdReused | Failure::OldStamp(_) => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
-        Failure::Lost => !evidence.rot.is_empty(),
+        Failure::Lost => meets_a_lost_sector(evidence, request),
         // A promotion may have lost a volume's creation or growth, until the manager repeats it.
         Failure::OutOfRange => promoted || evidence.history.volume(request.address.volume).deleted,
     };
     require!(possible, "P9 a false error", "{request}: {failure:?}");
     Ok(())
+}
+
+fn meets_a_lost_sector(evidence: &Evidence, request: &Request) -> bool {
+    sectors(request.extent)
+        .any(|it| evidence.may_be_lost(request.address.volume, it, request.issued))
 }
 
 /// Whether a member of the request's shard was full while it was open, or so shortly before that
@@ -206,6 +210,15 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
         })
 }
 
+/// Whether every shard of the group has a member that serves.
+pub(crate) fn is_served(evidence: &Evidence, group: GroupId) -> bool {
+    let config = evidence.membership(group).newest();
+    let serves = |placement: Placement| {
+        evidence.copy(group, placement.node).is_some_and(|it| it.state == ReplicaState::Serving)
+    };
+    config.members.iter().all(|member| config.members_of(member.shard).any(serves))
+}
+
 /// Whether every shard has been compared since the manager last asked.
 pub(crate) fn is_verified(evidence: &Evidence) -> bool {
     evidence.layouts.iter().all(|layout| {
@@ -272,6 +285,13 @@ pub(crate) fn at_end(world: &mut World, evidence: &Evidence, group: GroupId) -> 
             "P9 rot was never repaired",
             "{image}"
         );
+        let is_needless = |(volume, sector, value): &_| {
+            *value == Value::Lost && !evidence.may_be_lost(*volume, *sector, NEVER)
+        };
+        unless(
+            "P9 a sector was lost that a member always had",
+            image.sectors().find(is_needless).map(|it| format!("{image} {it:?}")),
+        )?;
         for twin in images.iter().filter(|twin| twin.placement.shard == image.placement.shard) {
             // The recovery that takes an image may write again what its node has lost for good.
             let forgiven = evidence.calamity.is_some() && may_have_lost_data(evidence, group);

@@ -128,20 +128,19 @@ impl History {
         }
     }
 
-    /// Notes an answer. A write that was under way at a promotion may belong to either history,
-    /// so its acknowledgement proves nothing.
+    /// Notes an answer. The acknowledgement of a write that spans a promotion proves nothing.
     pub(crate) fn answer(
         &mut self,
         tag: Tag,
         result: Result<(), Failure>,
         now: Time,
-        timeline: Time,
+        spans_promotion: bool,
     ) {
         self.open.retain(|open| *open != tag);
         self.requests[tag.0 as usize].answer = Some((now, result));
         let request = *self.request(tag);
         for register in self.written_by(request) {
-            if result.is_ok() && request.issued > timeline {
+            if result.is_ok() && !spans_promotion {
                 register.acknowledge(tag, now);
             } else {
                 register.fence(tag, now);

@@ -8,7 +8,10 @@ mod image;
 mod inquest;
 mod membership;
 mod register;
+mod replies;
 pub(crate) mod sector;
+mod unreadable;
+mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +27,9 @@ pub(crate) use self::history::{History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
 pub(crate) use self::inquest::Inquest;
 pub(crate) use self::membership::{Membership, Reign};
+use self::replies::Replies;
+use self::unreadable::Unreadable;
+use self::watermarks::Watermarks;
 use crate::agenda::Time;
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -42,6 +48,8 @@ pub(crate) struct Evidence {
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
     /// Copies whose disk was harmed, and which have not claimed to be serving since.
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
+    /// The witnesses that have been given an old or empty disk.
+    pub(crate) harmed_witnesses: BTreeSet<WitnessId>,
     /// Members that another copy says it has gone on without, and which have not claimed to be serving
     /// since. The system decides who is in this set, so a checker may excuse at most one for each shard.
     /// Each has the time when it was first omitted.
@@ -55,6 +63,9 @@ pub(crate) struct Evidence {
     pub(crate) timelines_proposed: BTreeMap<(GroupId, Timeline), Time>,
     pub(crate) departures: Departures,
     pub(crate) full: Fullness,
+    pub(crate) replies: Replies,
+    pub(crate) watermarks: Watermarks,
+    unreadable: Unreadable,
     /// Each time that bits rotted, and where.
     pub(crate) rot: Vec<(Time, NodeId)>,
     /// The nodes whose disks the calamity emptied.
@@ -74,12 +85,16 @@ impl Evidence {
             copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
+            harmed_witnesses: BTreeSet::new(),
             omitted: BTreeMap::new(),
             old_candidates: BTreeSet::new(),
             older_accepted: BTreeSet::new(),
             timelines_proposed: BTreeMap::new(),
             departures: Departures::default(),
             full: Fullness::default(),
+            replies: Replies::default(),
+            watermarks: Watermarks::default(),
+            unreadable: Unreadable::default(),
             rot: Vec::new(),
             wiped_in_calamity: Vec::new(),
             calamity: None,
@@ -91,6 +106,25 @@ impl Evidence {
     /// Whether the operator accepted an older image for the promotion that began `timeline`.
     pub(crate) fn accepted_older(&self, group: GroupId, timeline: Timeline) -> bool {
         self.older_accepted.iter().any(|(of, after)| *of == group && *after < timeline)
+    }
+
+    /// Whether some part of the request may have been served before the last promotion. It may then
+    /// belong to either history.
+    pub(crate) fn spans_promotion(&self, request: &Request) -> bool {
+        let group = request.address.group;
+        let superseded = self.replies.last_superseded(group, request.gateway);
+        request.issued < superseded.min(self.membership(group).timeline_began())
+    }
+
+    pub(crate) fn has_rotted(&self, node: NodeId) -> bool {
+        self.rot.iter().any(|(_, rotten)| *rotten == node)
+    }
+
+    /// To be called several times a second.
+    pub(crate) fn watch(&mut self, world: &World) {
+        let mut watermarks = std::mem::take(&mut self.watermarks);
+        watermarks.watch(world, self);
+        self.watermarks = watermarks;
     }
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {

@@ -22,7 +22,6 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::harm::Snapshot;
-use super::watermarks::Watermarks;
 use crate::agenda::ms;
 use crate::evidence::{Evidence, Image};
 use crate::world::{Route, World};
@@ -99,7 +98,6 @@ pub(super) fn may_destroy_site(evidence: &Evidence) -> bool {
 pub(super) fn rollback_shows(
     world: &World,
     evidence: &Evidence,
-    watermarks: &Watermarks,
     site: Site,
     snapshot: &Snapshot,
 ) -> bool {
@@ -112,7 +110,7 @@ pub(super) fn rollback_shows(
                     .filter(|it| it.address.shard == placement.shard && it.issued > snapshot.taken)
             };
             let reported = world.now.saturating_sub(REPORTING_TIME);
-            undone().any(|write| watermarks.is_owed_for(evidence, write))
+            undone().any(|write| evidence.watermarks.is_owed_for(evidence, write))
                 || undone().any(|write| write.acknowledged_before(reported))
                     && knows_better(world, evidence, group, placement.node, snapshot)
         })

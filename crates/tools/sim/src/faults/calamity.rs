@@ -56,9 +56,7 @@ impl Nemesis {
         evidence.calamity = Some(world.now);
         let shows = |index: &usize| {
             let snapshot = &self.snapshots[*index];
-            Site::BOTH
-                .into_iter()
-                .all(|site| rollback_shows(world, evidence, &self.watermarks, site, snapshot))
+            Site::BOTH.into_iter().all(|site| rollback_shows(world, evidence, site, snapshot))
         };
         let backups: Vec<_> = (0..self.snapshots.len()).filter(shows).collect();
         let common = world.rng.one_of(&Fate::RUINS);

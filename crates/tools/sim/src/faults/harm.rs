@@ -66,8 +66,9 @@ impl Nemesis {
 
     /// Gives a stopped witness its disk from a snapshot, or an empty one.
     pub(super) fn swap_witness_disk(
-        &mut self,
+        &self,
         world: &mut World,
+        evidence: &mut Evidence,
         witness: WitnessId,
         snapshot: Option<usize>,
     ) {
@@ -75,7 +76,8 @@ impl Nemesis {
         trace!(world, "fault", "{witness:?} gets the disk of {:?}", snapshot.map(|it| it.taken));
         let old = snapshot.map(|it| &it.witnesses[usize::from(witness.0)]);
         *world.group_records(witness) = old.cloned().unwrap_or_default();
-        self.watermarks.forget();
+        evidence.watermarks.forget();
+        evidence.harmed_witnesses.insert(witness);
     }
 
     /// Says whether the budget allowed it.
@@ -105,7 +107,7 @@ impl Nemesis {
             }
             Harm::WitnessDisk(_) | Harm::Promotion | Harm::Calamity => {
                 self.fell(world, [Peer::Witness(witness)], Death::Kill, blow.until);
-                self.swap_witness_disk(world, witness, snapshot);
+                self.swap_witness_disk(world, evidence, witness, snapshot);
             }
         }
         true

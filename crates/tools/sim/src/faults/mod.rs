@@ -8,7 +8,6 @@ mod network;
 mod promotion;
 mod script;
 mod siege;
-mod watermarks;
 
 use std::time::Duration;
 
@@ -19,7 +18,6 @@ use self::budget::Budget;
 use self::harm::Snapshots;
 use self::promotion::Promotions;
 use self::siege::Siege;
-use self::watermarks::Watermarks;
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
@@ -37,7 +35,6 @@ pub(crate) struct Nemesis {
     scenario: Scenario,
     budget: Budget,
     snapshots: Snapshots,
-    watermarks: Watermarks,
     siege: Option<Siege>,
     pub(crate) promotions: Promotions,
     ambushes: u32,
@@ -89,7 +86,6 @@ impl Nemesis {
             scenario: scenario.clone(),
             budget: Budget::default(),
             snapshots: Snapshots::default(),
-            watermarks: Watermarks::default(),
             siege: None,
             promotions: Promotions::default(),
             ambushes: 0,
@@ -103,6 +99,11 @@ impl Nemesis {
 
     pub(crate) fn is_done(&self) -> bool {
         self.next_at() == NEVER
+    }
+
+    /// Whether the operator keeps a site off, or is about to.
+    pub(crate) fn has_siege(&self) -> bool {
+        self.siege.is_some()
     }
 
     /// Takes one step, and says whether clients should be busy just now.
@@ -171,11 +172,6 @@ impl Nemesis {
         self.agenda.add(at, Step::Strike(world.rng.one_of(faults), aim));
         trace!(world, "fault", "ambush on {mark} at {}", Name(peer));
         true
-    }
-
-    /// To be called several times a second.
-    pub(crate) fn watch(&mut self, world: &World, evidence: &Evidence) {
-        self.watermarks.watch(world, evidence);
     }
 
     /// Whoever runs the nodes starts one again that has stopped itself.

@@ -37,7 +37,7 @@ impl Nemesis {
             Action::Wipe(node) => swap_disk(world, evidence, node, None),
             Action::ReplaceWitnessDisk(disk) => {
                 let snapshot = self.snapshots.len().checked_sub(1).filter(|_| disk == Disk::Old);
-                self.swap_witness_disk(world, WitnessId(0), snapshot);
+                self.swap_witness_disk(world, evidence, WitnessId(0), snapshot);
             }
             Action::PauseResync(node, paused) => {
                 let limit = ResyncLimit { paused, bytes_per_second: None };

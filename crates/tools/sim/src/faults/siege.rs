@@ -58,9 +58,7 @@ impl Nemesis {
         if self.siege.is_some() || !self.budget.spend(Harm::Promotion, world, evidence) {
             return false;
         }
-        let shows = |index: &usize| {
-            rollback_shows(world, evidence, &self.watermarks, site, &self.snapshots[*index])
-        };
+        let shows = |index: &usize| rollback_shows(world, evidence, site, &self.snapshots[*index]);
         let snapshot = (0..self.snapshots.len()).rfind(shows);
         self.switch_off(world, site);
         let mut next = world.rng.spread(ms(50)..=ms(3000));
@@ -120,7 +118,7 @@ impl Nemesis {
                     write.address.shard == shard
                         && write.issued > snapshot.taken
                         && write.acknowledged_before(*split)
-                        && self.watermarks.is_owed_for(evidence, write)
+                        && evidence.watermarks.is_owed_for(evidence, write)
                 });
                 evidence.old_candidates.extend(shows.then_some((node, group)));
             }

@@ -140,7 +140,7 @@ impl World {
                 trace!(self, "disk", "{} keeps {diverged:?}", Name::from(node));
                 self.notices
                     .push_back(Notice::Did(Peer::Node(node), Mark::new("disk", "Diverged")));
-                engine.replies.push(NodeInput::DivergedSaved(id));
+                engine.unsaved.push_back((id, diverged));
             }
         }
         self.rouse(node);
@@ -165,6 +165,7 @@ impl World {
         if drive.disk.end_read_fault() {
             self.coverage.count(Mark::new("disk", "ReadFailed"));
         }
+        self.notices.extend(engine.saved.drain(..).map(|it| Notice::Saved(node, it)));
         if was_checkpointing && !engine.is_checkpointing() {
             drive.watch.on_checkpoint_finished();
         }
@@ -278,10 +279,16 @@ impl World {
         Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).into_groups()
     }
 
+    /// Says whether any node's disk has been harmed since the last call.
+    pub(crate) fn take_disk_harm(&mut self) -> bool {
+        std::mem::take(&mut self.has_harmed_a_disk)
+    }
+
     /// Gives a stopped node an old disk, or an empty one.
     pub(crate) fn swap_disk(&mut self, node: NodeId, disk: Option<&SimDisk>) {
         self.drives[node.0 as usize].disk = disk.cloned().unwrap_or_default();
         self.drives[node.0 as usize].watch.on_swap();
+        self.has_harmed_a_disk = true;
     }
 
     pub(crate) fn pick_file(&mut self, node: NodeId, kind: FileKind) -> Option<FileId> {
@@ -290,6 +297,7 @@ impl World {
 
     pub(crate) fn damage_file(&mut self, node: NodeId, file: FileId, damage: &FileDamage) {
         self.drives[node.0 as usize].watch.on_file_fault(file, damage.fault, damage.taken);
+        self.has_harmed_a_disk = true;
         self.inject(node, file, damage);
     }
 
@@ -319,6 +327,7 @@ impl World {
 
     pub(crate) fn rot(&mut self, node: NodeId, kind: FileKind) {
         self.drives[node.0 as usize].watch.on_rot(kind);
+        self.has_harmed_a_disk = true;
         let unreadable = kind != FileKind::Journal && self.rng.chance(0.3);
         let (disk, rng) = (&mut self.drives[node.0 as usize].disk, &mut self.rng);
         let random = |bound| rng.below(bound);

@@ -1,8 +1,8 @@
-//! Stands in for a node's storage threads, as three [`Worker`]s whose steps are delayed separately.
+//! Stands in for a node's storage threads, as four [`Worker`]s whose steps are delayed separately.
 
 use std::collections::VecDeque;
 
-use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::node::{Diverged, GiveUpId, NodeInput};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::{Asker, QueryId, StoreOp};
 use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, PendingRead, SimDisk, Store};
@@ -15,9 +15,12 @@ pub(super) enum Worker {
     Journal,
     Reader,
     Checkpoint,
+    /// It saves diverged data.
+    Saver,
 }
 
-pub(super) const WORKERS: [Worker; 3] = [Worker::Journal, Worker::Reader, Worker::Checkpoint];
+pub(super) const WORKERS: [Worker; 4] =
+    [Worker::Journal, Worker::Reader, Worker::Checkpoint, Worker::Saver];
 
 /// What a running node's storage holds in memory.
 pub(super) struct Engine {
@@ -27,9 +30,11 @@ pub(super) struct Engine {
     /// Each of these is done in two steps, and says whether the first is over.
     batch: Option<(Batch, bool)>,
     checkpoint: Option<(Checkpoint, bool)>,
+    pub(super) unsaved: VecDeque<(GiveUpId, Diverged)>,
+    pub(super) saved: Vec<Diverged>,
     /// When each worker began its present step.
-    pub(super) busy_since: [Option<Time>; 3],
-    pub(super) out_of_space: [bool; 3],
+    pub(super) busy_since: [Option<Time>; WORKERS.len()],
+    pub(super) out_of_space: [bool; WORKERS.len()],
     pub(super) stalled: bool,
     pub(super) last_record: Time,
     pub(super) replies: Vec<NodeInput>,
@@ -43,8 +48,10 @@ impl Engine {
             readings: VecDeque::new(),
             batch: None,
             checkpoint: None,
-            busy_since: [None; 3],
-            out_of_space: [false; 3],
+            unsaved: VecDeque::new(),
+            saved: Vec::new(),
+            busy_since: [None; WORKERS.len()],
+            out_of_space: [false; WORKERS.len()],
             stalled: false,
             last_record: Time::ZERO,
             replies: Vec::from_iter(report_of(losses)),
@@ -59,6 +66,7 @@ impl Engine {
         match worker {
             Worker::Journal => self.batch.is_some() || self.journal.has_batch(),
             Worker::Reader => !self.readings.is_empty(),
+            Worker::Saver => !self.unsaved.is_empty(),
             Worker::Checkpoint => match self.checkpoint {
                 Some(_) => !self.store.has_stale_reads(),
                 None => self.store.has_holes(),
@@ -77,6 +85,13 @@ impl Engine {
             Worker::Journal => self.write_journal(disk),
             Worker::Reader => (0..rng.within(1..=8)).try_for_each(|_| self.answer(disk, rng)),
             Worker::Checkpoint => self.save_checkpoint(disk),
+            Worker::Saver => {
+                if let Some((id, diverged)) = self.unsaved.pop_front() {
+                    self.replies.push(NodeInput::DivergedSaved(id));
+                    self.saved.push(diverged);
+                }
+                Ok(())
+            }
         }
     }
 

@@ -17,8 +17,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
+use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::wire::message::Lane;
@@ -53,6 +54,7 @@ pub(crate) struct World {
     processes: Vec<process::Process>,
     disk_health: Vec<DiskHealth>,
     drives: Vec<drive::Drive>,
+    has_harmed_a_disk: bool,
     cabinets: Vec<cabinet::Cabinet>,
 }
 
@@ -75,6 +77,10 @@ pub(crate) enum Notice {
     Did(Peer, Mark),
     /// A witness or a member sent an announcement with this proposal in it.
     Granted(GroupId, Config),
+    /// A node told a gateway that a request, or a part of one, has succeeded.
+    Served(NodeId, GatewayId, GroupId),
+    /// A node has made this diverged data durable.
+    Saved(NodeId, Diverged),
     Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),
@@ -137,6 +143,7 @@ impl World {
             processes: topology.peers().map(|_| Default::default()).collect(),
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
             drives: topology.nodes().map(|_| drive::Drive::new(&mut rng, roomy)).collect(),
+            has_harmed_a_disk: false,
             cabinets: topology.witnesses().map(|_| Default::default()).collect(),
             rng,
         }

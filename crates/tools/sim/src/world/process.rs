@@ -6,7 +6,7 @@ use twinsite_protocol::gateway::{Gateway, GatewayOutput};
 use twinsite_protocol::types::ids::{NodeId, Peer};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
-use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
+use twinsite_protocol::wire::message::{GroupMessage, Lane, Message, Reply};
 use twinsite_protocol::witness::WitnessInput;
 use twinsite_protocol::{Effect, Event};
 
@@ -241,6 +241,12 @@ impl World {
                     && let Some(grant) = &announcement.proposal
                 {
                     self.notices.push_back(Notice::Granted(*group, grant.clone()));
+                }
+                if let (Peer::Node(node), Peer::Gateway(gateway)) = (from, to)
+                    && let Message::Group(group, GroupMessage::Reply(_, Reply::Done(_), _)) =
+                        &message
+                {
+                    self.notices.push_back(Notice::Served(node, gateway, *group));
                 }
                 self.send(Route { from, to }, message);
             }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use twinsite_protocol::types::config::ConfigId;
-use twinsite_protocol::types::ids::{GroupId, Peer, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, Peer, ShardIndex, WitnessId};
 
 use crate::agenda::{Time, ms};
 use crate::evidence::{Evidence, Request};
@@ -32,7 +32,7 @@ struct Spell {
 }
 
 #[derive(Default)]
-pub(super) struct Watermarks {
+pub(crate) struct Watermarks {
     spells: Vec<Spell>,
     watched: Time,
 }
@@ -71,11 +71,29 @@ impl Watermarks {
     }
 
     /// The witness has been given another disk.
-    pub(super) fn forget(&mut self) {
+    pub(crate) fn forget(&mut self) {
         self.spells.clear();
     }
 
-    pub(super) fn is_owed_for(&self, evidence: &Evidence, write: &Request) -> bool {
+    /// The time before which a copy must have every write, unless the witness says that its disk is
+    /// old. Only the writes that were acknowledged before `until` count.
+    pub(crate) fn horizon(
+        &self,
+        evidence: &Evidence,
+        group: GroupId,
+        shard: ShardIndex,
+        until: Time,
+    ) -> Time {
+        let mut writes = evidence.history.writes(group).rev();
+        let last = writes.find(|write| {
+            write.address.shard == shard
+                && write.acknowledged_before(until)
+                && self.is_owed_for(evidence, write)
+        });
+        last.map_or(Time::ZERO, |write| write.issued)
+    }
+
+    pub(crate) fn is_owed_for(&self, evidence: &Evidence, write: &Request) -> bool {
         let group = write.address.group;
         let timeline = evidence.membership(group).newest().id.timeline;
         self.spells.iter().filter(|it| (it.group, it.config.timeline) == (group, timeline)).any(

@@ -1,0 +1,122 @@
+//! P2: an acknowledged write that a promotion gives up is saved by the sound copies that have it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use twinsite_protocol::gateway::Tag;
+use twinsite_protocol::node::Diverged;
+use twinsite_protocol::types::config::{Config, Timeline};
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
+use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+
+use super::{Verdict, unless};
+use crate::agenda::NEVER;
+use crate::evidence::sector::{Value, values};
+use crate::evidence::{Evidence, History, Image};
+use crate::world::World;
+
+/// One sector of one write, on one node's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Held {
+    node: NodeId,
+    group: GroupId,
+    volume: VolumeId,
+    sector: usize,
+    write: Tag,
+}
+
+#[derive(Default)]
+pub(crate) struct DivergedData {
+    owed: BTreeSet<Held>,
+    saved: BTreeSet<Held>,
+    /// The promoted copies that have not served yet, with what clients knew before the promotion.
+    unseen: BTreeMap<(NodeId, GroupId), (Timeline, History)>,
+}
+
+impl DivergedData {
+    /// To be called before the promotion has forfeited anything.
+    pub(crate) fn on_promotion(
+        &mut self,
+        world: &mut World,
+        evidence: &Evidence,
+        group: GroupId,
+        promoted: &Config,
+    ) {
+        self.owed.retain(|held| held.group != group || !promoted.has(held.node));
+        let (history, membership) = (&evidence.history, evidence.membership(group));
+        let nodes = membership.newest().placements().map(|placement| placement.node);
+        for node in nodes.filter(|it| !promoted.has(*it) && is_sound(evidence, group, *it)) {
+            for held in writes_in(&evidence.image(world, group, node)) {
+                let write = history.request(held.write);
+                let register = &history.volume(held.volume).registers[held.sector];
+                if write.acknowledged_before(NEVER)
+                    && write.issued > membership.timeline_began()
+                    && register.is_current(Value::Written(held.write), NEVER).is_ok()
+                {
+                    self.owed.insert(held);
+                }
+            }
+        }
+        for placement in &promoted.members {
+            self.forgive(history, &evidence.image(world, group, placement.node));
+            self.unseen.insert((placement.node, group), (promoted.id.timeline, history.clone()));
+        }
+    }
+
+    /// A promoted copy's staged layer joins its image only once it knows of the promotion.
+    pub(crate) fn on_copy(&mut self, world: &mut World, copy: &ReplicaStatus) {
+        let key = (copy.placement.node, copy.group);
+        let is_promoted = |(timeline, _): &(Timeline, History)| {
+            copy.config.as_ref().is_some_and(|config| config.id.timeline == *timeline)
+        };
+        if copy.state == ReplicaState::Serving
+            && self.unseen.get(&key).is_some_and(is_promoted)
+            && let Some((_, history)) = self.unseen.remove(&key)
+        {
+            self.forgive(
+                &history,
+                &Image::of(&mut world.salvage(key.0), key.1, copy.placement, &history),
+            );
+        }
+    }
+
+    /// A write was not given up if a promoted image has it, or one that may have come after it.
+    fn forgive(&mut self, history: &History, image: &Image) {
+        let is_current = |(volume, sector, value): &(VolumeId, usize, Value)| {
+            history.volume(*volume).registers[*sector].is_current(*value, NEVER).is_ok()
+        };
+        let kept: BTreeSet<_> = image.sectors().filter(is_current).map(|it| (it.0, it.1)).collect();
+        self.owed.retain(|held| !kept.contains(&(held.volume, held.sector)));
+    }
+
+    pub(crate) fn on_saved(&mut self, node: NodeId, diverged: &Diverged) {
+        let Diverged { group, volume, .. } = *diverged;
+        for (sector, value) in diverged.pieces.iter().flat_map(values) {
+            if let Value::Written(write) = value {
+                self.saved.insert(Held { node, group, volume, sector, write });
+            }
+        }
+    }
+
+    /// A disk that is harmed may lose what it had yet to save.
+    pub(crate) fn after_fault(&mut self, evidence: &Evidence) {
+        self.owed.retain(|held| is_sound(evidence, held.group, held.node));
+    }
+
+    pub(crate) fn at_end(&self, evidence: &Evidence) -> Verdict {
+        let mut unsaved = self.owed.difference(&self.saved);
+        let held = unsaved.find(|held| !evidence.history.volume(held.volume).deleted);
+        unless("P2 diverged data was not saved", held.map(|held| format!("{held:?}")))
+    }
+}
+
+fn is_sound(evidence: &Evidence, group: GroupId, node: NodeId) -> bool {
+    !evidence.harmed.contains(&(node, group)) && !evidence.has_rotted(node)
+}
+
+fn writes_in(image: &Image) -> impl Iterator<Item = Held> {
+    let (node, group) = (image.placement.node, image.group);
+    image.sectors().filter_map(move |(volume, sector, value)| match value {
+        Value::Written(write) => Some(Held { node, group, volume, sector, write }),
+        Value::Zero | Value::Lost | Value::Garbage => None,
+    })
+}

@@ -1,0 +1,73 @@
+//! The blocks that have at some time had no sound copy among the members.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use twinsite_protocol::types::extent::{BLOCK, Extent, SECTOR};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, VolumeId};
+
+use super::Evidence;
+use super::sector::{Value, sectors};
+use crate::agenda::Time;
+use crate::world::World;
+
+const SECTORS_IN_BLOCK: usize = (BLOCK / SECTOR) as usize;
+
+/// For each volume and sector, when its block was last seen to be so.
+#[derive(Default)]
+pub(crate) struct Unreadable(BTreeMap<(VolumeId, usize), Time>);
+
+impl Evidence {
+    /// To be called whenever a disk has been harmed or a shard has lost a member.
+    pub(crate) fn note_unreadable(&mut self, world: &mut World) {
+        for group in self.groups().filter(|_| !self.rot.is_empty()).collect::<Vec<_>>() {
+            let mut readable = BTreeSet::new();
+            for member in &self.membership(group).newest().members {
+                readable.extend(self.readable_at(world, group, member.node));
+            }
+            for volume in self.history.volumes.iter().filter(|it| it.address.group == group) {
+                let id = volume.address.volume;
+                let lost = (0..volume.registers.len()).filter(|it| !readable.contains(&(id, *it)));
+                // Rot takes a whole block.
+                for first in lost.map(|sector| sector - sector % SECTORS_IN_BLOCK) {
+                    let block = first..first + SECTORS_IN_BLOCK;
+                    self.unreadable.0.extend(block.map(|sector| ((id, sector), world.now)));
+                }
+            }
+        }
+    }
+
+    /// The sectors that a sound member can read now, and could after a restart.
+    fn readable_at(
+        &self,
+        world: &mut World,
+        group: GroupId,
+        node: NodeId,
+    ) -> Vec<(VolumeId, usize)> {
+        if self.harmed.contains(&(node, group)) || self.omitted.contains_key(&(node, group)) {
+            return Vec::new();
+        }
+        // Recovery can hide rot, by writing again.
+        let asks_store = self.has_rotted(node) && world.is_up(Peer::Node(node));
+        let image = self.image(world, group, node);
+        let is_readable = |(volume, sector, value): &(VolumeId, usize, Value)| {
+            let extent = Extent { offset: *sector as u64 * SECTOR, len: SECTOR };
+            let volume = self.history.volume(*volume).address.image();
+            *value != Value::Lost && (!asks_store || world.is_readable(node, volume, extent))
+        };
+        image.sectors().filter(is_readable).map(|(volume, sector, _)| (volume, sector)).collect()
+    }
+
+    /// Whether the members have all lacked the sector, and no host had written it again by `time`.
+    pub(crate) fn may_be_lost(&self, volume: VolumeId, sector: usize, time: Time) -> bool {
+        let Some(since) = self.unreadable.0.get(&(volume, sector)) else { return false };
+        let group = self.history.volume(volume).address.group;
+        // A promotion may have lost the write that had mended it.
+        let since = self.membership(group).timeline_began().max(*since);
+        let mut later = self.history.writes(group).rev().take_while(|it| it.issued > since);
+        !later.any(|write| {
+            write.address.volume == volume
+                && sectors(write.extent).contains(&sector)
+                && write.acknowledged_before(time)
+        })
+    }
+}
