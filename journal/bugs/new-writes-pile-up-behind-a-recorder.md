@@ -10,3 +10,8 @@ which is up to 10 MiB each. All of that stays in memory and goes into every chec
 **Test.** `tests/histories/hung_recorder.rs` in the protocol crate.
 
 **Cost.** A survivor's node writes at most about 64 MiB in each round trip to a recorder.
+
+**What remains.** The count starts again when a view ends, although its entries stay. Those shards admit nothing more, but shards that were idle until then may add another 64 MiB.
+
+**Review.** An independent review followed the count through commits, refusals, expiries and the end of a view, and found no way to make it wrong otherwise or to leave a shard waiting after its commit.
+It found that the writes which are not admitted [piled up instead](new-given-up-writes-stay-queued.md).

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use twinsite_protocol::gateway::Command;
-use twinsite_protocol::types::extent::Extent;
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GatewayId, Peer, Site};
 use twinsite_protocol::types::scrub::Completeness;
 
@@ -131,4 +132,23 @@ fn known_issue_a_witness_whose_disk_hangs_just_before_a_blip_stops_the_group() {
     cluster.heal_link();
     cluster.run_for(20_000);
     assert!(is_served(&mut cluster, Site::A), "the group is still down");
+}
+
+/// The gateway gives each write up after ten seconds, which makes room in its window for the next.
+#[test]
+fn a_survivor_that_cannot_commit_lets_go_of_the_writes_that_it_never_admitted() {
+    let mut cluster = Cluster::in_sync();
+    cluster.cut_link();
+    cluster.await_members(&[A]);
+    cluster.witness_disk_hangs = true;
+    let buffers = [(); 30].map(|()| {
+        let data = Bytes::from(vec![1; 1 << 20]);
+        let piece = Piece { offset: 0, content: Content::Data(data.clone()) };
+        let tag = cluster.request(Site::A, Command::Write(piece, <_>::default()));
+        cluster.run_until("the write has failed", |it| it.outcome(tag) == Some(false));
+        data
+    });
+    // Six fill the shard's window, and the last few have only just failed.
+    let held = buffers.iter().filter(|data| !data.is_unique()).count();
+    assert!(held <= 10, "the node holds {held} writes");
 }

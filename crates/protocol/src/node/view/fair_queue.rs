@@ -48,6 +48,10 @@ impl<T> FairQueue<T> {
         self.waiting.remove(&key)
     }
 
+    pub(super) fn extract_if(&mut self, leaves: impl Fn(&T) -> bool) -> impl Iterator<Item = T> {
+        self.waiting.extract_if(.., move |_, item| leaves(item)).map(|(_, item)| item)
+    }
+
     pub(super) fn into_items(self) -> impl Iterator<Item = T> {
         self.waiting.into_values()
     }

@@ -9,6 +9,7 @@
 //! member may already have acknowledged that entry, so answering sooner could return stale data.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::fair_queue::FairQueue;
 use super::{OpenView, OutOfStep, ViewQuery, has_expired};
@@ -36,6 +37,10 @@ const UNRECORDED_MAX: u64 = 64 << 20;
 
 /// The most requests that may wait at a replica. The gateways' windows keep the number far lower.
 const QUEUE_MAX: usize = 1 << 16;
+
+/// This long after a write has expired, its gateway no longer waits for it. The queues are searched
+/// for such writes at the same interval.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 
 /// The most fetches that may wait at a replica. Each other member sends one at a time.
 const FETCHES_MAX: usize = 64;
@@ -86,6 +91,8 @@ pub(super) struct Service {
     /// The requests that wait for a lease check, each with its time of arrival, the oldest first.
     unchecked: VecDeque<(LeaseCheck, Instant, Caller, Request)>,
     new_writes: [FairQueue<QueuedWrite>; 2],
+    /// When those were last searched for writes that have been given up.
+    searched_at: Instant,
     new_reads: Vec<Read>,
     /// The bytes of the admitted writes that are not yet answered.
     uncommitted: [u64; 2],
@@ -170,6 +177,21 @@ impl Service {
             next = queue.pop_again()?;
         }
         Some(next)
+    }
+
+    /// A gateway that gives a write up has room to send another, so its window does not bound the queues
+    /// of a shard that admits nothing.
+    fn drop_given_up_writes(&mut self, cx: &mut Cx) {
+        let now = cx.now;
+        if now.since(self.searched_at) < GIVEN_UP_AFTER {
+            return;
+        }
+        self.searched_at = now;
+        for queue in &mut self.new_writes {
+            for write in queue.extract_if(|write| now.since(write.expires) >= GIVEN_UP_AFTER) {
+                cx.reply(write.caller, Reply::Retry);
+            }
+        }
     }
 
     /// Gives the node's windows back what the writes up to `durable` took. The windows are for the disk
@@ -299,6 +321,7 @@ impl OpenView {
     pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: bool) {
         let service = &mut self.service;
         service.acknowledge(cx);
+        service.drop_given_up_writes(cx);
         if may_serve {
             service.assign_barriers(cx);
             for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
