@@ -13,7 +13,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation};
 use crate::types::log::{Applied, Log, Origin, RequestId, View, Write};
 use crate::types::status::Exposure;
-use crate::wire::validate::{Validate, Validity};
+use crate::wire::validate::{COUNTER_MAX, Validate, Validity};
 
 /// The writes that only this site is known to hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,7 +53,8 @@ impl AtRisk {
 
     fn count(&mut self, write: &Write) {
         self.counted.writes += u64::from(write.first);
-        self.counted.bytes += write.piece.extent().len;
+        // Trims can take the count to its limit, and a copy with an invalid count could seal no other.
+        self.counted.bytes = COUNTER_MAX.min(self.counted.bytes + write.piece.extent().len);
     }
 
     /// A host's write is counted by its first part, which may have committed before the split. If
@@ -82,5 +83,26 @@ impl Validate for AtRisk {
     fn validate(&self) -> Validity {
         let AtRisk { after: _, in_doubt: _, counted } = self;
         counted.validate()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::extent::{Content, Piece};
+
+    /// A host can trim 4 GiB with each request, however little the volume holds.
+    #[test]
+    fn no_number_of_trims_makes_the_count_invalid() {
+        let (gateway, incarnation, id, low_water, fingerprint) = Default::default();
+        let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
+        let (volume, token) = Default::default();
+        let piece = Piece { offset: 0, content: Content::Zero(4 << 30) };
+        let trim = Write { origin, volume, token, piece, first: true };
+        let counted = Exposure { writes: (1 << 30) - 1, bytes: (1 << 62) - (4 << 30) };
+        let mut at_risk = AtRisk { counted, ..AtRisk::after(Some(View::default())) };
+        at_risk.count(&trim);
+        assert_eq!(at_risk.validate(), Ok(()));
+        assert!(at_risk.total().bytes >= counted.bytes);
     }
 }

@@ -56,6 +56,9 @@ pub(crate) const FENCE_ITEMS_MAX: usize = 1 << 16;
 /// the message or the journal record that holds it.
 const ENCODED_LEN_MAX: usize = Message::LEN_MAX - (1 << 20);
 
+/// The highest value of a counter.
+pub(crate) const COUNTER_MAX: u64 = (1 << 62) - 1;
+
 /// Why a message is invalid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -79,7 +82,7 @@ pub fn at_most(len: usize, max: usize) -> Validity {
 
 /// Requires that counters have room to rise, and to be added up.
 pub fn counters<const N: usize>(values: [u64; N]) -> Validity {
-    require(values.iter().all(|value| *value < 1 << 62), "a counter is out of range")
+    require(values.iter().all(|value| *value <= COUNTER_MAX), "a counter is out of range")
 }
 
 fn small_counter(value: u32) -> Validity {
