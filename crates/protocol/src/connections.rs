@@ -287,7 +287,7 @@ impl Connections {
                     self.reject(peer, group, invalid);
                     return None;
                 }
-                self.peers.get_mut(&peer)?.pace.note_arrival(cost(message.payload()));
+                self.peers.get_mut(&peer)?.pace.note_arrival(bytes_of(&message));
                 // The peer sends messages only once it has heard us.
                 self.mark_up(peer);
                 return Some(Heard::Group(peer, group, message));
@@ -620,8 +620,60 @@ impl PeerState {
     }
 }
 
+/// About how many bytes a path has carried for `message`. A resync's may be long with no data in it.
+fn bytes_of(message: &GroupMessage) -> u64 {
+    let len = match message {
+        GroupMessage::Resync(..) => postcard::experimental::serialized_size(message).unwrap_or(0),
+        _ => 0,
+    };
+    cost(message.payload()).max(len as u64)
+}
+
 /// Bytes that compression does not shorten.
 fn padding(now: Instant) -> Bytes {
     let mut rng = Rng::new(now.0);
     (0..PADDING_LEN / 8).flat_map(|_| rng.next_u64().to_le_bytes()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::extent::{BLOCK, Content, Piece};
+    use crate::types::ids::{NodeId, VolumeId};
+    use crate::types::time::TICK;
+    use crate::wire::message::{Attempt, ChunkId, ResyncMessage};
+
+    /// Each chunk takes more than 20 KB, so the path carries three times the least that it must.
+    #[test]
+    fn a_path_that_is_busy_with_lists_of_ranges_has_not_failed() {
+        let trim =
+            |n: u64| Piece { offset: (1 << 30) + 2 * n * BLOCK, content: Content::Zero(BLOCK) };
+        let pieces = (0..3000).map(trim).collect();
+        let chunk = ResyncMessage::Chunk { id: ChunkId(1), volume: VolumeId(0), pieces, needs: 0 };
+        let chunk = GroupMessage::Resync(Attempt(0), Box::new(chunk));
+
+        let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));
+        connections.handle::<()>(Instant(0), Event::Connected(peer));
+        for now in (1..400).map(|ticks| Instant(0) + TICK * ticks) {
+            let (echo_held, barrier, check, check_echo) = Default::default();
+            let heartbeat = Heartbeat {
+                clock: now,
+                echo: Some(now),
+                echo_held,
+                sent: 1000,
+                barrier,
+                check,
+                check_echo,
+                holds_out: false,
+                wants_padding: false,
+            };
+            for message in
+                [Message::Heartbeat(heartbeat), Message::Group(GroupId(0), chunk.clone())]
+            {
+                connections.handle::<()>(now, Event::Message(peer, message));
+            }
+            connections.handle::<()>(now, Event::Tick);
+            assert!(connections.is_up(peer) && !connections.verdict(peer).has_failed);
+        }
+    }
 }
