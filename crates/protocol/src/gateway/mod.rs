@@ -38,7 +38,7 @@ use crate::types::store::ImageId;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
-use crate::wire::message::GroupMessage;
+use crate::wire::message::{GroupMessage, Route};
 use crate::wire::validate::{Validity, require};
 use crate::{Effect, Event, Machine};
 
@@ -240,7 +240,7 @@ impl Gateway {
     fn handle_change(&mut self, now: Instant, change: Change) {
         for (id, shard) in self.shards.all() {
             match change {
-                Change::Up(Peer::Node(node)) => shard.watch(&mut self.context, node),
+                Change::Up(Peer::Node(node)) => shard.watch(now, &mut self.context, node),
                 Change::Down(Peer::Node(node)) => shard.disconnect(now, &mut self.context, node),
                 Change::Up(_) | Change::Down(_) => return,
             }
@@ -260,7 +260,12 @@ impl Gateway {
             return;
         };
         match message {
-            GroupMessage::Route(route) => shard.set_route(now, node, Some(route)),
+            GroupMessage::Route(route, absence) => {
+                shard.set_route(now, node, Some(route));
+                if matches!(route, Route::Open(_)) {
+                    shard.set_absence(absence);
+                }
+            }
             GroupMessage::Reply(request, reply, peer_wait) => {
                 let reply = (reply, peer_wait);
                 shard.handle_reply(now, &mut self.context, &mut self.jobs, node, request, reply);

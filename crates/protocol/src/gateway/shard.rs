@@ -14,9 +14,9 @@ use crate::types::extent::Content;
 use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, Site, VolumeId};
 use crate::types::layout::Placement;
 use crate::types::log::{Fingerprint, Origin, RequestId, SessionUpdate, Write};
-use crate::types::time::{Instant, REQUEST_LIFE, with_drift};
+use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
-use crate::wire::message::{GroupMessage, PART_MAX, Reply, Request, Route};
+use crate::wire::message::{Absence, GroupMessage, PART_MAX, Reply, Request, Route};
 
 /// The latest time after its arrival at which a request is sent. It leaves time for the request to
 /// expire and fail within the promised 10 s.
@@ -148,6 +148,12 @@ pub(super) struct Shard {
     routed_until: Instant,
     /// The end of the [`CLOSED_GRACE`] period.
     grace_until: Instant,
+    /// When a replica was last known to serve this gateway, or to be about to.
+    reached_until: Instant,
+    /// The absence of the gateway's site that came with the last open route.
+    absence: Option<Absence>,
+    /// Whether no such replica has been reached for a lease since then.
+    was_cut_off: bool,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
@@ -161,6 +167,9 @@ impl Shard {
             local_replicas: 0,
             routed_until: now,
             grace_until: now,
+            reached_until: now,
+            absence: None,
+            was_cut_off: false,
             last_id: RequestId(0),
             pending: BTreeMap::new(),
             unsent: Default::default(),
@@ -191,7 +200,7 @@ impl Shard {
             self.routes.push((node, known.get(&node).copied().flatten()));
             if !known.contains_key(&node) {
                 context.connections.dial(now, Peer::Node(node));
-                self.watch(context, node);
+                self.watch(now, context, node);
             }
         }
     }
@@ -205,17 +214,32 @@ impl Shard {
     }
 
     /// Asks `node`, if it has a replica of this shard, to report its route and every change of it.
-    pub(super) fn watch(&self, context: &mut Context, node: NodeId) {
+    ///
+    /// The replica may have seen no cut, because it has restarted or the connection was reset.
+    pub(super) fn watch(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         if self.has_replica_on(node) {
+            self.was_cut_off |= !self.is_reached() && now.since(self.reached_until) > LEASE;
+            let cut_off_in = self.absence.filter(|_| self.was_cut_off);
             context.connections.send(
                 Peer::Node(node),
                 self.group,
-                GroupMessage::Watch { site: context.site },
+                GroupMessage::Watch { site: context.site, cut_off_in },
             );
         }
     }
 
+    fn is_reached(&self) -> bool {
+        self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_) | Route::Soon)))
+    }
+
+    pub(super) fn set_absence(&mut self, absence: Option<Absence>) {
+        (self.absence, self.was_cut_off) = (absence, false);
+    }
+
     pub(super) fn set_route(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
+        if self.is_reached() {
+            self.reached_until = now;
+        }
         if self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_)))) {
             (self.routed_until, self.grace_until) = (now, now + CLOSED_GRACE);
         }

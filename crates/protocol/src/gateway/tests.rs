@@ -98,7 +98,7 @@ impl Fixture {
             connections.handle::<()>(self.now, Event::Connected(GATEWAY));
             self.gateway.handle(self.now, Event::Connected(peer));
         }
-        connections.send(GATEWAY, GROUP, GroupMessage::Route(route));
+        connections.send(GATEWAY, GROUP, GroupMessage::Route(route, None));
         let mut effects = Vec::<Effect<()>>::new();
         connections.flush(&mut effects);
         for effect in effects {

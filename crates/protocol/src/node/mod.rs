@@ -37,7 +37,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
-use crate::types::time::Instant;
+use crate::types::time::{Instant, LEASE};
 use crate::util::tables::{Map, Set};
 use crate::wire::message::{GroupMessage, Reply, ResyncMessage, Route};
 use crate::wire::validate::Invalid;
@@ -162,10 +162,11 @@ impl Node {
             Change::Down(peer @ Peer::Gateway(gateway)) => {
                 let watched = self.shared.clients.watched_by(gateway);
                 self.shared.clients.forget(gateway);
+                // Every peer seems silent to a process that has been paused.
+                let is_awake = now.since(self.shared.connections.awake_since()) > LEASE / 2;
+                let went_silent = is_awake && self.shared.connections.went_silent(peer);
                 for (group, site) in watched {
-                    if self.shared.connections.went_silent(peer)
-                        && self.replicas.contains_key(&group)
-                    {
+                    if went_silent && self.replicas.contains_key(&group) {
                         self.touch(now, group, |replica, cx| replica.note_silent_gateway(cx, site));
                     }
                 }
@@ -200,11 +201,14 @@ impl Node {
                 self.shared.connections.reject(peer, group, Invalid("it watches too many groups"));
                 self.handle_changes(now);
             }
-            (Peer::Gateway(gateway), GroupMessage::Watch { site }) => {
+            (Peer::Gateway(gateway), GroupMessage::Watch { site, cut_off_in }) => {
                 self.shared.clients.watch(group, gateway, site);
+                if let Some(absence) = cut_off_in {
+                    self.with(now, group, |replica, cx| replica.note_cut(cx, site, absence));
+                }
                 match known {
                     true => self.wake(now, group),
-                    false => self.shared.announce_routes(group, |_| Route::Closed),
+                    false => self.shared.announce_routes(group, |_| (Route::Closed, None)),
                 }
             }
             (Peer::Gateway(_), GroupMessage::Request(id, _)) if !known => {

@@ -64,8 +64,11 @@ pub enum GroupMessage {
     /// Asks for a [`GroupMessage::Route`] now and whenever it changes.
     Watch {
         site: Site,
+        /// Set if the gateway was cut off from the shard in this absence, and has had no open route since.
+        cut_off_in: Option<Absence>,
     },
-    Route(Route),
+    /// The absence is given if the gateway's site has no member, and the group resumes only by hand.
+    Route(Route, Option<Absence>),
     Request(RequestId, Request),
     /// The duration is the request's **peer wait**: how long it waited at the node for a lease check
     /// or a recorder. Fewer requests in flight would not shorten it, so it is no sign of a queue.
@@ -134,6 +137,11 @@ impl GroupMessage {
             _ => 0,
         }
     }
+}
+
+newtype! {
+    /// Names a period in which a site has no member and is not held, by the count of its losses.
+    Absence(u32)
 }
 
 /// Whether a copy takes a gateway's requests.

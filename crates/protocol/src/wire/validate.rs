@@ -157,7 +157,7 @@ impl GroupMessage {
             }
             GroupMessage::Report(_, report) => is_node(report.placement.node),
             GroupMessage::PeerStatus { peer_status, .. } => is_node(peer_status.placement.node),
-            GroupMessage::Route(_)
+            GroupMessage::Route(..)
             | GroupMessage::Reply(..)
             | GroupMessage::Active { .. }
             | GroupMessage::Progress(_)
@@ -176,8 +176,8 @@ impl GroupMessage {
 impl Validate for GroupMessage {
     fn validate(&self) -> Validity {
         match self {
-            GroupMessage::Watch { site: _ }
-            | GroupMessage::Route(_)
+            GroupMessage::Watch { site: _, cut_off_in: _ }
+            | GroupMessage::Route(_, _)
             | GroupMessage::Receipt
             | GroupMessage::Probe => Ok(()),
             // A host may ask for a range that no volume has, so a node answers such a request with

@@ -59,6 +59,8 @@ pub(crate) struct Cluster {
     pub(crate) witness_period: u64,
     /// Whether a copy has told the witness that its exit would be clean.
     pub(crate) has_claimed_clean_exit: bool,
+    /// A node that runs, but reaches no other process.
+    pub(crate) isolated: Option<NodeId>,
     layout: Layout,
     hosts: Vec<Host>,
     witness: Witness,
@@ -115,6 +117,7 @@ impl Cluster {
             witness_disk_hangs: false,
             witness_period: 1,
             has_claimed_clean_exit: false,
+            isolated: None,
             layout: layout(),
             hosts: NODES.map(host).into(),
             witness: Witness::new(WitnessId(0), 0, Vec::new(), now),
@@ -159,6 +162,23 @@ impl Cluster {
         self.is_split = true;
     }
 
+    /// Cuts the link so that both ends of each connection are told at once.
+    pub(crate) fn reset_link(&mut self) {
+        self.cut_link();
+        for (from, to) in Vec::from_iter(self.in_flight.keys().copied()) {
+            match (site_of(from), to) {
+                (None, _) | (_, Peer::Witness(_)) => {}
+                (site, _) if site == site_of(to) => {}
+                (_, Peer::Node(id)) => {
+                    self.hosts[id.0 as usize].node.handle(self.now, Event::Disconnected(from))
+                }
+                (_, Peer::Gateway(id)) => {
+                    self.gateways[id.0 as usize].handle(self.now, Event::Disconnected(from))
+                }
+            }
+        }
+    }
+
     pub(crate) fn heal_link(&mut self) {
         self.is_split = false;
     }
@@ -181,6 +201,11 @@ impl Cluster {
         self.in_flight.retain(|(from, to), _| ![*from, *to].contains(&Peer::Node(node)));
     }
 
+    /// Lets a stopped node run on with the memory that it had.
+    pub(crate) fn resume(&mut self, node: NodeId) {
+        self.hosts[node.0 as usize].is_running = true;
+    }
+
     pub(crate) fn restart(&mut self, node: NodeId) {
         self.stop(node);
         let host = &mut self.hosts[node.0 as usize];
@@ -188,6 +213,15 @@ impl Cluster {
         (host.syncing, host.unsynced) = (None, None);
         (host.node, host.is_running) = (start(node, &host.journal, self.now), true);
         self.tell(node, NodeInput::Layout(self.layout.clone()));
+    }
+
+    pub(crate) fn restart_gateway(&mut self, site: Site) {
+        let (id, group) = (GatewayId(site.index() as u32), self.layout.group);
+        self.in_flight.retain(|(from, to), _| ![*from, *to].contains(&Peer::Gateway(id)));
+        let mut gateway = Gateway::new(id, site, self.now.0, self.now);
+        let input = GatewayInput::Placements(group, NODES.map(placement).into());
+        gateway.handle(self.now, Event::Local(input));
+        self.gateways[site.index()] = gateway;
     }
 
     /// Takes from a stopped node the last records that nothing had forced to its disk.
@@ -342,8 +376,10 @@ impl Cluster {
         for &node in &nodes {
             for &other in nodes.iter().chain(&others).filter(|other| **other != node) {
                 let crosses = site_of(other).is_some_and(|site| Some(site) != site_of(node));
+                let is_isolated =
+                    self.isolated.is_some_and(|it| [node, other].contains(&Peer::Node(it)));
                 for path in [(node, other), (other, node)] {
-                    if crosses && self.is_split {
+                    if (crosses && self.is_split) || is_isolated {
                         self.in_flight.remove(&path);
                     } else if !self.in_flight.contains_key(&path) {
                         self.narrow.entry(path).and_modify(|is_blocked| *is_blocked = false);

@@ -114,7 +114,9 @@ impl Cluster {
         let path = (Peer::Gateway(GatewayId(0)), node);
         let requests = (0..).zip(requests).map(|(id, it)| GroupMessage::Request(RequestId(id), it));
         self.deliver(path, None);
-        for message in [GroupMessage::Watch { site: Site::A }].into_iter().chain(requests) {
+        for message in
+            [GroupMessage::Watch { site: Site::A, cut_off_in: None }].into_iter().chain(requests)
+        {
             self.deliver(path, Some(Message::Group(group, message)));
         }
     }

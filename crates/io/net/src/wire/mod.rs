@@ -44,7 +44,11 @@ impl Payload for Message {
     }
 
     fn claimed_site(&self) -> Option<Site> {
-        if let Message::Group(_, GroupMessage::Watch { site }) = self { Some(*site) } else { None }
+        if let Message::Group(_, GroupMessage::Watch { site, .. }) = self {
+            Some(*site)
+        } else {
+            None
+        }
     }
 
     fn claimed_group(&self) -> Option<(GroupId, GroupKey)> {

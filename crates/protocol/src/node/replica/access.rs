@@ -14,7 +14,7 @@ use crate::types::layout::{Placement, Resume, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
-use crate::wire::message::{MemberState, Preference, QuorumState, Route};
+use crate::wire::message::{Absence, MemberState, Preference, QuorumState, Route};
 
 /// How long a copy that reaches neither its peers nor a witness keeps hosts waiting before it
 /// closes its route.
@@ -101,26 +101,34 @@ impl Replica {
             || mutants::active(Mutant::ServeIsolated)
     }
 
-    /// A gateway at `site` that used this copy has gone silent. If that site has no member, no
-    /// arbitration will follow, so its hosts are kept out until the witness has held it.
+    /// A gateway at `site` that used this copy has gone silent.
     pub(in crate::node) fn note_silent_gateway(&mut self, cx: &Cx, site: Site) {
-        if let Some(config) = cx.membership().filter(|config| !config.has_site(site))
-            && cx.durable.layout.resume != Resume::Auto
-            && !is_held(cx.durable, site)
-        {
-            self.shut_out = Some((site, config.losses[site.index()]));
+        if let Some(absence) = absence_of(cx.durable, site) {
+            self.note_cut(cx, site, absence);
+        }
+    }
+
+    /// A gateway at `site` has been cut off in `absence`. No arbitration follows the loss of a site that
+    /// has no member, so its hosts are kept out until the witness has held it.
+    pub(in crate::node) fn note_cut(&mut self, cx: &Cx, site: Site, absence: Absence) {
+        if absence_of(cx.durable, site) == Some(absence) {
+            self.shut_out = Some((site, absence));
+            // The gateway's requests may arrive before this copy has worked out its routes again.
+            self.routes[site.index()] = Route::Closed;
             self.request_reconcile();
         }
     }
 
     /// The site that is to be held, until the configuration has counted its loss.
     pub(super) fn shut_out_site(&self, durable: &DurableReplica) -> Option<Site> {
-        let ((site, losses), config) = self.shut_out.zip(durable.acceptor.membership())?;
-        (durable.layout.resume != Resume::Auto && config.losses[site.index()] == losses)
+        let ((site, absence), config) = self.shut_out.zip(durable.acceptor.membership())?;
+        (durable.layout.resume != Resume::Auto && config.losses[site.index()] == absence.0)
             .then_some(site)
     }
 
     pub(super) fn update_routes(&mut self, cx: &mut Cx) {
+        // A copy that has been removed was probably the one that was cut off. The others know better.
+        self.shut_out.take_if(|_| cx.membership().is_none());
         let route = self.route(cx);
         let shut_out = self.shut_out_site(cx.durable);
         self.routes =
@@ -128,7 +136,8 @@ impl Replica {
                 true => Route::Closed,
                 false => route,
             });
-        cx.shared.announce_routes(cx.group, |site| self.routes[site.index()]);
+        let routing = |site: Site| (self.routes[site.index()], absence_of(cx.durable, site));
+        cx.shared.announce_routes(cx.group, routing);
     }
 
     fn route(&mut self, cx: &mut Cx) -> Route {
@@ -248,6 +257,13 @@ fn is_barred(durable: &DurableReplica, site: Site) -> bool {
     let is_stale =
         site != durable.placement.site || durable.acceptor.membership().is_some_and(is_partial);
     is_held(durable, site) || (is_stale && durable.layout.when_stale == WhenStale::Refuse)
+}
+
+/// The present absence of `site`, if its hosts must be held when they are cut off.
+fn absence_of(durable: &DurableReplica, site: Site) -> Option<Absence> {
+    let config = durable.acceptor.membership().filter(|config| !config.has_site(site))?;
+    (durable.layout.resume != Resume::Auto && !is_held(durable, site))
+        .then_some(Absence(config.losses[site.index()]))
 }
 
 fn is_held(durable: &DurableReplica, site: Site) -> bool {

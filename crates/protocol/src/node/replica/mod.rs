@@ -35,8 +35,8 @@ use crate::types::status::Exposure;
 use crate::types::store::Answer;
 use crate::types::time::{Instant, TICK};
 use crate::wire::message::{
-    Attempt, GroupMessage, MemberState, PeerStatus, Reply, ResyncMessage, Route, ViewMessage,
-    ViewNonce,
+    Absence, Attempt, GroupMessage, MemberState, PeerStatus, Reply, ResyncMessage, Route,
+    ViewMessage, ViewNonce,
 };
 
 /// How often a copy may work out its position again with no new event. A few rounds settle it. Two
@@ -83,8 +83,8 @@ pub(super) struct Replica {
     accepted: Option<ConfigId>,
     /// Since when this copy has had neither its peers nor a witness.
     isolated_since: Option<Instant>,
-    /// An absent site whose hosts have been cut off from this copy, and its count of losses then.
-    shut_out: Option<(Site, u32)>,
+    /// An absent site whose hosts have been cut off from this copy, and in which absence.
+    shut_out: Option<(Site, Absence)>,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
     shutting_down: bool,
     /// The route that is announced to the gateways of each site.
@@ -365,7 +365,7 @@ impl Replica {
         self.sources.stop(cx);
         self.other_shards.connect(cx, false);
         self.peers.part_with(cx, |_| true);
-        cx.shared.announce_routes(cx.group, |_| Route::Closed);
+        cx.shared.announce_routes(cx.group, |_| (Route::Closed, None));
     }
 
     /// Returns whether the change concerns this replica.

@@ -6,10 +6,13 @@ use std::time::Duration;
 use crate::types::ids::{GatewayId, GroupId, Site};
 use crate::types::log::RequestId;
 use crate::util::tables::{Map, SmallVec};
-use crate::wire::message::Route;
+use crate::wire::message::{Absence, Route};
 
 /// The most groups that one gateway may watch at one node.
 const WATCHED_MAX: usize = 1 << 18;
+
+/// What a gateway is told of a copy.
+pub(in crate::node) type Routing = (Route, Option<Absence>);
 
 /// Identifies a gateway's request, so that a reply can be sent to it.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +35,7 @@ pub(in crate::node) struct Clients {
     /// How many groups each gateway watches.
     watched: BTreeMap<GatewayId, usize>,
     /// For each group, the gateways that watch it and the route that each was last told.
-    watchers: Map<GroupId, SmallVec<(GatewayId, Option<Route>)>>,
+    watchers: Map<GroupId, SmallVec<(GatewayId, Option<Routing>)>>,
 }
 
 impl Clients {
@@ -80,8 +83,8 @@ impl Clients {
     pub(super) fn reroute(
         &mut self,
         group: GroupId,
-        route: impl Fn(Site) -> Route,
-    ) -> impl Iterator<Item = (GatewayId, Route)> {
+        route: impl Fn(Site) -> Routing,
+    ) -> impl Iterator<Item = (GatewayId, Routing)> {
         let watchers = self.watchers.get_mut(&group).into_iter().flatten();
         let connected = &self.connected;
         watchers.filter_map(move |(gateway, told)| {

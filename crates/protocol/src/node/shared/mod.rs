@@ -9,6 +9,7 @@ mod requests;
 use std::collections::BTreeMap;
 
 use self::admission::WriteAdmission;
+use self::clients::Routing;
 pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
 use self::requests::{DivergedSaves, Queries};
@@ -26,7 +27,7 @@ use crate::types::time::Instant;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::timers::Timers;
-use crate::wire::message::{Attempt, GroupMessage, Reply, Route, ViewNonce};
+use crate::wire::message::{Attempt, GroupMessage, Reply, ViewNonce};
 
 /// The parts of a node that do not belong to any one replica.
 pub(super) struct Shared {
@@ -144,9 +145,13 @@ impl Shared {
     }
 
     /// Tells each gateway that watches `group` its route, if that has changed.
-    pub(super) fn announce_routes(&mut self, group: GroupId, route: impl Fn(Site) -> Route) {
-        for (gateway, route) in self.clients.reroute(group, route) {
-            self.connections.send(Peer::Gateway(gateway), group, GroupMessage::Route(route));
+    pub(super) fn announce_routes(&mut self, group: GroupId, route: impl Fn(Site) -> Routing) {
+        for (gateway, (route, absence)) in self.clients.reroute(group, route) {
+            self.connections.send(
+                Peer::Gateway(gateway),
+                group,
+                GroupMessage::Route(route, absence),
+            );
         }
     }
 }

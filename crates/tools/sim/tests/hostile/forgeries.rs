@@ -224,7 +224,7 @@ fn a_witness_takes_no_second_key_for_a_group_also_after_a_restart() {
 fn a_gateway_cannot_watch_any_number_of_groups() {
     let (mut cluster, path) = (cluster_with_data(), (GATEWAYS[0], NODES[1]));
     for group in (100..300_000).map(GroupId) {
-        cluster.forge(path, group, GroupMessage::Watch { site: Site::A });
+        cluster.forge(path, group, GroupMessage::Watch { site: Site::A, cut_off_in: None });
     }
     cluster.step();
     assert_eq!(cluster.rejected, [path].into());
