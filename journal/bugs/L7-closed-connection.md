@@ -27,8 +27,7 @@ The simulator's hosts do not use stamps.
 **Cost.**
 - A connection's first write takes one more round trip and log entry. Each write carries up to 5 more bytes.
 - When a connection begins to write, each other connection to that volume is checked once, at its next write. Over TCP that takes a round trip to the host, or 40 ms if the host delays its acknowledgement. Writes under way are sent twice.
-- A write gets `EIO` if its host does not then take all that it has been sent within 3 s. So does one that is refused more than five times with no reply on its connection in between. For a large write on a slow link, three new writers
-  a second are enough. That is [an open bug](new-many-new-writers.md).
+- A write gets `EIO` if its host's machine does not answer that check within 3 s. A stream of new writers used to cause errors too, and now [has to wait](new-many-new-writers.md) instead.
 - A client that sends writes and `NBD_CMD_DISC`, and closes without reading the replies, can no longer count on those writes. None of them was acknowledged.
 
 **What remains.** *An old client that never closes* cannot be refused on a shared volume. In one history, host A is frozen with a write in its queue, is replaced by B, and sends the write when it is thawed. In the other, A is a second legitimate

@@ -1,22 +1,32 @@
 # New connections that keep beginning to write give the volume's other writers `EIO`
 
-This bug is open. It came with the fix of [L7](L7-closed-connection.md), which lost data and so was worse.
+The fix of [L7](L7-closed-connection.md) caused this bug.
 
 **How it showed.** In an independent review, a client of a shared volume connected, wrote a block and disconnected, in a loop, with no fault. With a pause of 0.3 s in the loop, another host's writes of 32 MiB over a link of 100 Mb/s all
-failed. With 0.1 s, so did `nbdcopy` with requests of 8 MiB on a busy machine. With no pause, `nbdcopy`, `qemu-img` and `fio` all failed, even with writes of 4 KiB. No data is lost.
+failed. With 0.1 s, so did `nbdcopy` with requests of 8 MiB on a busy machine. With no pause, `nbdcopy`, `qemu-img` and `fio` all failed, even with writes of 4 KiB. No data was lost.
 
-**Cause.** Each new writer changes the stamp, so a write that takes longer than the time between two of them is refused again and again. Each refusal needs a check of its client, and over TCP each check uses up one of the five or
-seven bytes with which every reply begins. The check also fails for a client that does not read, within 3 s, the replies that already fill its socket.
+**Cause.** Each new writer changes the stamp, so a write that takes longer than the time between two of them was refused again and again. Each refusal needs a check of its client, and over TCP each check uses up one of the five or
+seven bytes with which every reply begins. The check also failed for a client that did not read, within 3 s, all the replies that already filled its socket.
 
-**Fix.** There is none yet. These were considered, and none was built.
+**Fix.** A connection that needs a third check before its write is answered first puts a **hold** on the stamp, in the log. A new writer that finds a hold waits before it changes the stamp: 0.25 s, or 1.5 s after a fourth check and 4 s after
+a fifth. So a write has at least 5.75 s in which the stamp stands still. One change serves all the new writers that have waited for it, so none waits for more than 4 s. The connection that makes that change has its own client checked,
+because the others rely on it. The log needs no clock for this, and a wrong wait cannot let a write land that would otherwise be refused.
 
-| Design | Why not |
+A client whose socket is full of replies now passes a check if it goes on taking them, or if its machine answers the kernel's probes of its closed window.
+
+| Other design | Why not |
 |---|---|
 | Check with a TCP keepalive | A closed socket that still has unsent data answers it as an open one does. |
 | Trust the last check once the bytes are used up | A closed connection's write could land again. |
 | Refuse only a write that overlaps what has been written under a newer stamp | A dead host's write could then land on a block that its replacement has read and not yet written. |
-| Let a volume's stamp change only every second or two | Every program that connects to write something short would wait that long. |
+| Let a volume's stamp change only every second or two | Every program that connects to write something short would wait that long, even with no other writer. |
 
-**Test.** `known_issue_a_client_that_is_there_passes_any_number_of_checks` in `crates/io/nbd/tests/server/hangups.rs` is expected to fail.
+**Test.** `a_large_write_gets_through_a_stream_of_new_writers` in the end-to-end tests, `a_held_stamp_changes_only_for_a_new_writer_that_has_waited_and_that_change_serves_all` and `a_fenced_client_cannot_hold_the_stamp` for the log, and
+`a_write_that_is_refused_again_and_again_holds_the_stamp_for_longer_each_time` for the gateway. `a_client_that_takes_no_replies_passes_a_check_until_it_closes` covers a full socket.
+We also ran `nbdcopy` with requests of 16 MiB and `qemu-img bench` beside one and four such loops, at 10 Gb/s and at 100 Mb/s. Three of the twelve runs failed before the fix, and none after it. No new writer waited for more than 2.2 s.
 
-**Cost.** Writes get `EIO` for as long as new writers keep coming. Only a client that may write to the same volume can cause that.
+**Cost.** A connection's first write can wait for up to 4 s, which counts against its 10 s. Nothing but a new writer ends a hold, so the first one after a busy period waits too, however much later it comes.
+The log has a new kind of session change, and the fence state one more field.
+
+**What remains.** Beside a stream of new writers, a write must get through in about 6 s rather than 9. Each check can take 40 ms, so such a stream also slows the other writers.
+The kernel probes a closed window ever more rarely, so a host that has read no reply for more than about 6 s can still fail a check.

@@ -18,7 +18,7 @@ use rustix::net::sockopt::set_tcp_keepidle;
 use tokio::io::{AsyncWrite, Interest};
 use tokio::time::sleep;
 
-use crate::socket::{WriteHalf, silence, unacknowledged};
+use crate::socket::{WriteHalf, peer_state, unacknowledged};
 
 /// How often a connection looks at the earlier ones that it waits for.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -122,9 +122,16 @@ impl ClientSocket {
         unacknowledged(&self.socket).map_or(0, |bytes| self.sent().saturating_sub(bytes))
     }
 
-    /// For how long the client's machine has been silent. It is zero if the kernel does not say.
+    /// For how long the client's machine has been silent. It is zero if the kernel does not say, and
+    /// while the client's window is closed, because the kernel then asks it only at long intervals.
     pub(crate) fn silence(&self) -> Duration {
-        silence(&self.socket).unwrap_or_default()
+        let peer = peer_state(&self.socket).unwrap_or_default();
+        if peer.is_window_closed { Duration::ZERO } else { peer.silence }
+    }
+
+    /// Whether the client's machine has said, within that `time`, that it has no room for replies.
+    pub(crate) fn has_reported_no_room(&self, time: Duration) -> bool {
+        peer_state(&self.socket).is_ok_and(|peer| peer.is_window_closed && peer.silence < time)
     }
 
     /// Sets the silence after which the kernel sends a keepalive. It sends one at once if that is due.

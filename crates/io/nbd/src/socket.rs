@@ -100,10 +100,17 @@ pub(crate) fn unacknowledged(socket: impl AsFd) -> io::Result<u64> {
     }
 }
 
-/// For how long nothing has come from a TCP socket's peer. Its silence does not count while its
-/// window is closed, because the kernel then asks it only at long intervals.
+/// What the kernel knows of a TCP socket's peer.
+#[derive(Default)]
+pub(crate) struct PeerState {
+    /// For how long nothing has come from it.
+    pub(crate) silence: Duration,
+    /// Whether data waits for room at the peer, which therefore has some that it has not read.
+    pub(crate) is_window_closed: bool,
+}
+
 #[allow(unsafe_code)]
-pub(crate) fn silence(socket: impl AsFd) -> io::Result<Duration> {
+pub(crate) fn peer_state(socket: impl AsFd) -> io::Result<PeerState> {
     // SAFETY: the structure holds only integers, for which zero is a valid value.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (fd, mut len) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
@@ -114,10 +121,12 @@ pub(crate) fn silence(socket: impl AsFd) -> io::Result<Duration> {
     if result != 0 {
         return Err(io::Error::last_os_error());
     }
-    if info.tcpi_unacked == 0 && unacknowledged(socket)? > 0 {
-        return Ok(Duration::ZERO);
-    }
-    Ok(Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into()))
+    let silence = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
+    Ok(PeerState {
+        silence: Duration::from_millis(silence.into()),
+        // A segment that could not be sent at all looks the same, but the peer is then silent.
+        is_window_closed: info.tcpi_unacked == 0 && unacknowledged(socket)? > 0,
+    })
 }
 
 impl AsFd for WriteHalf {

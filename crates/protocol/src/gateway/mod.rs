@@ -29,7 +29,9 @@ use self::timeout_scan::TimeoutScan;
 use crate::connections::{Change, Connections, Heard, Rejection};
 use crate::types::class::Class;
 use crate::types::extent::{Extent, Piece, Run};
-use crate::types::fence::{Fenced, FencingToken, SessionChange, SessionNumber, WriterStamp};
+use crate::types::fence::{
+    Fenced, FencingToken, SessionChange, SessionNumber, StampHold, WriterStamp,
+};
 use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
 };
@@ -139,6 +141,9 @@ pub enum Failure {
     /// It names the current stamp. A host's write never fails so: see [`GatewayOutput::Confirm`].
     #[error("another connection has begun to write to the volume")]
     OldStamp(WriterStamp),
+    /// Only [`SessionChange::StartWriting`] is answered so.
+    #[error("another connection holds the volume's stamp")]
+    StampHeld(WriterStamp, StampHold),
 }
 
 /// What the driver tells the gateway.

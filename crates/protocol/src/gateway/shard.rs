@@ -446,6 +446,13 @@ impl Shard {
                 }
                 _ => self.fail(now, jobs, id, Failure::Unavailable),
             },
+            // A duplicate of the change would do nothing either.
+            Reply::Failed(failure @ Failure::StampHeld(..))
+                if matches!(pending.part.command, Command::Session(..)) =>
+            {
+                pending.live_until = now;
+                self.fail(now, jobs, id, failure);
+            }
             Reply::Failed(Failure::IdReused) => {
                 if id.0 / IDS_SKIPPED == self.last_id.0 / IDS_SKIPPED {
                     self.last_id.0 = self.last_id.0.wrapping_add(IDS_SKIPPED) % (1 << 63);

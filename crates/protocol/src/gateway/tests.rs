@@ -152,7 +152,7 @@ impl Fixture {
             fingerprint: Default::default(),
         };
         let (token, stamp) = (FencingToken::default(), WriterStamp(stamp));
-        let change = SessionChange::StartWriting { token, known: None, stamp };
+        let change = SessionChange::StartWriting { token, known: None, stamp, waited: None };
         let update =
             SessionUpdate { origin, volume: VolumeId(0), number: SessionNumber(0), change };
         self.apply(Entry::Session(update.into()));

@@ -88,3 +88,20 @@ fn hosts_that_share_a_volume_get_no_error_while_others_begin_to_write() {
         }
     });
 }
+
+/// The link takes over half a second for the write, and new writers come every few milliseconds.
+#[test]
+fn a_large_write_gets_through_a_stream_of_new_writers() {
+    let lab = Lab::up("--bandwidth 100Mbit");
+    lab.add_volume("v", "g", "a", "16MiB");
+    lab.wait_in_sync();
+    let (mut host, data) = (lab.connect("a", "v"), noise(0, 2 * SPAN));
+    let start_writer = || lab.connect("b", "v").write(2 * SPAN, &noise(1, 4 * KIB)).unwrap();
+    std::thread::scope(|scope| {
+        let writing = scope.spawn(|| host.write(0, &data).unwrap());
+        while !writing.is_finished() {
+            start_writer();
+        }
+    });
+    lab.expect_contents("b", "v", &data);
+}

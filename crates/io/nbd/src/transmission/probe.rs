@@ -12,6 +12,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::outbox::Outbox;
+use crate::client_socket::ClientSocket;
 use crate::socket::KEEPALIVE;
 
 /// How long a client's machine may take to acknowledge a byte. TCP sends it four times by then.
@@ -27,6 +28,39 @@ const KEEPALIVES: u32 = 3;
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(10);
 
+/// What arrives this soon after a check has begun may have been sent before it.
+const TRANSIT_MAX: Duration = Duration::from_millis(50);
+
+/// Looks for proof that a client's socket has been open since a check began.
+struct Check {
+    began: Instant,
+    /// How many bytes had been sent then.
+    sent: u64,
+    /// How many were acknowledged at the last look, and how often that number has grown.
+    acknowledged: u64,
+    advances: u32,
+}
+
+impl Check {
+    fn begin(socket: &ClientSocket) -> Check {
+        let (sent, acknowledged) = (socket.sent(), socket.acknowledged());
+        Check { began: Instant::now(), sent, acknowledged, advances: 0 }
+    }
+
+    /// The last two kinds of proof are for a client that has many replies still to take. A closed
+    /// socket may acknowledge once more what it took before, but it takes nothing further. And a
+    /// socket that is closed with replies unread is reset at once.
+    fn has_passed(&mut self, socket: &ClientSocket) -> bool {
+        let (acknowledged, late) =
+            (socket.acknowledged(), self.began.elapsed().saturating_sub(TRANSIT_MAX));
+        self.advances += u32::from(acknowledged > self.acknowledged && !late.is_zero());
+        self.acknowledged = acknowledged;
+        acknowledged > self.sent
+            || self.advances >= 2
+            || !late.is_zero() && socket.has_reported_no_room(late)
+    }
+}
+
 /// A handle with which to check that a connection's client is still there.
 #[derive(Clone)]
 pub struct ClientProbe(pub(super) Rc<Outbox>);
@@ -35,13 +69,13 @@ impl ClientProbe {
     /// Whether the client's socket is shown to be open at some moment after this call. Call it only
     /// while a request waits for its reply, because the client may get the start of that reply.
     pub async fn is_present(&self) -> bool {
-        let Some(before) = self.0.socket().filter(|it| !it.is_local()).map(|it| it.sent()) else {
+        let Some(mut check) = self.begin_check() else {
             return !self.is_gone();
         };
         let acknowledged = async {
             let (mut is_asked, mut pause) = (false, PAUSE_MIN);
             while !self.is_gone() {
-                if self.0.socket().is_some_and(|socket| socket.acknowledged() > before) {
+                if self.0.socket().is_some_and(|socket| check.has_passed(&socket)) {
                     return true;
                 }
                 is_asked = is_asked || self.0.send_something();
@@ -95,6 +129,11 @@ impl ClientProbe {
         while !self.is_gone() {
             sleep(PAUSE_MAX).await;
         }
+    }
+
+    /// There is none unless the client is on TCP.
+    fn begin_check(&self) -> Option<Check> {
+        self.0.socket().filter(|socket| !socket.is_local()).map(|socket| Check::begin(&socket))
     }
 
     fn is_gone(&self) -> bool {

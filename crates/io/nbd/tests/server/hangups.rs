@@ -11,7 +11,7 @@ use tokio::task::{LocalSet, spawn_local};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::magic;
 use twinsite_nbd::{
-    Answer, Backend, ClientProbe, Command, ConnectionId, Export, Limits, Listener, Reply,
+    Answer, Backend, Chunk, ClientProbe, Command, ConnectionId, Export, Limits, Listener, Reply,
     RequestInfo, serve,
 };
 
@@ -49,7 +49,13 @@ impl Backend for Recorder {
     async fn permit(&self, _: &(), _: RequestInfo) {}
 
     fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
-        let Command::Write { data, .. } = command else { panic!("{command:?}") };
+        let data = match command {
+            Command::Write { data, .. } => data,
+            Command::Read { len, .. } => {
+                return reply.send(Ok(Answer::Read(vec![Chunk::Zero(len)])));
+            }
+            _ => panic!("{command:?}"),
+        };
         self.writes.borrow_mut().push(data[0]);
         self.held.borrow_mut().push(reply);
     }
@@ -316,17 +322,32 @@ fn a_client_that_takes_no_replies_cannot_make_the_server_keep_its_requests() {
     });
 }
 
-/// See `journal/bugs/new-many-new-writers.md`.
+/// The gateway's holds on a volume's stamp are sized for five checks.
 #[test]
-#[should_panic(expected = "a client that is there has failed a check")]
-fn known_issue_a_client_that_is_there_passes_any_number_of_checks() {
+fn a_client_that_is_there_passes_five_checks_before_its_next_reply() {
     with_server(async |recorder, address| {
         let mut client = connect(address).await;
         client.write_all(&request(WRITE, OLD)).await.unwrap();
         recorder.until(|writes| writes == [OLD]).await;
         let probe = recorder.probe.take().unwrap();
-        for _ in 0..16 {
+        for _ in 0..5 {
             assert!(probe.is_present().await, "a client that is there has failed a check");
         }
+    });
+}
+
+#[test]
+fn a_client_that_takes_no_replies_passes_a_check_until_it_closes() {
+    with_server(async |recorder, address| {
+        let (mut client, mut read) = (connect(address).await, Vec::new());
+        header(READ, 0, 16 << 20).encode(&mut read);
+        client.write_all(&read).await.unwrap();
+        client.peek(&mut [0]).await.unwrap();
+        let probe = recorder.probe.take().unwrap();
+        for _ in 0..2 {
+            assert!(probe.is_present().await, "a client that is there has failed a check");
+        }
+        drop(client);
+        assert!(!probe.is_present().await);
     });
 }

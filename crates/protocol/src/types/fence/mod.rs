@@ -27,7 +27,7 @@ pub use self::policy::{
 pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
 use self::sessions::{Rank, SessionTable};
-pub use self::stamp::WriterStamp;
+pub use self::stamp::{StampHold, WriterStamp};
 pub(crate) use self::wanted::WantedFences;
 use crate::gateway::Failure;
 use crate::mutants::{self, Mutant};
@@ -86,6 +86,7 @@ pub(crate) struct Fences {
     policy: FencePolicy,
     sessions: SessionTable,
     stamp: WriterStamp,
+    hold: Option<StampHold>,
 }
 
 impl Fences {
@@ -202,9 +203,18 @@ impl Fences {
                     *writes,
                 );
             }
-            SessionChange::StartWriting { token, stamp, .. } => {
+            SessionChange::StartWriting { token, stamp, waited, .. } => {
+                let is_its_turn = match *waited {
+                    None => self.hold.is_none(),
+                    Some((held, hold)) => held == self.stamp && Some(hold) >= self.hold,
+                };
+                if is_its_turn && self.check(*origin, *token).is_ok() {
+                    (self.stamp, self.hold) = (*stamp, None);
+                }
+            }
+            SessionChange::HoldStamp { token, hold } => {
                 if self.check(*origin, *token).is_ok() {
-                    self.stamp = *stamp;
+                    self.hold = self.hold.max(Some(*hold));
                 }
             }
             SessionChange::Close(ending) => self.sessions.close(id, *ending),
@@ -221,10 +231,21 @@ impl Fences {
         let SessionUpdate { origin, number, change, .. } = update;
         let id = SessionId::of(*origin, *number);
         match change {
-            SessionChange::StartWriting { token, known, stamp } => {
+            SessionChange::StartWriting { token, known, stamp, waited } => {
                 self.check(*origin, *token).map_err(Failure::Fenced)?;
-                let is_unopposed = *known == Some(before) && *stamp == self.stamp;
+                let has_changed =
+                    *stamp == self.stamp || waited.is_some_and(|(held, _)| held != self.stamp);
+                if let Some(hold) = self.hold.filter(|_| !has_changed) {
+                    return Err(Failure::StampHeld(self.stamp, hold));
+                }
+                // Others rely on the change that ends a hold, so its own client must be checked too.
+                let is_unopposed =
+                    waited.is_none() && *known == Some(before) && *stamp == self.stamp;
                 if is_unopposed { Ok(()) } else { Err(Failure::OldStamp(self.stamp)) }
+            }
+            SessionChange::HoldStamp { token, .. } => {
+                self.check(*origin, *token).map_err(Failure::Fenced)?;
+                Err(Failure::OldStamp(self.stamp))
             }
             SessionChange::Close(_) => Ok(()),
             _ if !self.sessions.contains(id) => Err(Failure::TooManySessions),
@@ -235,7 +256,7 @@ impl Fences {
 
 impl Validate for Fences {
     fn validate(&self) -> Validity {
-        let Fences { policy, sessions, stamp: _ } = self;
+        let Fences { policy, sessions, stamp: _, hold: _ } = self;
         policy.validate().and(sessions.validate())
     }
 }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessEpoch, Fenced, FencingToken, NameHash, Writer, WriterStamp};
+use super::{AccessEpoch, Fenced, FencingToken, NameHash, StampHold, Writer, WriterStamp};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation, newtype};
 use crate::types::log::Origin;
@@ -67,10 +67,19 @@ pub enum SessionChange {
     /// connection may use `stamp` at once only if the one that it replaces is `known`, which is the
     /// one that the connection could use so far. Otherwise the answer is `OldStamp`. If `token` is
     /// fenced the stamp stays, so that a client which cannot write does not disturb those that can.
+    ///
+    /// If the stamp is held, the answer is `StampHeld`. The gateway then waits, and names that
+    /// answer in `waited`. If another new writer has changed the stamp by then, that serves both.
     StartWriting {
         token: FencingToken,
         known: Option<WriterStamp>,
         stamp: WriterStamp,
+        waited: Option<(WriterStamp, StampHold)>,
+    },
+    /// Holds the current stamp, unless `token` is fenced. The answer `OldStamp` names that stamp.
+    HoldStamp {
+        token: FencingToken,
+        hold: StampHold,
     },
     Close(Ending),
 }
@@ -81,7 +90,9 @@ impl SessionChange {
             SessionChange::Open { host } | SessionChange::Register { host, .. } => {
                 host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX)
             }
-            SessionChange::StartWriting { .. } | SessionChange::Close(_) => true,
+            SessionChange::StartWriting { .. }
+            | SessionChange::HoldStamp { .. }
+            | SessionChange::Close(_) => true,
         }
     }
 }

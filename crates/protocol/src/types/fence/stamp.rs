@@ -8,6 +8,13 @@
 //! So a write that lands after a new connection's first write was still awaited after that
 //! connection had begun to write, and the two are concurrent. Unlike a fence, this shuts no live
 //! host out, and so it applies to shared volumes too.
+//!
+//! A client can be checked only a few times for each reply. So a connection whose writes keep being
+//! refused puts a [`StampHold`] on the stamp, and new writers then wait before they change it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use crate::types::ids::newtype;
 
@@ -15,4 +22,23 @@ newtype! {
     /// A random number. Stamps are only compared for equality, so a log that has gone back in a
     /// promotion does not take a later one for current.
     WriterStamp(u32)
+}
+
+/// How long a new writer must wait before it changes the stamp. Only such a change ends a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StampHold {
+    Short,
+    Medium,
+    Long,
+}
+
+impl StampHold {
+    /// The longest leaves a new writer half of the time that its first write may wait.
+    pub fn duration(self) -> Duration {
+        Duration::from_millis(match self {
+            StampHold::Short => 250,
+            StampHold::Medium => 1500,
+            StampHold::Long => 4000,
+        })
+    }
 }

@@ -200,8 +200,46 @@ fn a_fenced_client_that_tries_to_write_leaves_the_stamp_alone() {
     let mut scene = Scene::new(Access::Exclusive);
     let (old, new) = (scene.writer(A), scene.writer(B));
     let (known, stamp) = (Some(WriterStamp::default()), WriterStamp(1));
-    let start = SessionChange::StartWriting { token: old.token, known, stamp };
+    let start = SessionChange::StartWriting { token: old.token, known, stamp, waited: None };
     assert_eq!([scene.change(old, start), scene.write(new)], [REPLACED, Ok(())]);
+}
+
+#[test]
+fn a_held_stamp_changes_only_for_a_new_writer_that_has_waited_and_that_change_serves_all() {
+    use StampHold::{Long, Short};
+    let mut scene = Scene::new(Access::Shared);
+    let (holder, new, held) = (scene.open(A), scene.open(B), WriterStamp::default());
+    let hold = |hold| SessionChange::HoldStamp { token: holder.token, hold };
+    let start = |stamp, waited: Option<StampHold>| SessionChange::StartWriting {
+        token: new.token,
+        known: Some(held),
+        stamp: WriterStamp(stamp),
+        waited: waited.map(|hold| (held, hold)),
+    };
+    assert_eq!(scene.change(holder, hold(Short)), Err(Failure::OldStamp(held)));
+    assert_eq!(scene.change(new, start(1, None)), Err(Failure::StampHeld(held, Short)));
+    for length in [Long, Short] {
+        assert_eq!(scene.change(holder, hold(length)), Err(Failure::OldStamp(held)));
+        assert_eq!(scene.change(new, start(1, Some(Short))), Err(Failure::StampHeld(held, Long)));
+    }
+    assert_eq!(scene.write(holder), Ok(()));
+
+    // The new writer's own client must be checked, and a second one does not wait for a second hold.
+    let changed = Err(Failure::OldStamp(WriterStamp(1)));
+    assert_eq!([scene.change(new, start(1, Some(Long))), scene.write(holder)], [changed; 2]);
+    assert_eq!(scene.change(holder, hold(Short)), changed);
+    assert_eq!(scene.change(new, start(2, Some(Long))), changed);
+}
+
+#[test]
+fn a_fenced_client_cannot_hold_the_stamp() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (old, new) = (scene.writer(A), scene.writer(B));
+    let hold = SessionChange::HoldStamp { token: old.token, hold: StampHold::Long };
+    assert_eq!(scene.change(old, hold), REPLACED);
+    let (known, stamp) = (Some(WriterStamp::default()), WriterStamp(1));
+    let start = SessionChange::StartWriting { token: new.token, known, stamp, waited: None };
+    assert_eq!(scene.change(new, start), Ok(()));
 }
 
 #[test]

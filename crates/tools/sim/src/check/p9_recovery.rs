@@ -112,7 +112,10 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let possible = match failure {
         Failure::Unavailable => true,
         Failure::NoSpace => request.has_payload && met_a_full_member(evidence, request),
-        Failure::TooManySessions | Failure::IdReused | Failure::OldStamp(_) => false,
+        Failure::TooManySessions
+        | Failure::IdReused
+        | Failure::OldStamp(_)
+        | Failure::StampHeld(..) => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
         Failure::Lost => meets_a_lost_sector(evidence, request),
         // A promotion may have lost a volume's creation or growth, until the manager repeats it.

@@ -84,6 +84,8 @@ struct Running {
     arrived: Instant,
     writes: bool,
     data_bytes: u64,
+    /// How many probes its connection had had when it was submitted.
+    probes_before: usize,
 }
 
 impl NbdBackend {
@@ -197,18 +199,21 @@ impl NbdBackend {
             self.finish_earlier_writes(handle);
         }
         handle.start_writing().await?;
-        handle.renew_stamp(info.since).await
+        handle.renew_stamp(info.since, 0).await
     }
 
     /// Has a write that the log has refused for its stamp sent again, if its client still waits.
     fn confirm(&self, tag: Tag, stamp: WriterStamp) {
-        let Some(handle) = self.running.borrow().get(&tag).and_then(|it| it.handle.upgrade())
+        let running = self.running.borrow();
+        let Some((handle, probes_before)) =
+            running.get(&tag).and_then(|it| Some((it.handle.upgrade()?, it.probes_before)))
         else {
             return self.queue.push(GatewayInput::Abandon(tag));
         };
         handle.volume.stamp.set(stamp);
         spawn_local(async move {
-            handle.volume.queue.push(match handle.renew_stamp(tokio::time::Instant::now()).await {
+            let (now, probes) = (tokio::time::Instant::now(), handle.probes() - probes_before);
+            handle.volume.queue.push(match handle.renew_stamp(now, probes).await {
                 Ok(()) => GatewayInput::Confirmed(tag, handle.stamp()),
                 Err(_) => GatewayInput::Abandon(tag),
             });
@@ -286,7 +291,7 @@ impl Backend for NbdBackend {
             self.admission_queue.admit(handle.volume.address, info, &handle.last_admitted).await;
         // This saves sending data that the log would refuse.
         if info.writes && ready.is_ok() {
-            ready = handle.renew_stamp(info.since).await;
+            ready = handle.renew_stamp(info.since, 0).await;
         }
         handle.unready.set(ready.err());
         permit
@@ -342,6 +347,7 @@ impl Backend for NbdBackend {
             arrived: arrived.before(waited),
             writes,
             data_bytes,
+            probes_before: handle.probes(),
         };
         self.running.borrow_mut().insert(tag, running);
         self.queue.push(GatewayInput::Request(tag, volume.address, command, waited));

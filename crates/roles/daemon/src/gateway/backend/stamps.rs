@@ -3,22 +3,22 @@
 //! A connection may use a stamp once its client is known to have been there after the gateway heard
 //! of that stamp. The handshake shows that for the stamp that it is told, since a client writes only
 //! after the handshake. A stamp of the connection's own is as good as the one that it replaces. Any
-//! other needs a probe of the client.
+//! other needs a probe of the client. Only a few probes are possible for each reply, so a connection
+//! that needs one after another holds the stamp first, each time for longer.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
-use twinsite_protocol::gateway::{Command, Failure};
-use twinsite_protocol::types::fence::{SessionChange, WriterStamp};
+use tokio::time::{Instant, sleep_until};
+use twinsite_protocol::gateway::{Command, Failure, Outcome};
+use twinsite_protocol::types::fence::{SessionChange, StampHold, WriterStamp};
 
 use super::handle::ExportHandle;
 use super::queue::SingleCall;
 
-/// How long to pause before a probe, by the number of probes since the client's last reply. Only a
-/// few are possible, so they must not all be spent while many connections are starting to write.
-const PAUSES_MILLIS: [u64; 5] = [0, 0, 50, 300, 1200];
+/// The hold that precedes a probe, by the number of probes that have not led to a reply.
+const HOLDS: [Option<StampHold>; 5] =
+    [None, None, Some(StampHold::Short), Some(StampHold::Medium), Some(StampHold::Long)];
 
 /// A connection's stamp, and its progress towards a newer one.
 #[derive(Default)]
@@ -28,6 +28,9 @@ pub(super) struct Stamps {
     own: Cell<WriterStamp>,
     starting: SingleCall,
     has_started: Cell<bool>,
+    holding: SingleCall,
+    /// How many probes have succeeded.
+    probes: Cell<usize>,
     /// Held during a probe.
     probe_lock: Mutex<()>,
     /// When a probe last failed.
@@ -45,18 +48,17 @@ impl ExportHandle {
         self.stamps.usable.get().expect("a write is submitted only with a stamp")
     }
 
+    pub(super) fn probes(&self) -> usize {
+        self.stamps.probes.get()
+    }
+
     /// Gives the volume a new stamp, unless this connection has done so already.
     pub(super) async fn start_writing(&self) -> Result<(), Failure> {
         let (stamps, volume) = (&self.stamps, &self.volume);
         if stamps.has_started.get() {
             return Ok(());
         }
-        let command = || {
-            stamps.own.set(WriterStamp(rand::random()));
-            let (token, known, stamp) = (self.token.get(), stamps.usable.get(), stamps.own.get());
-            Command::Session(self.number, SessionChange::StartWriting { token, known, stamp })
-        };
-        match stamps.starting.call(&volume.queue, volume.address, command).await {
+        match self.change_stamp().await {
             Ok(_) => self.set_first_stamp(stamps.own.get()),
             Err(Failure::OldStamp(current)) => volume.stamp.set(current),
             Err(fenced @ Failure::Fenced(_)) => {
@@ -70,9 +72,43 @@ impl ExportHandle {
         Ok(())
     }
 
-    /// Makes the newest stamp that the gateway knows of usable, for a write that has waited `since`.
-    /// It fails if the client has not answered a probe since then.
-    pub(super) async fn renew_stamp(&self, since: Instant) -> Result<(), Failure> {
+    /// Asks the log for a new stamp, and asks again after each hold that it names.
+    async fn change_stamp(&self) -> Result<Outcome, Failure> {
+        let (stamps, volume) = (&self.stamps, &self.volume);
+        let (mut waited, mut held_since) = (None, None);
+        loop {
+            let command = || {
+                let (token, known) = (self.token.get(), stamps.usable.get());
+                let stamp = WriterStamp(rand::random());
+                stamps.own.set(stamp);
+                let change = SessionChange::StartWriting { token, known, stamp, waited };
+                Command::Session(self.number, change)
+            };
+            match stamps.starting.call(&volume.queue, volume.address, command).await {
+                Err(Failure::StampHeld(held, hold)) if waited.is_none_or(|(_, it)| it < hold) => {
+                    sleep_until(*held_since.get_or_insert_with(Instant::now) + hold.duration())
+                        .await;
+                    waited = Some((held, hold));
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Holds the volume's stamp, and returns it.
+    async fn hold_stamp(&self, hold: StampHold) -> Result<WriterStamp, Failure> {
+        let change = SessionChange::HoldStamp { token: self.token.get(), hold };
+        let command = || Command::Session(self.number, change);
+        match self.stamps.holding.call(&self.volume.queue, self.volume.address, command).await {
+            Err(Failure::OldStamp(stamp)) => Ok(stamp),
+            other => Err(other.err().unwrap_or(Failure::Unavailable)),
+        }
+    }
+
+    /// Makes the newest stamp that the gateway knows of usable, for a write that has waited `since`
+    /// and has been under way during so many `probes`. It fails if the client has not answered a
+    /// probe since then.
+    pub(super) async fn renew_stamp(&self, since: Instant, probes: usize) -> Result<(), Failure> {
         let (stamps, newest) = (&self.stamps, &self.volume.stamp);
         let is_current = || stamps.usable.get() == Some(newest.get());
         if is_current() {
@@ -85,10 +121,12 @@ impl ExportHandle {
         if stamps.absent_at.get().is_some_and(|at| at > since) {
             return Err(Failure::OldStamp(newest.get()));
         }
-        let pause = PAUSES_MILLIS[self.client().checks_since_reply().min(PAUSES_MILLIS.len() - 1)];
-        if pause > 0 {
-            sleep(Duration::from_millis(pause)).await;
-            newest.set(self.describe().await?.stamp);
+        let probes = probes.max(self.client().checks_since_reply());
+        if let Some(hold) = HOLDS[probes.min(HOLDS.len() - 1)] {
+            newest.set(self.hold_stamp(hold).await?);
+            if is_current() {
+                return Ok(());
+            }
         }
         let stamp = newest.get();
         if !self.client().is_present().await {
@@ -96,6 +134,7 @@ impl ExportHandle {
             return Err(Failure::OldStamp(stamp));
         }
         stamps.usable.set(Some(stamp));
+        stamps.probes.update(|probes| probes + 1);
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use twinsite_api::sync::Directory;
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{Command, Description, Outcome};
 use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::fence::{SessionChange, StampHold};
 use twinsite_protocol::types::ids::{GatewayId, Site};
 
 use super::*;
@@ -276,6 +277,36 @@ async fn a_write_with_an_old_stamp_is_sent_again_only_while_its_client_is_there(
         assert!(matches!(next_inputs(&backend).await[..], [GatewayInput::Abandon(_)]));
         (&*backend).output(GatewayOutput::Confirm(tag, WriterStamp(8)));
         assert!(matches!(next_inputs(&backend).await[..], [GatewayInput::Abandon(_)]));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_refused_again_and_again_holds_the_stamp_for_longer_each_time() {
+    use StampHold::{Long, Medium, Short};
+    with_backend(async |backend, _manager, mut client| {
+        client.send(WRITE).await;
+        let write = next_request(&backend).await;
+        let mut holds = Vec::new();
+        for stamp in (1..=5).map(WriterStamp) {
+            (&*backend).output(GatewayOutput::Confirm(write, stamp));
+            let mut is_confirmed = false;
+            while !is_confirmed {
+                for input in take_inputs(&backend).await {
+                    match input {
+                        GatewayInput::Confirmed(_, confirmed) => is_confirmed = confirmed == stamp,
+                        GatewayInput::Request(tag, _, Command::Session(_, change), _) => {
+                            if let SessionChange::HoldStamp { hold, .. } = change {
+                                holds.push(hold);
+                            }
+                            answer(&backend, tag, Err(Failure::OldStamp(stamp)));
+                        }
+                        other => panic!("{other:?}"),
+                    }
+                }
+            }
+        }
+        assert_eq!(holds, [Short, Medium, Long]);
     })
     .await;
 }
