@@ -30,12 +30,42 @@ The simulator's hosts do not use stamps.
 - A write gets `EIO` if its host's machine does not answer that check within 3 s. A stream of new writers used to cause errors too, and now [has to wait](new-many-new-writers.md) instead.
 - A client that sends writes and `NBD_CMD_DISC`, and closes without reading the replies, can no longer count on those writes. None of them was acknowledged.
 
+## Writes that were held up
+A stamp changes only when a connection *begins* to write, so it does not protect one that was writing already, as under multipath. A host was cut off, sent a write, closed, and rewrote the block by its other connection. When the cut healed,
+however much later, its kernel delivered the old write, which landed.
+
+**Fix.** Two more checks use the same probe, whoever else writes.
+
+1. The server takes a write only from a client that it has seen in the last 0.1 s, which is half of the time after which TCP first sends lost data again. A busy client is seen all the time, because its machine acknowledges replies
+   (`transmission/sightings.rs`). Any other is probed first, and again if the payload is slow to arrive. A silent client is waited for, unless a newer connection to the export has opened: then it is disconnected after 3 s.
+2. A write that has waited through an outage between the gateway and its nodes is sent only after another check (`GatewayOutput::CheckHost`). The host's close may have been lost in the same outage.
+
+**Test.** `a_write_that_a_cut_has_held_up_at_its_host_does_not_land_on_a_running_connection` and `nor_does_one_that_a_cut_has_held_up_at_its_gateway` in the end-to-end tests, `a_write_that_follows_a_silence_waits_until_its_client_has_been_seen` and
+`a_silent_client_with_a_write_waiting_gives_way_to_a_newer_connection` in `hangups.rs`, and `a_write_that_has_waited_through_an_outage_is_sent_only_if_its_host_is_still_there` in the protocol crate.
+
+**Cost.** Over TCP, a write that follows 0.1 s without a reply takes a round trip to its host longer. On a very busy machine the median of such writes went from 2.9 ms to between 4.3 and 5.6 ms, and that of writes in a loop stayed at 2.1 ms.
+While replies stall, a connection's further writes wait for the next one. A write whose host is cut off for 8 s just after sending it gets `EIO`.
+Hosts now often get the first byte of a reply early.
+
+## The attempt at a complete fix
+What is left is a write that the gateway has rightly taken, and that is overtaken between there and the log. A complete fix has to probe the client for every write that follows another connection's to the same block, because of these two histories.
+In both, host A acknowledges a reply, B then writes block X and is answered, and a write of X by A reaches the gateway. In the first, A issued it after B's answer, so it must land. In the second, A issued it earlier and closed, the close
+is still on its way, and B wrote because of the close, so it must not. Only an answer from A's machine tells them apart.
+
+The best design that we found keeps the recently written extents in the log. The log refuses a write that overlaps one from another connection since its client was last seen. The gateway probes the client once, and sends the write again. The log then
+orders it *before* any overlapping write that has come since the refusal, by leaving those sectors out (Thomas's write rule). So no write is refused twice, and the shared journal gets no errors.
+
+We built its first step, a probe for each write, and gave the rest up when we had measured that. With one host at each site writing one block in a loop, the median write went from 2.1 to 52 ms, in each of two runs.
+Linux delays the acknowledgement of a lone byte by 40 ms on a connection that alternates requests and replies, and NBD has no message that a client must answer. Nearly every write to a shared journal follows one from the other site, so each would
+take that long, and cross the link twice. The journal could then not be written 20,000 times a second, which is what the system is for. The table of extents is bounded too, so every volume with two writers would pay the same whenever it overflowed.
+
 **What remains.** *An old client that never closes* cannot be refused on a shared volume. In one history, host A is frozen with a write in its queue, is replaced by B, and sends the write when it is thawed. In the other, A is a second legitimate
 writer, and issues that write at that moment. The gateway receives the same bytes at the same times, A's kernel acknowledges probes in both, and the second write must succeed. Only the operator knows which it is, and says so by `volume detach`
 or exclusive access. A proxy that keeps its own connection open looks the same.
 
-A stamp changes only when a connection *begins* to write. So a closed connection's write can still land on that of a connection which had written before the close, if the gateway had sent it already or has not seen the close. Covering that
-is the third design above. A promotion also takes the stamp back, so it does not protect a connection whose first write only the lost survivor knew.
+A closed connection's write can still land on that of a connection which had written before the close, if its gateway took it before the close or within 0.1 s of last seeing the client. Such a write is dead 10 s after the close, and 1.5 s after the gateway
+has seen the close. `known_issue_a_write_on_its_way_to_the_log_lands_on_that_of_a_running_connection` shows it. A client passes the two newer checks unprobed if its window is closed, or if three bytes of its next reply have been used. A promotion also takes the stamp back, so it does not protect a connection whose first write only the lost survivor knew.
 
 **Review.** An independent review ran `nbdcopy`, `qemu-img` and `fio` beside a stream of new writers, and the early bytes confused none of them. It found the errors above, and that [a fenced client could cause them](new-fenced-client-changes-stamp.md).
 It agrees that a client which never closes cannot be refused. The write of a closed connection that lands on an established writer's is not impossible to prevent, only costly, so it is an open bug.
+The checks for writes that were held up came after that review.

@@ -87,7 +87,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    closed_connection_writes_over_a_running_one: ByTiming,
     frozen_host_writes_late: ByTiming,
     resent_write_applied_twice: ByTiming,
     hosts_without_certificates_are_one_writer: Always,

@@ -16,7 +16,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::set_tcp_keepidle;
 use tokio::io::{AsyncWrite, Interest};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::socket::{WriteHalf, peer_state, unacknowledged};
 
@@ -42,12 +42,24 @@ pub(crate) struct ClientSocket {
     /// Whether the last read found nothing, so that TLS holds no request either.
     is_read_out: Cell<bool>,
     failed: Cell<bool>,
+    /// When another connection to the same export last opened.
+    followed_at: Cell<Option<Instant>>,
 }
 
 impl ClientSocket {
     pub(crate) fn new(socket: WriteHalf) -> Rc<ClientSocket> {
-        let (sent, received, taken, is_starved, is_read_out, failed) = Default::default();
-        Rc::new(ClientSocket { socket, sent, received, taken, is_starved, is_read_out, failed })
+        let (sent, received, taken, is_starved, is_read_out, failed, followed_at) =
+            Default::default();
+        Rc::new(ClientSocket {
+            socket,
+            sent,
+            received,
+            taken,
+            is_starved,
+            is_read_out,
+            failed,
+            followed_at,
+        })
     }
 
     /// Remembers a socket error. The kernel reports a timeout or a reset only once, and afterwards
@@ -63,6 +75,14 @@ impl ClientSocket {
     /// Whether the connection has failed or been reset.
     pub(crate) fn has_failed(&self) -> bool {
         self.failed.get()
+    }
+
+    pub(crate) fn note_newer_connection(&self) {
+        self.followed_at.set(Some(Instant::now()));
+    }
+
+    pub(crate) fn has_newer_connection_since(&self, time: Instant) -> bool {
+        self.followed_at.get().is_some_and(|at| at >= time)
     }
 
     pub(crate) fn note_received(&self, bytes: usize) {

@@ -215,6 +215,7 @@ impl<B: Backend> Server<B> {
         let prior_connections = sockets
             .iter()
             .filter_map(Weak::upgrade)
+            .inspect(|socket| socket.note_newer_connection())
             .filter_map(|socket| PriorConnection::new(&socket))
             .collect();
         sockets.push(Rc::downgrade(socket));

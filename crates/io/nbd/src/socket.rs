@@ -124,8 +124,8 @@ pub(crate) fn peer_state(socket: impl AsFd) -> io::Result<PeerState> {
     let silence = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
     Ok(PeerState {
         silence: Duration::from_millis(silence.into()),
-        // A segment that could not be sent at all looks the same, but the peer is then silent.
-        is_window_closed: info.tcpi_unacked == 0 && unacknowledged(socket)? > 0,
+        is_window_closed: info.tcpi_unacked == 0
+            && unacknowledged(socket)? > info.tcpi_snd_wnd.into(),
     })
 }
 

@@ -8,6 +8,7 @@ use crate::types::class::BULK_PART;
 use crate::types::extent::{Content, Extent, Piece};
 use crate::types::fence::WriterStamp;
 use crate::types::log::RequestId;
+use crate::types::time::Instant;
 use crate::wire::message::PART_MAX;
 use crate::wire::validate::SPAN_MAX;
 
@@ -27,7 +28,9 @@ struct Job {
     shard: ShardId,
     /// The stamp that the driver has confirmed the write for, if it has had to.
     stamp: Option<WriterStamp>,
-    /// The parts that wait for the driver to do so.
+    /// When the request arrived, or the driver last checked its host.
+    host_seen: Instant,
+    /// The parts that wait for the driver to confirm the write or to check its host.
     unconfirmed: Vec<RequestId>,
     /// The longest that a part has waited at its node for a lease check or a recorder.
     peer_wait: Duration,
@@ -46,6 +49,7 @@ impl Jobs {
         tag: Tag,
         shard: ShardId,
         command: Command,
+        arrived: Instant,
     ) -> impl Iterator<Item = Part> + use<> {
         let commands = split(command);
         let job = Job {
@@ -54,6 +58,7 @@ impl Jobs {
             abandoned: false,
             shard,
             stamp: None,
+            host_seen: arrived,
             unconfirmed: Vec::new(),
             peer_wait: Duration::ZERO,
         };
@@ -68,11 +73,28 @@ impl Jobs {
 
     /// Holds a part that the log has refused because the volume has `stamp`, and asks the driver.
     pub(super) fn await_confirmation(&mut self, tag: Tag, part: RequestId, stamp: WriterStamp) {
+        self.hold(tag, part, GatewayOutput::Confirm(tag, stamp));
+    }
+
+    pub(super) fn await_host_check(&mut self, tag: Tag, part: RequestId) {
+        self.hold(tag, part, GatewayOutput::CheckHost(tag));
+    }
+
+    /// A write has one question open at a time. A part that needed another comes back here.
+    fn hold(&mut self, tag: Tag, part: RequestId, question: GatewayOutput) {
         let job = self.open.get_mut(&tag).expect("a part without a job");
         if job.unconfirmed.is_empty() {
-            self.answers.push(GatewayOutput::Confirm(tag, stamp));
+            self.answers.push(question);
         }
         job.unconfirmed.push(part);
+    }
+
+    pub(super) fn host_seen(&self, tag: Tag) -> Instant {
+        self.open.get(&tag).expect("a part without a job").host_seen
+    }
+
+    pub(super) fn note_host_seen(&mut self, tag: Tag, now: Instant) {
+        self.open.entry(tag).and_modify(|job| job.host_seen = now);
     }
 
     pub(super) fn confirm(&mut self, tag: Tag, stamp: WriterStamp) {

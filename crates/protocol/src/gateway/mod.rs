@@ -7,7 +7,9 @@
 //!
 //! A gateway whose process was paused may hold writes of hosts that gave up long ago and have since
 //! written the same blocks through another gateway. So it sends no write for a short time after it
-//! resumes, in which its driver finds out which hosts have disconnected.
+//! resumes, in which its driver finds out which hosts have disconnected. A gateway that
+//! was cut off may hold such writes too, and their hosts' closes may have been lost. So a write that
+//! has waited through an outage is sent only once the driver has checked its host.
 
 mod job;
 mod shard;
@@ -161,6 +163,8 @@ pub enum GatewayInput {
     Abandon(Tag),
     /// The host was still waiting for this write after the driver had heard of this stamp.
     Confirmed(Tag, WriterStamp),
+    /// The host still waits for this write.
+    HostChecked(Tag),
 }
 
 /// What the gateway tells the driver.
@@ -171,6 +175,9 @@ pub enum GatewayOutput {
     /// The log has refused a part of this write because the volume has this stamp. The write waits
     /// for [`GatewayInput::Confirmed`] or [`GatewayInput::Abandon`], or else fails in time.
     Confirm(Tag, WriterStamp),
+    /// This write has waited through an outage. It waits for [`GatewayInput::HostChecked`] or
+    /// [`GatewayInput::Abandon`], or else fails in time. See [`Gateway::with_host_checks`].
+    CheckHost(Tag),
 }
 
 type ShardId = (GroupId, ShardIndex);
@@ -210,6 +217,7 @@ impl Gateway {
             incarnation: Incarnation(Rng::new(seed).next_u32()),
             site,
             writes_from: now + with_drift(REQUEST_LIFE),
+            checks_hosts: false,
             connections: Connections::new(now),
             windows: BTreeMap::new(),
         };
@@ -224,6 +232,12 @@ impl Gateway {
             ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
         }
+    }
+
+    /// For a driver whose hosts can leave unnoticed, and which answers [`GatewayOutput::CheckHost`].
+    pub fn with_host_checks(mut self) -> Gateway {
+        self.context.checks_hosts = true;
+        self
     }
 
     /// Whether the process has just resumed from a pause. While this holds, the driver should
@@ -301,7 +315,7 @@ impl Gateway {
                     );
                     shard
                 });
-                for part in self.jobs.start(tag, id, command) {
+                for part in self.jobs.start(tag, id, command, now.before(waited)) {
                     shard.enqueue(now.before(waited), address.volume, part);
                 }
                 self.busy.insert(id);
@@ -313,6 +327,10 @@ impl Gateway {
             }
             GatewayInput::Confirmed(tag, stamp) => {
                 self.jobs.confirm(tag, stamp);
+                self.release(tag);
+            }
+            GatewayInput::HostChecked(tag) => {
+                self.jobs.note_host_seen(tag, now);
                 self.release(tag);
             }
         }

@@ -39,6 +39,9 @@ const SILENCE_TIMEOUT: Duration = REQUEST_LIFE;
 /// brief silence between two nodes can remove a replica, which then returns at once.
 const CLOSED_GRACE: Duration = Duration::from_secs(2);
 
+/// A write whose host was seen at most this long before the end of an outage needs no check.
+const UNCHECKED_WAIT_MAX: Duration = Duration::from_millis(100);
+
 /// How many ids a gateway skips when it finds that it has used some that it does not remember. That
 /// is as many as a year of the heaviest load takes.
 const IDS_SKIPPED: u64 = 1 << 44;
@@ -50,6 +53,7 @@ pub(super) struct Context {
     pub(super) site: Site,
     /// No write is sent before this time, which follows a start or a pause.
     pub(super) writes_from: Instant,
+    pub(super) checks_hosts: bool,
     pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
 }
@@ -154,6 +158,8 @@ pub(super) struct Shard {
     absence: Option<Absence>,
     /// Whether no such replica has been reached for a lease since then.
     was_cut_off: bool,
+    /// When a route last opened, or a connection was lost with requests in flight.
+    rerouted_at: Instant,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
@@ -170,6 +176,7 @@ impl Shard {
             reached_until: now,
             absence: None,
             was_cut_off: false,
+            rerouted_at: now,
             last_id: RequestId(0),
             pending: BTreeMap::new(),
             unsent: Default::default(),
@@ -243,10 +250,13 @@ impl Shard {
         if self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_)))) {
             (self.routed_until, self.grace_until) = (now, now + CLOSED_GRACE);
         }
-        self.routes
-            .iter_mut()
-            .filter(|(replica, _)| *replica == node)
-            .for_each(|entry| entry.1 = route);
+        let is_open = |route| matches!(route, Some(Route::Open(_)));
+        for (_, known) in self.routes.iter_mut().filter(|(replica, _)| *replica == node) {
+            if is_open(route) && !is_open(*known) {
+                self.rerouted_at = now;
+            }
+            *known = route;
+        }
     }
 
     /// Forgets the node's route, and queues the requests that were in flight to it for resending.
@@ -256,6 +266,7 @@ impl Shard {
             if pending.in_flight.take_if(|(to, _)| *to == node).is_some() {
                 context.window(node, pending.class()).cancel(pending.cost());
                 self.unsent[pending.class()].insert(*id);
+                self.rerouted_at = now;
             }
         }
     }
@@ -331,6 +342,9 @@ impl Shard {
                 self.unsent.iter().map(BTreeSet::len).sum::<usize>() == self.pending.len();
             if now.since(pending.arrived) > SEND_DEADLINE || !jobs.is_wanted(pending.part.tag) {
                 self.fail(now, jobs, id, Failure::Unavailable);
+            } else if context.checks_hosts && self.needs_host_check(&pending.part, jobs) {
+                jobs.await_host_check(pending.part.tag, id);
+                self.unsent[class].remove(&id);
             } else if !context.window(target, class).has_room_for(use_reserve) {
                 let can_wait = now.since(pending.arrived) < URGENT_AFTER;
                 return SendOutcome::WindowFull(WindowWait {
@@ -346,6 +360,11 @@ impl Shard {
             }
         }
         SendOutcome::Done
+    }
+
+    fn needs_host_check(&self, part: &Part, jobs: &Jobs) -> bool {
+        matches!(part.command, Command::Write(..))
+            && self.rerouted_at.since(jobs.host_seen(part.tag)) > UNCHECKED_WAIT_MAX
     }
 
     fn next_to_send(&self, now: Instant, class: Class, context: &Context) -> Option<RequestId> {

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::types::extent::Content;
-use crate::types::log::{Applied, Entry, Log, Origin, RequestId, SessionUpdate};
+use crate::types::log::{Applied, Entry, Log, Origin, RequestId, SessionUpdate, Write};
 use crate::types::time::TICK;
 use crate::wire::message::{Preference, Reply, Request, Route};
 
@@ -25,19 +25,23 @@ struct Fixture {
     routes: Routes,
     /// Whether the nodes answer requests, and not only heartbeats.
     replies: bool,
+    /// The last request that they have not answered.
+    unanswered: Option<Request>,
     answer: Option<Result<Outcome, Failure>>,
     /// The log that both nodes apply writes to, and the offsets of the writes that it has applied.
     log: Log,
     applied: Vec<u64>,
     /// The stamp that the gateway has last asked to have a write confirmed for.
     to_confirm: Option<WriterStamp>,
+    /// How often it has asked to have a write's host checked.
+    host_checks: usize,
 }
 
 impl Fixture {
     /// A gateway that has answered one read.
     fn new(routes: Routes) -> Fixture {
         let now = Instant(0);
-        let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, now);
+        let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, now).with_host_checks();
         let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
         let placements = vec![placement(Site::A, 0), placement(Site::B, 1)];
         gateway.handle(now, Event::Local(GatewayInput::Placements(GROUP, placements)));
@@ -49,10 +53,12 @@ impl Fixture {
             connected: [false; 2],
             routes,
             replies: true,
+            unanswered: None,
             answer: None,
             log: Log::default(),
             applied: Vec::new(),
             to_confirm: None,
+            host_checks: 0,
         };
         fixture.apply(Entry::Resize { volume: VolumeId(0), size: 1 << 20 });
         fixture.read();
@@ -116,6 +122,7 @@ impl Fixture {
             match effect {
                 Effect::Local(GatewayOutput::Done(_, answer, _)) => self.answer = Some(answer),
                 Effect::Local(GatewayOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
+                Effect::Local(GatewayOutput::CheckHost(_)) => self.host_checks += 1,
                 Effect::Send(Peer::Node(NodeId(node)), message) => {
                     self.deliver(node as usize, Event::Message(GATEWAY, message));
                 }
@@ -129,8 +136,11 @@ impl Fixture {
         if self.routes[node].is_some()
             && let Some(Heard::Group(.., GroupMessage::Request(id, request))) =
                 self.nodes[node].handle(self.now, event)
-            && self.replies
         {
+            if !self.replies {
+                self.unanswered = Some(request);
+                return;
+            }
             let reply = match request {
                 Request::Write { write, .. } => self.apply(Entry::Write(write)),
                 _ => Reply::Done(Outcome::Read(vec![Piece {
@@ -280,4 +290,44 @@ fn the_repeat_of_a_write_that_was_applied_before_a_new_writer_needs_no_confirmat
     fixture.connected[0] = false;
     assert_eq!(fixture.run(IN_SYNC, 1000), Some(true));
     assert_eq!((fixture.to_confirm, fixture.applied.len()), (None, 1));
+}
+
+#[test]
+fn a_write_that_has_waited_through_an_outage_is_sent_only_if_its_host_is_still_there() {
+    for outage in [REFUSED, OWN_NODE_SILENT] {
+        for (input, lands) in [
+            (Some(GatewayInput::HostChecked(Tag(0))), true),
+            (Some(GatewayInput::Abandon(Tag(0))), false),
+            (None, false),
+        ] {
+            let mut fixture = writable();
+            fixture.run(outage, 50);
+            fixture.write(1, 64 << 10);
+            fixture.run(outage, 1200);
+            assert_eq!(fixture.run(IN_SYNC, 500), None);
+            assert_eq!((fixture.host_checks, fixture.applied.len()), (1, 0));
+            input.into_iter().for_each(|input| fixture.tell(input));
+            assert_eq!(fixture.run(IN_SYNC, 8300), Some(lands));
+            assert_eq!(fixture.applied, if lands { vec![0, 32 << 10] } else { vec![] });
+        }
+    }
+}
+
+/// See `journal/bugs/L7-closed-connection.md`. The write is held up, by the network or
+/// in a queue, while the host leaves and another connection rewrites the block.
+#[test]
+#[should_panic(expected = "the abandoned write has landed last")]
+fn known_issue_a_write_on_its_way_to_the_log_lands_on_that_of_a_running_connection() {
+    let mut fixture = writable();
+    fixture.replies = false;
+    fixture.write(1, 512);
+    fixture.run(IN_SYNC, 25);
+    let Some(Request::Write { write: old, .. }) = fixture.unanswered.take() else { panic!() };
+    fixture.tell(GatewayInput::Abandon(Tag(0)));
+    fixture.run(IN_SYNC, 25);
+    let origin = Origin { gateway: GatewayId(1), ..old.origin };
+    fixture.apply(Entry::Write(Write { origin, ..old.clone() }));
+    assert_eq!(fixture.applied, [0]);
+    fixture.apply(Entry::Write(old));
+    assert!(fixture.applied.len() == 1, "the abandoned write has landed last");
 }

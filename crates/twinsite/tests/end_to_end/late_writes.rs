@@ -1,7 +1,10 @@
 //! A host gives up on a paused gateway and goes on through another. What it left behind must not
 //! land on top of that when the first gateway wakes.
 
+use std::net::Shutdown;
 use std::time::Duration;
+
+use socket2::{SockFilter, SockRef};
 
 use crate::harness::nbd::{Connection, DISCONNECT, WRITE};
 use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
@@ -70,6 +73,55 @@ fn a_write_that_was_on_its_way_to_the_nodes_does_not_land_on_a_rewrite() {
     let mut next = lab.connect("a", "v");
     eventually("the gateway works again", || next.write(SPAN, &noise(2, PART)).is_ok());
     assert!(new.read(0, PART).unwrap() == noise(1, PART), "the old write landed");
+}
+
+/// Makes the host's machine drop all that its gateway sends, so that the gateway hears no answer.
+fn deafen(host: &Connection) {
+    SockRef::from(&host.socket).attach_filter(&[SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+}
+
+/// Both connections have written, so the rewrite changes no stamp. `hold_up` leaves a write of the
+/// old one somewhere, and `release` lets it go on once the block has been rewritten.
+fn beside_a_running_connection(
+    hold_up: impl Fn(&Lab, &mut Connection),
+    release: impl Fn(&Lab, &mut Connection),
+) {
+    let lab = Lab::with_volume("8MiB");
+    let (mut old, mut new) = (lab.connect("a", "v"), lab.connect("b", "v"));
+    new.write(0, &noise(1, PART)).unwrap();
+    old.write(0, &noise(1, PART)).unwrap();
+    hold_up(&lab, &mut old);
+    std::thread::sleep(MOVING_TIME);
+    new.write(0, &noise(2, PART)).unwrap();
+    release(&lab, &mut old);
+    // A gateway that has taken the old write carries it out before it can answer this read.
+    eventually("the gateway works again", || lab.connect("a", "v").read(0, PART).is_ok());
+    old.socket.shutdown(Shutdown::Both).unwrap();
+    let mut next = lab.connect("a", "v");
+    eventually("the old write has ended", || next.write(SPAN, &noise(3, PART)).is_ok());
+    assert!(new.read(0, PART).unwrap() == noise(2, PART), "the old write landed");
+}
+
+/// The host sends the write only at the end, as its kernel would once a cut has healed.
+#[test]
+fn a_write_that_a_cut_has_held_up_at_its_host_does_not_land_on_a_running_connection() {
+    beside_a_running_connection(
+        |_, old| deafen(old),
+        |_, old| old.send(WRITE, 0, 4 * KIB, &noise(0, 4 * KIB)).unwrap(),
+    );
+}
+
+#[test]
+fn nor_does_one_that_a_cut_has_held_up_at_its_gateway() {
+    let hold_up = |lab: &Lab, old: &mut Connection| {
+        lab.control("cut a-gateway-0 a-node-0").succeeds();
+        lab.control("cut a-gateway-0 b-node-0").succeeds();
+        old.send(WRITE, 0, 4 * KIB, &noise(0, 4 * KIB)).unwrap();
+        // The host's machine answers any first check before it falls silent.
+        std::thread::sleep(Duration::from_millis(300));
+        deafen(old);
+    };
+    beside_a_running_connection(hold_up, |lab, _| _ = lab.control("heal").succeeds());
 }
 
 #[test]

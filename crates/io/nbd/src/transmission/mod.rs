@@ -8,7 +8,7 @@
 //! 3. `request_reader` waits for the backend's permit, reads the payload and submits the command.
 //! 4. The backend answers through a [`Reply`], and `outbox` encodes and writes the answer.
 //!
-//! `probe` finds out whether a client still waits for its replies.
+//! `probe` finds out whether a client still waits for its replies, and `sightings` when it last did.
 //! The remaining modules handle overload. `read_ahead` timestamps the requests that queue behind a
 //! waiting one, `shed` fails those that are overdue, and `slow_buffer` bounds the memory that slow
 //! clients hold.
@@ -23,6 +23,7 @@ mod receiver;
 mod request;
 mod request_reader;
 mod shed;
+mod sightings;
 mod slow_buffer;
 
 use std::rc::Rc;

@@ -7,12 +7,13 @@ use std::{fmt, mem};
 
 use bytes::BufMut;
 use tokio::io::AsyncWrite;
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
 use tokio::time::Instant;
 
 use super::encode;
 use super::frames::Frames;
 use super::request::ReplyContext;
+use super::sightings::Sightings;
 use super::slow_buffer::{BufferShare, SlowClientBuffer};
 use crate::client_socket::ClientSocket;
 use crate::wire::command;
@@ -77,6 +78,9 @@ impl fmt::Debug for Reply {
 pub(super) struct Outbox {
     pub(super) connection: ConnectionId,
     pub(super) share: BufferShare,
+    pub(super) sightings: Sightings,
+    /// Held while the client is checked for lack of a recent sighting, so that one byte serves all.
+    pub(super) checking: Mutex<()>,
     /// It leads nowhere if the stream is not a socket.
     socket: Weak<ClientSocket>,
     /// Whether the client takes structured replies.
@@ -140,7 +144,19 @@ impl Outbox {
     ) -> Rc<Outbox> {
         let (posted, delivered) = (Notify::new(), Notify::new());
         let (share, state) = (BufferShare::new(slow_buffer), RefCell::default());
-        Rc::new(Outbox { connection, share, socket, structured, limits, state, posted, delivered })
+        let (sightings, checking) = (Sightings::new(), Mutex::default());
+        Rc::new(Outbox {
+            connection,
+            share,
+            sightings,
+            checking,
+            socket,
+            structured,
+            limits,
+            state,
+            posted,
+            delivered,
+        })
     }
 
     pub(super) fn socket(&self) -> Option<Rc<ClientSocket>> {
@@ -183,6 +199,11 @@ impl Outbox {
     /// The start of a request's wait, leaving out the time for which the client itself was slow.
     pub(super) fn waiting_since(&self, arrived: Instant) -> Instant {
         self.state.borrow().slow_until.map_or(arrived, |slow_until| slow_until.max(arrived))
+    }
+
+    /// Waits until the reply that has been begun is complete, if a submitted request can complete it.
+    pub(super) async fn begun_reply_ended(&self) {
+        self.until(|state| state.sent_ahead == 0 || state.unanswered == 0).await;
     }
 
     pub(super) async fn drained(&self) {
@@ -240,6 +261,7 @@ impl Outbox {
             let buffered = mem::take(&mut self.state.borrow_mut().buffered);
             self.state.borrow_mut().send_blocked = true;
             let began = Instant::now();
+            self.socket().inspect(|socket| self.sightings.note_sending(began, socket.sent()));
             if let Err(error) = frames.write_to(&mut out, &self.share).await {
                 return error;
             }

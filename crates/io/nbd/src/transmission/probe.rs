@@ -9,7 +9,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep};
 
 use super::outbox::Outbox;
 use crate::client_socket::ClientSocket;
@@ -24,8 +25,14 @@ const KEEPALIVE_MIN: Duration = Duration::from_secs(1);
 /// How many keepalives a client's machine may leave unanswered.
 const KEEPALIVES: u32 = 3;
 
-/// The first and the longest pause between two looks at the socket.
-const PAUSE_MIN: Duration = Duration::from_millis(1);
+/// How many bytes of a reply may go to checks for lack of a recent sighting. Beyond that the client
+/// passes unchecked, so that [`ClientProbe::is_present`] has some left.
+const ROUTINE_BYTES_MAX: usize = 3;
+
+/// For how long a check looks at the socket without a pause. A timer takes a millisecond or two.
+const BUSY_POLL: Duration = Duration::from_micros(300);
+
+/// The longest pause between two looks at the socket.
 const PAUSE_MAX: Duration = Duration::from_millis(10);
 
 /// What arrives this soon after a check has begun may have been sent before it.
@@ -69,22 +76,61 @@ impl ClientProbe {
     /// Whether the client's socket is shown to be open at some moment after this call. Call it only
     /// while a request waits for its reply, because the client may get the start of that reply.
     pub async fn is_present(&self) -> bool {
-        let Some(mut check) = self.begin_check() else {
+        self.check(|_| true).await
+    }
+
+    /// Whether the client's socket has been open within the last moments. If its machine is silent
+    /// this waits, unless a newer connection to the export may be waiting for this one. Call it only
+    /// while a request waits for its reply.
+    pub async fn is_still_there(&self) -> bool {
+        let _checking = self.0.checking.lock().await;
+        if self.was_seen_lately() || self.0.sent_ahead() >= ROUTINE_BYTES_MAX {
+            return !self.is_gone();
+        }
+        self.check(|socket| socket.has_newer_connection_since(self.0.sightings.last())).await
+    }
+
+    /// The same for a write that has not been submitted. It leaves the next reply's bytes to those that have.
+    pub(super) async fn is_still_there_for_new_write(&self) -> bool {
+        self.0.begun_reply_ended().await;
+        self.is_still_there().await
+    }
+
+    /// Whether the client needs no check. A machine whose window is closed has replies unread, so
+    /// it would have discarded its unsent requests at a close.
+    pub(super) fn was_seen_lately(&self) -> bool {
+        let sightings = &self.0.sightings;
+        let Some(socket) = self.tcp_socket().filter(|_| !sightings.is_recent()) else {
+            return true;
+        };
+        sightings.note_acknowledged(socket.acknowledged());
+        sightings.is_recent() || socket.has_reported_no_room(Duration::MAX)
+    }
+
+    /// Sends the client something, and waits for proof that it is there. After [`PROBE_TIMEOUT`] it
+    /// fails as soon as it `may_give_up`.
+    async fn check(&self, may_give_up: impl Fn(&ClientSocket) -> bool) -> bool {
+        let Some(mut check) = self.tcp_socket().map(|socket| Check::begin(&socket)) else {
             return !self.is_gone();
         };
-        let acknowledged = async {
-            let (mut is_asked, mut pause) = (false, PAUSE_MIN);
-            while !self.is_gone() {
-                if self.0.socket().is_some_and(|socket| check.has_passed(&socket)) {
-                    return true;
-                }
-                is_asked = is_asked || self.0.send_something();
-                sleep(pause).await;
-                pause = PAUSE_MAX.min(2 * pause);
+        let mut is_asked = false;
+        while let Some(socket) = self.0.socket().filter(|_| !self.is_gone()) {
+            let waited = check.began.elapsed();
+            if check.has_passed(&socket) {
+                self.0.sightings.note_seen(Instant::now());
+                return true;
             }
-            false
-        };
-        timeout(PROBE_TIMEOUT, acknowledged).await.unwrap_or(false)
+            if waited > PROBE_TIMEOUT && may_give_up(&socket) {
+                break;
+            }
+            drop(socket);
+            is_asked = is_asked || self.0.send_something();
+            match waited < BUSY_POLL {
+                true => yield_now().await,
+                false => sleep(waited.min(PAUSE_MAX)).await,
+            }
+        }
+        false
     }
 
     /// Whether the client's machine has stopped answering on this connection, or has reset it. This
@@ -131,9 +177,8 @@ impl ClientProbe {
         }
     }
 
-    /// There is none unless the client is on TCP.
-    fn begin_check(&self) -> Option<Check> {
-        self.0.socket().filter(|socket| !socket.is_local()).map(|socket| Check::begin(&socket))
+    fn tcp_socket(&self) -> Option<Rc<ClientSocket>> {
+        self.0.socket().filter(|socket| !socket.is_local())
     }
 
     fn is_gone(&self) -> bool {

@@ -3,6 +3,8 @@
 //! Every wait also watches for a hang-up. A host that has closed its socket may already have
 //! rewritten the same blocks by another connection, so its remaining requests are dropped. They are
 //! carried out only for a client that has sent `NBD_CMD_DISC` and still waits for the replies.
+//! A close may also be stuck behind a write that the network has held up, so a write is taken only
+//! from a client that has just been seen.
 //! The waits for capacity also end when the backend says that the request is overdue.
 
 use std::future::{pending, ready};
@@ -13,12 +15,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::AsyncRead;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::probe::ClientProbe;
 use super::request::{Action, ReplyContext};
+use super::sightings::RECENT;
 use crate::client_socket::ClientSocket;
 use crate::{Backend, Command, ConnectionError, RequestInfo};
 
@@ -108,6 +111,13 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         &mut self,
         request: PendingRequest<'_, B>,
     ) -> Result<B::Permit, Stop> {
+        let probe = self.probe();
+        if request.info.writes
+            && !probe.was_seen_lately()
+            && !self.wait_for(request, probe.is_still_there_for_new_write()).await?
+        {
+            return Err(ConnectionError::Gone.into());
+        }
         self.wait_for(request, request.backend.permit(request.volume, request.info(self.outbox)))
             .await
     }
@@ -121,7 +131,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
     ) -> Result<(Bytes, B::Permit), Stop> {
         let len = std::mem::take(&mut request.unread);
         let began = (!self.inbox.holds(len)).then(Instant::now);
-        if self.inbox.arrives_promptly(len).await? {
+        if self.inbox.arrives_promptly(len).await? && self.is_there_after_payload(began).await {
             let data = self.inbox.payload(len).await?;
             request.info.since +=
                 began.map_or(Duration::ZERO, |at| at.elapsed().saturating_sub(PAYLOAD_GRACE));
@@ -140,6 +150,13 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         let permit = self.permit(*request).await;
         share.remove(request.info.bytes);
         Ok((data, permit?))
+    }
+
+    /// The network may have held up the end of a payload that `began` to arrive a while ago. The
+    /// write keeps its permit during this check, so it cannot wait long.
+    async fn is_there_after_payload(&self, began: Option<Instant>) -> bool {
+        began.is_none_or(|at| at.elapsed() < RECENT)
+            || timeout(RECENT, self.probe().is_still_there_for_new_write()).await == Ok(true)
     }
 
     pub(super) async fn wait_for<T>(

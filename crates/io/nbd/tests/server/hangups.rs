@@ -26,6 +26,7 @@ struct Recorder {
     writes: RefCell<Vec<u8>>,
     held: RefCell<Vec<Reply>>,
     abandoned: Cell<bool>,
+    has_given_permit: Cell<bool>,
     /// For the newest connection.
     probe: Cell<Option<ClientProbe>>,
 }
@@ -46,7 +47,9 @@ impl Backend for Recorder {
         self.probe.set(Some(probe));
     }
 
-    async fn permit(&self, _: &(), _: RequestInfo) {}
+    async fn permit(&self, _: &(), _: RequestInfo) {
+        self.has_given_permit.set(true);
+    }
 
     fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
         let data = match command {
@@ -350,4 +353,50 @@ fn a_client_that_takes_no_replies_passes_a_check_until_it_closes() {
         drop(client);
         assert!(!probe.is_present().await);
     });
+}
+
+/// For all that the server knows, the network has held up the write, or the end of it, and a close
+/// is on its way.
+#[test]
+fn a_write_that_follows_a_silence_waits_until_its_client_has_been_seen() {
+    for split in [0, 1000] {
+        with_server(async |recorder, address| {
+            let (mut client, write) = (connect(address).await, request(WRITE, OLD));
+            client.write_all(&write[..split]).await.unwrap();
+            recorder.until(|_| split == 0 || recorder.has_given_permit.get()).await;
+            tokio::time::sleep(Duration::from_millis(150)).await;
+            drop_all_that_arrives(&client, true);
+            client.write_all(&write[split..]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(150)).await;
+            assert!(recorder.writes.borrow().is_empty(), "it was taken from a silent machine");
+            drop_all_that_arrives(&client, false);
+            recorder.answer_until(|writes| writes == [OLD]).await;
+            let mut reply = [0; 16];
+            client.read_exact(&mut reply).await.unwrap();
+            assert_eq!(reply[..], [&magic::SIMPLE_REPLY.to_be_bytes()[..], &[0; 12]].concat());
+        });
+    }
+}
+
+#[test]
+fn a_silent_client_with_a_write_waiting_gives_way_to_a_newer_connection() {
+    with_server(async |recorder, address| {
+        let mut old = connect(address).await;
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        drop_all_that_arrives(&old, true);
+        old.write_all(&request(WRITE, OLD)).await.unwrap();
+        let mut new = connect(address).await;
+        new.write_all(&request(WRITE, NEW)).await.unwrap();
+        recorder.until(|writes| !writes.is_empty()).await;
+        assert_eq!(recorder.writes.take(), [NEW]);
+    });
+}
+
+/// Cuts or heals the path to the client, with a socket filter whose one instruction is "return 0".
+fn drop_all_that_arrives(client: &TcpStream, is_cut: bool) {
+    let socket = socket2::SockRef::from(client);
+    match is_cut {
+        true => socket.attach_filter(&[socket2::SockFilter::new(0x06, 0, 0, 0)]).unwrap(),
+        false => socket.detach_filter().unwrap(),
+    }
 }

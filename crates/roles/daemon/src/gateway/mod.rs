@@ -87,7 +87,8 @@ async fn serve(
     started.get_or_init(|| backend.clone());
     spawn_local(backend.clone().follow_directory());
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
-    let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
+    let gateway =
+        Gateway::new(settings.id, settings.site, rand::random(), clock::now()).with_host_checks();
     match drive(gateway, network, &*backend).await? {}
 }
 

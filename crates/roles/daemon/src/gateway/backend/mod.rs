@@ -220,6 +220,21 @@ impl NbdBackend {
         });
     }
 
+    /// Has a write that has waited through an outage sent, if its client still waits.
+    fn check_host(&self, tag: Tag) {
+        let Some(handle) = self.running.borrow().get(&tag).and_then(|it| it.handle.upgrade())
+        else {
+            return self.queue.push(GatewayInput::Abandon(tag));
+        };
+        let (client, queue) = (handle.client().clone(), self.queue.clone());
+        spawn_local(async move {
+            queue.push(match client.is_still_there().await {
+                true => GatewayInput::HostChecked(tag),
+                false => GatewayInput::Abandon(tag),
+            });
+        });
+    }
+
     /// Makes a connection's first write wait for the volume's running writes, if the same host has
     /// another connection to it. The host may have reconnected while its old connection still looks
     /// alive here, and an old write must not be applied after a new one.
@@ -388,6 +403,7 @@ impl Environment<Gateway> for &NbdBackend {
         let (tag, result, peer_wait) = match output {
             GatewayOutput::Done(tag, result, peer_wait) => (tag, result, peer_wait),
             GatewayOutput::Confirm(tag, stamp) => return self.confirm(tag, stamp),
+            GatewayOutput::CheckHost(tag) => return self.check_host(tag),
         };
         let Some(mut running) = self.running.borrow_mut().remove(&tag) else {
             return self.queue.answer_call(tag, result);
