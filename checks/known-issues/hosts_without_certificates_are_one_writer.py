@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""L8. Two hosts without certificates use an exclusive volume through one gateway. The second takes over, and the first writes on.
-CONTROL=1 puts the second behind another gateway."""
+"""L8. Two hosts without certificates use an exclusive volume through one gateway, from one address.
+The second takes over, and the first writes on. CONTROL=1 puts the second behind another gateway."""
 from hosts import *
 
 def stage():

@@ -12,7 +12,12 @@ the first one's kernel retransmitted it. In a second case the old host had died 
 
 **Cost.** Two hosts with different certificates can no longer both write to an exclusive volume through one gateway. A takeover has a new form in the log and the catalog.
 
-**What remains.** Hosts without certificates behind one gateway are one client, so one of them that keeps its connection open is not fenced by another. Their addresses would tell most of them apart, but an address can change
-between two connections of one host, which would then escape its fence.
+**Hosts without certificates** behind one gateway were still one client. They are now told apart by their addresses, except that `127.0.0.1`, `::1` and the Unix socket are all the gateway's own machine. An address can change between two connections of
+one host, which must not escape its fence so. A lost session therefore still counts against every client of its gateway that has no certificate, but for the volume's writer. The tests are
+`hosts_without_certificates_behind_one_gateway_are_told_apart_by_their_addresses` in the end-to-end tests, and `a_fenced_host_without_a_certificate_does_not_escape_by_another_address`.
+That has two costs. A host that writes from two addresses at once fences itself. And once a host that crashed has been replaced through the same gateway, a third host without a certificate needs `volume unfence` first, as it did after a replacement through another gateway.
 
-**Review.** An independent review read the change and reran both cases, and found nothing.
+**What remains.** Hosts without certificates that share an address, as behind NAT or a proxy, are one client, and no fix is possible. In one history a second host connects and writes, and the first must then be refused. In the other `nbdcopy` opens a second
+connection and writes, and its first must go on working. The gateway receives the same bytes from the same address in both.
+
+**Review.** An independent review read the change and reran both cases, and found nothing. The use of addresses came after that review.

@@ -1,5 +1,7 @@
 //! The interface between the NBD server and the storage that it serves.
 
+use std::net::IpAddr;
+
 use bytes::Bytes;
 use tokio::time::Instant;
 
@@ -22,6 +24,16 @@ pub trait Backend {
         name: &str,
         host: Option<&str>,
     ) -> impl Future<Output = Option<Export<Self::Volume>>>;
+
+    /// The same, for a backend that also wants the client's `address`, which is known over TCP.
+    fn find_from(
+        &self,
+        _address: Option<IpAddr>,
+        name: &str,
+        host: Option<&str>,
+    ) -> impl Future<Output = Option<Export<Self::Volume>>> {
+        self.find(name, host)
+    }
 
     /// Called when the client has chosen the export. The handshake completes when this future does.
     /// An error refuses the client, with the given reason.

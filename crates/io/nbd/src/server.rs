@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -120,11 +121,14 @@ struct Server<B> {
 impl<B: Backend> Server<B> {
     async fn handle_connection(
         self: Rc<Self>,
-        Accepted { reader, writer, client, .. }: Accepted,
+        Accepted { reader, writer, client, address }: Accepted,
         id: ConnectionId,
         slot: Slot,
     ) {
-        match slot.run(self.run_phases(reader, &ClientSocket::new(writer), id, &slot)).await {
+        match slot
+            .run(self.run_phases(reader, &ClientSocket::new(writer), address, id, &slot))
+            .await
+        {
             Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
             Ok(Ok(()) | Err(ConnectionError::Gone)) => {
                 tracing::debug!(%client, "an NBD client left")
@@ -137,6 +141,7 @@ impl<B: Backend> Server<B> {
         &self,
         mut reader: impl AsyncRead + Unpin,
         socket: &Rc<ClientSocket>,
+        address: Option<IpAddr>,
         id: ConnectionId,
         slot: &Slot,
     ) -> Result<(), ConnectionError> {
@@ -146,7 +151,7 @@ impl<B: Backend> Server<B> {
             Some(tls) if tls.required => Security::Required,
             Some(_) => Security::Offered,
         };
-        let handshake = Handshake::begin(&mut reader, &mut writer, timeout).await?;
+        let handshake = Handshake::begin(&mut reader, &mut writer, address, timeout).await?;
         slot.mark_started();
         let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.backend, security);
         match self.pace.run(negotiation).await? {
@@ -236,7 +241,8 @@ pub async fn serve_connection<B: Backend>(
         (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
     let client =
         Client { id, socket: None, prior_connections: Vec::new(), slow_buffer, read_ahead_budget };
-    let handshake = Handshake::begin(&mut reader, &mut writer, limits.handshake_timeout).await?;
+    let handshake =
+        Handshake::begin(&mut reader, &mut writer, None, limits.handshake_timeout).await?;
     let ending =
         handshake.negotiate(&mut reader, &mut writer, backend, Security::Unavailable).await?;
     let Ending::Transmit(session) = ending else { return Ok(()) };

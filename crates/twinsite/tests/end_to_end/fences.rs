@@ -1,11 +1,11 @@
 //! P10: once a host has been detached or replaced as the exclusive writer, no write of its lands.
 
 use std::io::Write;
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use socket2::{SockFilter, SockRef};
+use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 
 use crate::harness::nbd::{Connection, DISCONNECT, EIO, Failure, WRITE};
 use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
@@ -259,4 +259,23 @@ fn fences_that_only_the_lost_survivor_committed_hold_after_a_promotion() {
     }
     write(&mut unfenced, 3).unwrap();
     writer(&lab, "b", 3);
+}
+
+#[test]
+fn hosts_without_certificates_behind_one_gateway_are_told_apart_by_their_addresses() {
+    let lab = exclusive_lab();
+    disconnect(connect(&lab, "a"));
+    let [mut old, mut sibling, mut new] = [2, 2, 3].map(|machine| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, machine], 0)).into()).unwrap();
+        socket.connect(&lab.gateway("a").parse::<SocketAddr>().unwrap().into()).unwrap();
+        Connection::open_on(socket.into(), "v").unwrap()
+    });
+    assert_eq!(
+        [write(&mut old, 1), write(&mut sibling, 2), write(&mut old, 3)],
+        [Ok(()), Ok(()), Ok(())]
+    );
+    write(&mut new, 4).unwrap();
+    assert_eq!([write(&mut old, 5), write(&mut sibling, 6)], [REFUSED; 2]);
+    assert!(new.read(0, BLOCK).unwrap() == noise(4, BLOCK));
 }

@@ -4,6 +4,7 @@ mod negotiation;
 mod options;
 mod pace;
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::BufMut;
@@ -60,6 +61,8 @@ pub(crate) enum Ending<V> {
 /// A connection on which the initial greeting and flags have been exchanged.
 pub(crate) struct Handshake {
     padded: bool,
+    /// The client's, if it is on TCP.
+    address: Option<IpAddr>,
     timeout: Duration,
 }
 
@@ -67,10 +70,11 @@ impl Handshake {
     pub(crate) async fn begin(
         reader: &mut (impl AsyncRead + Unpin),
         writer: &mut (impl AsyncWrite + Unpin),
+        address: Option<IpAddr>,
         timeout: Duration,
     ) -> Result<Handshake, ConnectionError> {
         let flags = within(timeout, greet(reader, writer)).await?;
-        Ok(Handshake { padded: flags & handshake_flag::NO_ZEROES == 0, timeout })
+        Ok(Handshake { padded: flags & handshake_flag::NO_ZEROES == 0, address, timeout })
     }
 
     /// Handles options until one ends the negotiation. It reads no byte beyond that option, so that
@@ -82,7 +86,7 @@ impl Handshake {
         backend: &B,
         security: Security<'_>,
     ) -> Result<Ending<B::Volume>, ConnectionError> {
-        let mut negotiation = Negotiation::new(backend, self.padded, security);
+        let mut negotiation = Negotiation::new(backend, self.padded, self.address, security);
         loop {
             let exchange = async {
                 let (code, data) = read_option(reader).await?;

@@ -1,5 +1,7 @@
 //! Answers each option, and remembers what has been agreed. It touches no socket.
 
+use std::net::IpAddr;
+
 use bytes::BufMut;
 
 use super::options::{ClientOption, Contexts, InfoRequest};
@@ -17,6 +19,7 @@ const IDLE_OPTIONS_MAX: u32 = 32;
 pub(super) struct Negotiation<'a, B> {
     backend: &'a B,
     padded: bool,
+    address: Option<IpAddr>,
     security: Security<'a>,
     structured: bool,
     /// The export for which the client selected block status.
@@ -25,10 +28,16 @@ pub(super) struct Negotiation<'a, B> {
 }
 
 impl<'a, B: Backend> Negotiation<'a, B> {
-    pub(super) fn new(backend: &'a B, padded: bool, security: Security<'a>) -> Self {
+    pub(super) fn new(
+        backend: &'a B,
+        padded: bool,
+        address: Option<IpAddr>,
+        security: Security<'a>,
+    ) -> Self {
         Negotiation {
             backend,
             padded,
+            address,
             security,
             structured: false,
             block_status_of: None,
@@ -116,7 +125,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     ) -> Result<Session<B::Volume>, ConnectionError> {
         let export = self
             .backend
-            .find(name, self.security.host())
+            .find_from(self.address, name, self.security.host())
             .await
             .ok_or_else(|| unknown_export(name.as_bytes()))?;
         self.backend.open(&export.volume).await.map_err(ConnectionError::Refused)?;
@@ -178,7 +187,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
 
     /// Finds an export, or adds an error reply to `out`.
     async fn find(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
-        let export = self.backend.find(name, self.security.host()).await;
+        let export = self.backend.find_from(self.address, name, self.security.host()).await;
         out.found_export = export.is_some();
         if export.is_none() {
             let message = match name {

@@ -38,7 +38,7 @@ use crate::wire::validate::{Validate, Validity};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencingToken {
     pub attachment: Attachment,
-    /// The name in the client's certificate, if it has one.
+    /// The name in the client's certificate, or else its address. See [`Writer::host`].
     pub host: Option<NameHash>,
     pub connection: Connection,
     pub stamp: WriterStamp,
@@ -192,7 +192,7 @@ impl Fences {
         let SessionUpdate { origin, number, change, .. } = update;
         let id = SessionId::of(*origin, *number);
         match change {
-            SessionChange::Open { host } => self.sessions.open(id, host),
+            SessionChange::Open { host } => self.sessions.open(id, host, self.policy.writer()),
             SessionChange::Register { host, since, writes } => {
                 let writer =
                     Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };

@@ -160,7 +160,7 @@ pub struct TakeoverNumber {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Writer {
     pub gateway: GatewayId,
-    /// The name in the client's certificate. A gateway's clients without one are one writer.
+    /// The name in the client's certificate, or else its address, unless that is the gateway's own.
     pub host: Option<NameHash>,
 }
 

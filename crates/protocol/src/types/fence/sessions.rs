@@ -4,6 +4,8 @@
 //! A session that is not in the table may not write. So a session can always be dropped safely, and
 //! one is kept after it has been fenced or lost only to recognise its client when that reconnects.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 
 use super::{AccessEpoch, Fenced, FencingToken, NameHash, StampHold, Writer, WriterStamp};
@@ -45,7 +47,7 @@ impl SessionId {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Client {
     pub gateway: GatewayId,
-    /// The name in its certificate, if it has one.
+    /// The name in its certificate, or else its address. See [`Writer::host`].
     pub host: Option<String>,
 }
 
@@ -150,6 +152,16 @@ impl Session {
         self.lost && self.id.gateway == gateway && self.host == *host
     }
 
+    /// A client without a certificate may come back from another address.
+    fn may_have_been_lost_by(&self, gateway: GatewayId, host: &Option<String>) -> bool {
+        let is_unnamed =
+            |host: &Option<String>| host.as_ref().is_none_or(|it| it.parse::<IpAddr>().is_ok());
+        self.was_lost_by(
+            gateway,
+            if is_unnamed(host) && is_unnamed(&self.host) { &self.host } else { host },
+        )
+    }
+
     fn writer(&self) -> Writer {
         Writer { gateway: self.id.gateway, host: self.host.as_deref().map(NameHash::of) }
     }
@@ -190,12 +202,15 @@ impl SessionTable {
     /// A client that has lost a session is presumed to be reconnecting, so it gets no newer rank
     /// than it had, and stays fenced if it was. The lost session stays until the new one writes,
     /// because that may belong to a tool that only reads. Nothing is opened if the table is full.
-    pub(super) fn open(&mut self, id: SessionId, host: &Option<String>) {
+    /// Of the clients without a certificate, only the volume's `writer` is believed by its address.
+    pub(super) fn open(&mut self, id: SessionId, host: &Option<String>, writer: Option<Writer>) {
         self.note_run(id);
         self.newest.0 += 1;
+        let is_writer = writer == Some(Session::new(id, host, Rank::OLDEST).writer());
         let lost = || {
             self.sessions.iter().filter(|session| {
-                session.was_lost_by(id.gateway, host)
+                (session.was_lost_by(id.gateway, host)
+                    || !is_writer && session.may_have_been_lost_by(id.gateway, host))
                     && !mutants::active(Mutant::ForgetLostSessions)
             })
         };

@@ -427,6 +427,24 @@ fn so_it_does_among_the_connections_from_before_the_volume_was_exclusive() {
 }
 
 #[test]
+fn a_fenced_host_without_a_certificate_does_not_escape_by_another_address() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let old = scene.try_open(A, Some("10.0.0.1")).0;
+    scene.write(old).unwrap();
+    scene.close(old, Ending::Lost);
+    let new = scene.try_open(A, Some("10.0.0.2")).0;
+    scene.write(new).unwrap();
+    for address in [Some("10.0.0.1"), Some("fd00::1"), None] {
+        assert_eq!(scene.try_open(A, address).1, RECONNECTED);
+    }
+    scene.close(new, Ending::Lost);
+    for host in ["10.0.0.2", "named"] {
+        let host = scene.try_open(A, Some(host)).0;
+        assert_eq!(scene.write(host), Ok(()));
+    }
+}
+
+#[test]
 fn a_connection_that_only_reads_does_not_hide_a_client_that_was_lost() {
     for probe_closes in [false, true] {
         let mut scene = Scene::new(Access::Exclusive);

@@ -42,7 +42,10 @@ pub(crate) struct Connection {
 impl Connection {
     /// Stops just after the server's greeting.
     pub(crate) fn greeted(address: &str) -> Result<Connection, Failure> {
-        let socket = TcpStream::connect(address)?;
+        Connection::greeted_on(TcpStream::connect(address)?)
+    }
+
+    fn greeted_on(socket: TcpStream) -> Result<Connection, Failure> {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE))?;
         socket.set_write_timeout(Some(PATIENCE))?;
@@ -52,7 +55,11 @@ impl Connection {
     }
 
     pub(crate) fn open(address: &str, export: &str) -> Result<Connection, Failure> {
-        let mut connection = Connection::greeted(address)?;
+        Connection::open_on(TcpStream::connect(address)?, export)
+    }
+
+    pub(crate) fn open_on(socket: TcpStream, export: &str) -> Result<Connection, Failure> {
+        let mut connection = Connection::greeted_on(socket)?;
         let len = export.len() as u32;
         let (flags, option) = (3u32.to_be_bytes(), [OPT_GO, len + 6, len].map(u32::to_be_bytes));
         let go = [&flags, &b"IHAVEOPT"[..], option.as_flattened(), export.as_bytes(), &[0, 0]];

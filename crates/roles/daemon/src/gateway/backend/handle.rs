@@ -1,6 +1,7 @@
 //! The state of each open volume and of each connection to it.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub(in crate::gateway) struct ExportHandle {
     pub(super) volume: Rc<OpenVolume>,
     /// The name in the client's certificate.
     pub(super) host: Option<String>,
+    /// What the log knows the client by: that name, or else its address.
+    fencing_name: Option<String>,
     /// Whether the directory no longer allows this host. This is only an early check, and the
     /// shard's log makes the final decision on each write.
     pub(super) detached: Cell<bool>,
@@ -75,20 +78,23 @@ impl OpenVolume {
     pub(super) fn handle(
         self: Rc<Self>,
         host: Option<&str>,
+        address: Option<IpAddr>,
         attachment: Attachment,
         access: AccessEpoch,
     ) -> Rc<ExportHandle> {
+        let fencing_name = host.map(String::from).or_else(|| address.and_then(name_of_address));
         let handle = Rc::new(ExportHandle {
             volume: self.clone(),
             host: host.map(Into::into),
             detached: Cell::new(false),
             token: FencingToken {
                 attachment,
-                host: host.map(NameHash::of),
+                host: fencing_name.as_deref().map(NameHash::of),
                 connection: Connection::Sessionless(access),
                 stamp: WriterStamp::default(),
             }
             .into(),
+            fencing_name,
             stamps: Stamps::default(),
             access: Cell::new(access),
             client: OnceCell::new(),
@@ -105,6 +111,12 @@ impl OpenVolume {
         handles.push(Rc::downgrade(&handle));
         handle
     }
+}
+
+/// Clients on the gateway's own machine get none, so that they are one client by whatever socket.
+fn name_of_address(address: IpAddr) -> Option<String> {
+    let address = address.to_canonical();
+    (address != Ipv4Addr::LOCALHOST && address != Ipv6Addr::LOCALHOST).then(|| address.to_string())
 }
 
 impl ExportHandle {
@@ -125,7 +137,7 @@ impl ExportHandle {
         self.token.update(|it| FencingToken { connection: Connection::Session(self.number), ..it });
         let opening = async {
             self.end_cut_off_connections().await;
-            self.volume.clone().open_session(self.number, self.host.clone()).await
+            self.volume.clone().open_session(self.number, self.fencing_name.clone()).await
         };
         let opened = tokio::time::timeout(OPEN_TIMEOUT, opening).await;
         let (session, fenced) = opened.unwrap_or(Err(Failure::Unavailable))?;
@@ -172,7 +184,7 @@ impl ExportHandle {
     /// Registers a session for a connection that has none, so that the log notices if it is lost.
     pub(super) fn register(&self, writes: bool) {
         let Some(since) = self.sessionless_since() else { return };
-        let change = SessionChange::Register { host: self.host.clone(), since, writes };
+        let change = SessionChange::Register { host: self.fencing_name.clone(), since, writes };
         let register = || self.volume.clone().register_session(self.number, change);
         self.session.borrow_mut().get_or_insert_with(register);
     }

@@ -14,6 +14,7 @@ mod stamps;
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::rc::{Rc, Weak};
 use std::task::Context;
 use std::time::Duration;
@@ -261,11 +262,24 @@ impl Backend for NbdBackend {
     }
 
     async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Rc<ExportHandle>>> {
+        self.find_from(None, name, host).await
+    }
+
+    async fn find_from(
+        &self,
+        address: Option<IpAddr>,
+        name: &str,
+        host: Option<&str>,
+    ) -> Option<Export<Rc<ExportHandle>>> {
         let listing = self.volumes.find(name, |listing| self.acl.allows(listing, host)).await?;
         self.placement(&listing);
         let attachment = self.acl.attachment(&listing, host);
-        let volume =
-            self.open_volume(name, listing.address).handle(host, attachment, listing.access);
+        let volume = self.open_volume(name, listing.address).handle(
+            host,
+            address,
+            attachment,
+            listing.access,
+        );
         Some(Export { size: volume.choose_size(listing.size).await, volume })
     }
 
