@@ -15,6 +15,14 @@ We did not take the cheaper rule, which asks for one check for each new connecti
 [Measured](../../docs/performance.md#what-the-fixes-of-03-cost), a lone read went from 0.16 to 1.8 ms, and to 10.6 ms at a survivor.
 
 **What remains.** The expiry of a write that its gateway has given up on still rests on the clocks of that gateway and of the node.
+`known_issue_a_write_that_has_failed_lands_at_a_node_whose_clock_stood_still` shows such a write landing last. The log refuses it after a new connection's first write, and after a write that the same gateway has sent with nothing older unanswered.
+So the later write has to come from a running connection of another gateway. We found no fix for that, and built none of these:
+
+| Design | Why not |
+|---|---|
+| Report the error only when the log has recorded that the write is void | The error is needed exactly when the log cannot be reached, and is promised within 10 s. |
+| Ask the gateway, before each write is admitted, whether it still wants it | The clock can stop just after the answer, while the write waits in a queue or is on its way to the sequencer. |
+| Notice the pause from the peers, which will have closed their connections | A pause of less than a lease closes none, and is enough for a write that was already late. Peers can also be paused together. |
 
 **Review.** An independent review read the lease checks for echoes that are early, deferred or from an old connection, and reran the script. It found nothing. The checks had left the wait for an omitted member's leases with no test, so it added `three_members_wait_out_the_leases_that_they_gave_to_the_fourth`.
 Without that wait the omitted member answers no read, since its checks fail, but it still says that it serves. The simulator's P5 now forbids that, as it does for a removed copy, and catches the planted bug `OmitWithoutLeaseWait` again.

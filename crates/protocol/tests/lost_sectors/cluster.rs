@@ -311,6 +311,26 @@ impl Cluster {
         Tag(self.requests)
     }
 
+    /// Stops every clock but that of site a's gateway, until that has failed the request which it is
+    /// about to send. It takes no further part. Returns what it had sent to [`A`], still undelivered.
+    pub(crate) fn pause_until_gateway_gives_up(&mut self) -> VecDeque<Message> {
+        self.step();
+        let path = (Peer::Gateway(GatewayId(0)), Peer::Node(A));
+        let sent = std::mem::take(self.in_flight.get_mut(&path).expect("they are connected"));
+        let idle = Gateway::new(GatewayId(0), Site::A, 0, self.now);
+        let mut gateway = std::mem::replace(&mut self.gateways[0], idle);
+        let is_error =
+            |effect: &_| matches!(effect, Effect::Local(GatewayOutput::Done(_, Err(_), _)));
+        let mut ticks = (1..1000).map(|tick| self.now + TICK * tick);
+        assert!(ticks.any(|now| poll(&mut gateway, now).iter().any(is_error)));
+        sent
+    }
+
+    pub(crate) fn deliver_from_gateway(&mut self, messages: VecDeque<Message>) {
+        let path = (Peer::Gateway(GatewayId(0)), Peer::Node(A));
+        messages.into_iter().for_each(|message| self.deliver(path, Some(message)));
+    }
+
     /// Whether a write has succeeded, once it has been answered.
     pub(crate) fn outcome(&self, tag: Tag) -> Option<bool> {
         self.answers.get(&tag).map(Result::is_ok)

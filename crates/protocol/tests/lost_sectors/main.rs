@@ -12,4 +12,5 @@ mod pacing;
 mod refill;
 mod resync;
 mod slowness;
+mod stopped_clock;
 mod store;
