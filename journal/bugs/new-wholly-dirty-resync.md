@@ -14,3 +14,6 @@ It would have been found to be outpaced at the end of its pass, which at that ra
 **Cost.** Hosts that undo a resync's progress for 20 s are now slowed then, and not at the end of the pass. That resync takes its 8 MB/s of a full link sooner.
 
 **What remains.** A shard that yields to a sibling must be found to be outpaced again, which can take 40 s. A resync whose own hosts write little still gets only what a full link has to spare.
+
+**Review.** An independent review found that hosts who wrote faster still were not slowed. If chunks came over a second apart, the rule for growth began afresh with each, and the remainder was not level, so it tripled in a test and nothing noticed.
+A resync now also counts as outpaced if the amount left grows in two periods of 20 s in a row. The test is `a_growing_remainder_is_noticed_although_chunks_are_seconds_apart`. That also slows, after 40 s, hosts that make a very large remainder grow by less than a quarter.

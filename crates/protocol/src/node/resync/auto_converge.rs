@@ -33,6 +33,8 @@ struct Period {
     began: Instant,
     began_with: u64,
     staged: u64,
+    /// Whether they grew in the period before.
+    follows_growth: bool,
 }
 
 /// The progress of one resync against its shard's writes.
@@ -100,15 +102,19 @@ impl AutoConverge {
         }
 
         // On a full link, seconds may pass between the chunks of a resync that is not queued.
-        let fresh = Period { began: now, began_with: remaining, staged: 0 };
+        let fresh = Period { began: now, began_with: remaining, staged: 0, follows_growth: false };
         let period = self.period.filter(|_| gap < LEVEL && !self.comparing);
         let period = period.map_or(fresh, |it| Period { staged: it.staged + bytes, ..it });
         let is_over = now.since(period.began) >= LEVEL;
         let is_level = remaining.abs_diff(period.began_with) < period.staged / 4;
-        if is_over && is_level && remaining > self.freeze_bytes {
+        // Growth in one period may be a burst, or may have come while the resync was queued.
+        let has_grown = remaining > period.began_with;
+        let keeps_growing = has_grown && period.follows_growth;
+        if is_over && (is_level || keeps_growing) && remaining > self.freeze_bytes {
             self.ceiling.get_or_insert(remaining);
         }
-        self.period = Some(if is_over { fresh } else { period });
+        self.period =
+            Some(if is_over { Period { follows_growth: has_grown, ..fresh } } else { period });
     }
 
     /// Whether the remaining bytes are at or near the ceiling, so that writes wait or soon will.
@@ -214,6 +220,16 @@ mod tests {
         for _ in 0..12 {
             race.now = race.now + 2 * PROGRESS_TIMEOUT;
             race.run(1, 1);
+        }
+        assert!(race.auto_converge.is_blocking_writes(race.remaining));
+    }
+
+    #[test]
+    fn a_growing_remainder_is_noticed_although_chunks_are_seconds_apart() {
+        let mut race = Race::begin(100 * MIB);
+        for _ in 0..22 {
+            race.now = race.now + 2 * PROGRESS_TIMEOUT;
+            race.run(1, 2);
         }
         assert!(race.auto_converge.is_blocking_writes(race.remaining));
     }
