@@ -13,3 +13,6 @@ even in a configuration of three, because a fourth may be admitted before anothe
 **Test.** `a_damaged_log_does_not_make_a_sound_member_doubt_that_it_is_current`, `a_member_that_missed_no_entry_is_not_kept_out` and `view_numbers_are_promised_until_the_log_needs_every_member_again`.
 
 **Cost.** None.
+
+**Review.** An independent review read both rules, and found no history that they make unsafe. A name that is cleared is recorded again by any view that omits its member, before that view commits anything.
+A sound log is at least as new as the damaged ones that are no longer asked, so it shows every change of the quorum that they do. The review wrote no new test.

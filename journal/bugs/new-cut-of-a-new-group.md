@@ -9,3 +9,5 @@
 **Test.** That test, unchanged, and `a_new_copy_that_has_been_a_member_is_missed_at_once`.
 
 **Cost.** None.
+
+**Review.** An independent review read the change, and found no fault. It affects only what `status` says. A node that restarts has met nobody, so it gives each absent copy those 3 s again.

@@ -12,3 +12,6 @@ trust a survivor that is behind its recorders.
 **Test.** `a_replaced_process_that_takes_its_disk_on_trust_settles`.
 
 **Cost.** None. A node that did meet such a loop would stop with a message, instead of using up its machine's memory.
+
+**Review.** An independent review followed each rule that makes a copy work out its position again, and found no two real ones that undo each other. With the limit lowered from 1,000 rounds to 6, the simulator
+passed 1,500 new seeds of each of `mixed`, `decay`, `witness-storms` and `slowness`.

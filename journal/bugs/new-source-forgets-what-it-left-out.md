@@ -12,3 +12,5 @@
 
 **Review.** An independent review made these sectors overflow the record, and then cut the resync short. The source wanted a pass of the scrub but did not ask for one, so it stayed unscrubbed until its view or layout changed.
 It now asks at once, and `a_source_that_leaves_out_more_than_it_can_list_scrubs_although_the_resync_is_cut_short` tests that.
+
+A second review read every other step that makes a copy want a pass, and found that each leads to a request in the present view or comes before the next one opens.
