@@ -114,6 +114,8 @@ pub enum Mutant {
     ConfirmByOnePeer,
     /// A restarted member omits a peer that may have accepted a proposal with it.
     OmitUnheard,
+    /// An untrusted copy keeps a confirmation from before its latest promise. `OmitUnheard` includes this.
+    KeepOldConfirmation,
     /// A member accepts a proposal that the only other member may have accepted and forgotten.
     AcceptForgottenProposal,
     /// A health check or a proposal goes on although a member has restarted.

@@ -130,6 +130,9 @@ fn three_members_wait_out_the_leases_that_they_gave_to_the_fourth() {
 
 #[test]
 fn a_restarted_member_omits_no_peer_that_it_has_not_heard() {
+    // Another rule prevents this history too, and must not hide the loss of this one.
+    #[cfg(debug_assertions)]
+    twinsite_protocol::mutants::plant(Some(Mutant::KeepOldConfirmation));
     is_safe_but_for(Mutant::OmitUnheard, a_replaced_witness_confirms_an_old_disk);
 }
 

@@ -164,7 +164,8 @@ impl Replica {
             return;
         }
         // This rule would hide that planted bug, since either rule prevents its history.
-        if self.trust != Fitness::Trusted && !mutants::active(Mutant::OmitUnheard) {
+        let is_planted = [Mutant::OmitUnheard, Mutant::KeepOldConfirmation].map(mutants::active);
+        if self.trust != Fitness::Trusted && !is_planted.contains(&true) {
             self.proposer_client.require_recent_confirmation();
         }
         let promised = cx.durable.acceptor.promised.map(|term| term.witness);
