@@ -3,7 +3,8 @@
 //! They assert safety and the 10 s promise. The stall is printed but not held to its 2 s target;
 //! `twinsite-audit run --strict-timing` does that.
 
-use twinsite_audit::check::Promise;
+use twinsite_audit::check::{Promise, Violation};
+use twinsite_audit::history::Rule;
 use twinsite_audit::scenarios::{ALL, Options, Scenario};
 
 fn audit(name: &str) {
@@ -13,6 +14,9 @@ fn audit(name: &str) {
     println!("{report}");
     let broken = || report.verdict.violations.iter().map(|violation| violation.promise);
     assert!(broken().all(|promise| promise == Promise::ShortStall), "a promise was broken");
+    assert!(report.complaints.is_empty(), "the scenario did not run to its end");
+    let is_at_neither = |it: &Violation| it.evidence.contains(&format!("{:?}", Rule::Serves(None)));
+    assert!(!report.verdict.violations.iter().any(is_at_neither), "neither site took writes");
     assert!(broken().next().is_none(), "writes stalled, and no other promise was broken");
     assert!(report.passed());
 }
