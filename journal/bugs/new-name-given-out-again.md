@@ -12,16 +12,24 @@
 known to be gone: the catalog records its deletion, or every node has reported without it. While no gateway has answered, no volume is created if a node has yet to report or a volume has lost its name.
 An adoption uses the same entries.
 
-Waiting for every group's nodes instead was rejected, because one group that is down would then stop the creation of all volumes. So was a gateway that refuses to replace a name,
+That left the name open if the only gateway that was heard had never learned it. So a manager now also gives out no name until it has heard enough nodes since it started: all those of one site, which reveals every group,
+and for each shard of every group that anybody knows of, either a copy in service or all its copies. A gateway that refuses to replace a name was rejected,
 because a gateway that had missed a deletion would then serve another volume under that name than the others do.
 
 **Test.** `a_name_that_a_gateway_has_is_not_given_out_while_its_nodes_are_unheard`, `no_name_is_given_out_until_a_gateway_or_every_node_has_been_heard`,
+`a_name_that_only_unheard_nodes_and_gateways_know_is_not_given_out`, `a_copy_that_is_behind_does_not_show_that_a_name_is_unused`,
 `the_name_of_a_volume_that_was_adopted_under_its_id_is_not_given_out` and `a_volume_that_is_first_reported_during_an_adoption_gets_its_name`.
 
-**Cost.** Each gateway sends its directory once to each new manager. A manager that has heard no gateway, and lacks the report of some node, creates no volume.
+**Cost.** Each gateway sends its directory once to each new manager. A manager that has heard no gateway, and lacks the report of some node, creates no volume. Nor does one that has never heard some node of a group that is down, until that group is back or promoted, or one that started
+while a node of each site was down, until one of them is back or removed. The loss of one node or one site stops no creation, even if the manager is lost with it.
 
-**What remains.** The catalog has forgotten the name, every gateway that knows it is unheard, another gateway that never learned it is heard, and the volume's current copies are unheard or were adopted without the name.
-Nothing that the manager hears then differs from a history in which the name was never used. Refusing there would stop all creation whenever a manager starts while a site is down.
-`known_issue_a_name_that_only_unheard_nodes_and_gateways_know_is_given_out` shows the case.
+**What remains.** The catalog has forgotten the volume's nodes too. These two histories look the same to every process that the manager hears:
+
+1. The deployment has one node and one gateway in each site, and has never had a volume called `x`.
+2. A second node was added to each site with `node add`, and `x` was created on those two while the gateways were down, and used through a third gateway. The disks of the catalog and the witness then went back to before that, and the new nodes and the third gateway are out of reach.
+
+A manager that creates `x` in the first must do so in the second. It could tell them apart only if `node add` or `volume create` also waited for processes that have nothing to do with the volume, and a history in which those have gone back too would remain.
+The same holds if the only node that is heard of a group that the witness has forgotten is on an empty or old disk.
+`known_issue_a_name_is_given_out_if_the_catalog_has_forgotten_its_unheard_nodes_too` shows the case.
 
 **Review.** An independent review, by reading, found no further way to give a name out again. The manager believes a gateway's directory, so a stolen gateway's credential can have names refused until the manager restarts.

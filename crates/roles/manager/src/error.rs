@@ -85,6 +85,12 @@ pub(crate) enum Error {
          that the name is unused; start a gateway"
     )]
     NamesUnknown,
+    #[error(
+        "{0} has not reported since this manager started, and may hold a volume of that name which \
+         the catalog has forgotten; start it, or if it is gone for good, promote its groups that \
+         are down, or remove it"
+    )]
+    NamesUnheard(String),
     #[error("volume {volume} has {size} bytes, and volumes never shrink; give a larger size")]
     Shrink { volume: Name, size: u64 },
     #[error(

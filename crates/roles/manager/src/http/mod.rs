@@ -99,6 +99,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NotAdopted { .. }
         | NameAtGateway(_)
         | NamesUnknown
+        | NamesUnheard(_)
         | Shrink { .. }
         | TooFewNodes { .. }
         | NodeExists { .. }

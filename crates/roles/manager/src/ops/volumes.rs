@@ -25,7 +25,12 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
     };
     check_new(&manager.state(), &name, size_bytes)?;
     await_directories(&manager).await;
-    names::require_unused(&manager.state(), [&name].into_iter())?;
+    let is_unused = names::require_unused(&manager.state(), [&name].into_iter());
+    if matches!(is_unused, Err(Error::NamesUnheard(_))) {
+        // If the volume's own group is down, that says more.
+        await_service(&manager, &group).await?;
+    }
+    is_unused?;
     let _fast_reports = manager.request_fast_reports();
     growth::add_shards_for(&manager, vec![(group, VolumeTotals::default().with(size_bytes))])
         .await?;
@@ -66,9 +71,11 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     change(&manager, &name, plan, format!("volume {name} deleted")).await
 }
 
-/// Gives the gateways time to tell a manager that has just started which names they have.
+/// Gives the gateways and nodes time to tell a manager that has just started what they have.
 pub(super) async fn await_directories(manager: &Manager) {
-    let knows_enough = |state: &State| (!names::needs_a_gateway(state)).then_some(());
+    let knows_enough = |state: &State| {
+        (!names::needs_a_gateway(state) && names::needed_node(state).is_none()).then_some(())
+    };
     manager.wait_until(manager.command_timeout() / 2, knows_enough).await;
     let all_answered = |state: &State| {
         let mut in_reach = state.reports.gateways(state.now).filter(|(_, is_heard)| *is_heard);

@@ -2,13 +2,16 @@
 //!
 //! The catalog may be old, and a gateway that is given a name for a new volume serves zeros in place
 //! of the volume that had it. The nodes reveal a forgotten volume only once they have reported.
-//! Until all have, the gateways' directories say which names may be in use.
+//! So no name is given out until a current copy of every group has been heard. The gateways'
+//! directories add the names that the reports cannot show.
 
 use twinsite_api::Name;
 use twinsite_api::admin::AdminState;
 use twinsite_api::sync::Listing;
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
 
 use super::unlisted;
+use crate::catalog::Group;
 use crate::error::Error;
 use crate::state::State;
 
@@ -27,8 +30,43 @@ pub(crate) fn require_unused<'a>(
     }
     match names.find(|name| state.directories.called(name).any(|it| may_exist(state, it))) {
         Some(name) => Err(Error::NameAtGateway(name.clone())),
-        None => Ok(()),
+        None => match needed_node(state) {
+            Some(_) if state.catalog_health.is_leadership_unconfirmed => Err(Error::CatalogDown),
+            Some(node) => Err(Error::NamesUnheard(state.fleet.name(node))),
+            None => Ok(()),
+        },
     }
+}
+
+/// A node that has yet to report, and that may be the only one to reveal a forgotten volume.
+pub(crate) fn needed_node(state: &State) -> Option<NodeId> {
+    // Every group has copies at both sites, so the nodes of either reveal all the groups.
+    let unheard_at = |site| {
+        let mut nodes = state.fleet.present();
+        nodes.find(|node| node.site == site && !is_accounted_for(state, node.id))
+    };
+    if let Some(node) = unheard_at(Site::B).and(unheard_at(Site::A)) {
+        return Some(node.id);
+    }
+    let groups = state.wanted.groups().map(|group| group.id).chain(state.reports.groups());
+    let mut groups = groups.filter(|id| !state.is_deleted(*id) && !state.wanted.is_abandoned(*id));
+    groups.find_map(|id| unheard_copy(state, id))
+}
+
+/// A copy that is not in service may have missed a volume, so a shard that has been reported by no
+/// other kind needs the reports of all its members.
+fn unheard_copy(state: &State, group: GroupId) -> Option<NodeId> {
+    let config = state.config(group).or_else(|| state.reports.newest_config(group));
+    let members = config.into_iter().flat_map(|config| &config.members);
+    let holders = state.wanted.get(group).into_iter().flat_map(Group::holders);
+    let mut unheard = members.chain(holders).filter(|it| !is_accounted_for(state, it.node));
+    let is_known =
+        |shard| state.reports.serving_copies(group).any(|copy| copy.placement.shard == shard);
+    unheard.find(|it| !is_known(it.shard)).map(|it| it.node)
+}
+
+fn is_accounted_for(state: &State, node: NodeId) -> bool {
+    state.reports.has_heard(node) || state.fleet.duty(node) == AdminState::Removed
 }
 
 /// Whether only a gateway could tell which names are in use, and none has.
@@ -49,9 +87,7 @@ fn may_exist(state: &State, listing: &Listing) -> bool {
     let is_deleted = state.is_deleted(listing.address.group)
         || group.is_some_and(|group| group.deleted_volumes.iter().any(|it| it.0 == id));
     // The catalog may have forgotten the volume's nodes too.
-    let is_accounted_for =
-        |node| state.reports.has_heard(node) || state.fleet.duty(node) == AdminState::Removed;
     let all_have_reported = state.has_heard_all_nodes()
-        && listing.placements.iter().all(|placement| is_accounted_for(placement.node));
+        && listing.placements.iter().all(|placement| is_accounted_for(state, placement.node));
     !is_deleted && !all_have_reported
 }

@@ -154,7 +154,7 @@ fn a_name_that_a_gateway_has_is_not_given_out_while_its_nodes_are_unheard() {
     let (lab, _) = with_unheard_forgotten_volume(true);
     assert_refused(lab.create_volume("later", MIB), "a gateway serves another volume");
     assert_refused(lab.client.import(&import_of("g", "later", MIB)), "a gateway serves");
-    lab.create_volume("fresh", MIB).unwrap();
+    assert_refused(lab.create_volume("fresh", MIB), "has not reported");
     assert_eq!(lab.world().export("later"), Some(2 * MIB));
 }
 
@@ -222,14 +222,50 @@ fn a_manager_that_cannot_know_what_a_node_holds_does_not_let_it_go() {
     assert_refused(lab.client.remove_node(&name("a-node-0")), "cannot know what a-node-0 holds");
 }
 
-/// Nothing that the manager hears tells this from a history in which the name was never used.
 #[test]
-#[should_panic(expected = "but got Ok(())")]
-fn known_issue_a_name_that_only_unheard_nodes_and_gateways_know_is_given_out() {
-    let (mut lab, _) = with_unheard_forgotten_volume(false);
+fn a_name_that_only_unheard_nodes_and_gateways_know_is_not_given_out() {
+    let (mut lab, nodes) = with_unheard_forgotten_volume(false);
     // The gateway that reports is one that never learned the name.
     lab.world().directory = Default::default();
     lab.start_gateway();
     lab.await_roles();
+    assert_refused(lab.create_volume("later", MIB), "has not reported");
+
+    lab.start_node(nodes[0]);
+    lab.await_roles();
+    assert_refused(lab.create_volume("later", MIB), "catalog is out of date");
+}
+
+#[test]
+fn a_copy_that_is_behind_does_not_show_that_a_name_is_unused() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[Site::A], Rule::Preference);
+    lab.nodes.remove(&A0);
+    lab.restart_manager(SHORT);
+    assert_refused(lab.client.import(&import_of("g", "w", MIB)), "a-node-0 has not reported");
+
+    // One that serves does, so a site may be down.
+    lab.arbitrate(&[Site::B], Rule::Preference);
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.create_volume("w", MIB).unwrap();
+}
+
+/// Every process that the manager hears is as it would be if the name had never been used.
+#[test]
+#[should_panic(expected = "but got Ok(())")]
+fn known_issue_a_name_is_given_out_if_the_catalog_has_forgotten_its_unheard_nodes_too() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("unheard", GroupOptions::default()).unwrap();
+    let nodes = Vec::from_iter(lab.world().only_group().config.members.iter().map(|it| it.node));
+    lab.client.import(&import_of("unheard", "later", 2 * MIB)).unwrap();
+    lab.nodes.retain(|node, _| !nodes.contains(node));
+    lab.settings.nodes.retain(|node| !nodes.contains(&node.id));
+    (lab.gateway, lab.witness) = (None, None);
+    *lab.world() = Default::default();
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    lab.start_witness();
+    lab.start_gateway();
+    lab.await_roles();
+    lab.create_group("g", GroupOptions::default()).unwrap();
     assert_refused(lab.create_volume("later", MIB), "");
 }
