@@ -252,3 +252,16 @@ tests:
             exp_annotations:
               summary: "The p99 of writes at site a is over 50 ms"
               description: "Look at the round trip and at each node's sync latency."
+  - interval: 1m
+    input_series:
+      - series: twinsite_advice
+        values: 0x10 1x60
+    alert_rule_test:
+      - { eval_time: 10m, alertname: TwinsiteStatusNotOk }
+      - eval_time: 60m
+        alertname: TwinsiteStatusNotOk
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "`twinsite status` is not OK"
+              description: "It says what to do. Until then the loss of a site may stop something."

@@ -124,3 +124,10 @@ groups:
         annotations:
           summary: "The p99 of writes at site {{ $labels.site }} is over 50 ms"
           description: "Look at the round trip and at each node's sync latency."
+      - alert: TwinsiteStatusNotOk
+        expr: twinsite_advice > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "`twinsite status` is not OK"
+          description: "It says what to do. Until then the loss of a site may stop something."

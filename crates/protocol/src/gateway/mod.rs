@@ -18,7 +18,7 @@ mod shards;
 mod tests;
 mod timeout_scan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -154,6 +154,9 @@ pub enum GatewayInput {
     /// The nodes that hold a group's replicas, including replicas that are being moved away. The
     /// driver sends this before the group's first request, and again whenever it changes.
     Placements(GroupId, Vec<Placement>),
+    /// The nodes to stay connected to although no request needs them, so that a path that is broken
+    /// shows before a host depends on it. It replaces the previous set.
+    KeepConnected(BTreeSet<NodeId>),
     /// A request, and how long it has already waited in the driver. One [`GatewayOutput::Done`]
     /// answers it within 10 seconds, including that wait. The driver bounds the number of
     /// outstanding requests.
@@ -199,6 +202,7 @@ pub struct Gateway {
     resuming_until: Instant,
     jobs: Jobs,
     placements: BTreeMap<GroupId, Vec<Placement>>,
+    kept_connected: BTreeSet<NodeId>,
     shards: Shards,
     /// The shards that have requests outstanding.
     busy: TimeoutScan<ShardId>,
@@ -227,6 +231,7 @@ impl Gateway {
             resuming_until: now,
             jobs: Jobs::default(),
             placements: BTreeMap::new(),
+            kept_connected: BTreeSet::new(),
             shards: Shards::default(),
             busy: TimeoutScan::default(),
             ready: ReadyQueue::default(),
@@ -301,6 +306,13 @@ impl Gateway {
                     shard.set_placements(now, &mut self.context, placements_in(&placements, id.1));
                 }
                 self.placements.insert(group, placements);
+            }
+            GatewayInput::KeepConnected(nodes) => {
+                let connections = &mut self.context.connections;
+                nodes.iter().for_each(|node| connections.dial(now, Peer::Node(*node)));
+                for node in std::mem::replace(&mut self.kept_connected, nodes) {
+                    connections.release(now, Peer::Node(node));
+                }
             }
             GatewayInput::Request(tag, address, command, waited) => {
                 let id = (address.group, address.shard);

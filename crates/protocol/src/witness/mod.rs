@@ -44,8 +44,8 @@ use crate::{Effect, Event, Machine};
 /// whose announcements wait for the disk are told that this witness cannot decide.
 const SLOW_SAVE: Duration = Duration::from_secs(1);
 
-/// A save that takes this long would make a failover miss its ten seconds, since it waits for up to
-/// two. The manager is told so.
+/// Once one save, or several long ones in a row, have taken this long, the manager is told that a
+/// failover could miss its ten seconds.
 const TOO_SLOW_SAVE: Duration = Duration::from_secs(3);
 
 /// How long the disk may be idle before a record is saved again, just to test it.
@@ -114,9 +114,9 @@ pub struct Witness {
 struct DiskState {
     /// Whether the present save has taken [`SLOW_SAVE`].
     is_slow: bool,
-    /// Whether the present save or the last one has taken [`TOO_SLOW_SAVE`].
+    /// Whether the latest long saves have taken [`TOO_SLOW_SAVE`] together.
     is_too_slow: bool,
-    /// Whether either has taken [`DISK_TIMEOUT`].
+    /// Whether the present save or the last one has taken [`DISK_TIMEOUT`].
     has_hung: bool,
 }
 
@@ -304,7 +304,7 @@ impl Witness {
         let longest = present.max(self.disk.last_took());
         let state = DiskState {
             is_slow: present > SLOW_SAVE,
-            is_too_slow: longest >= TOO_SLOW_SAVE,
+            is_too_slow: self.disk.long_for(present) >= TOO_SLOW_SAVE,
             has_hung: longest >= DISK_TIMEOUT,
         };
         if std::mem::replace(&mut self.disk_state, state) != state {

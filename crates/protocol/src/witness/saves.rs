@@ -8,6 +8,10 @@ use crate::types::ids::GroupId;
 use crate::types::status::Arbitration;
 use crate::types::time::Instant;
 
+/// A failover and a new host's first write and read wait for about a dozen batches in all, so with
+/// longer ones they could miss their ten seconds.
+const LONG_BATCH: Duration = Duration::from_millis(500);
+
 /// A save that a group's announcements or answers wait for.
 struct Held {
     save: SaveId,
@@ -24,6 +28,8 @@ pub(super) struct Saves {
     /// When the last batch became durable, and how long it took.
     finished: Instant,
     last_took: Duration,
+    /// The total time of the latest batches, as far back as each has taken [`LONG_BATCH`].
+    long_batches: Duration,
     held: VecDeque<Held>,
     pub(super) outputs: Vec<WitnessOutput>,
 }
@@ -57,6 +63,10 @@ impl Saves {
         saved: SaveId,
     ) -> Vec<GroupId> {
         (self.finished, self.last_took) = (now, self.waited(now, awake_since));
+        self.long_batches = match self.last_took >= LONG_BATCH {
+            true => self.long_batches + self.last_took,
+            false => Duration::ZERO,
+        };
         self.durable = saved;
         self.busy_since = (saved < self.last).then_some(now);
         let mut groups = Vec::new();
@@ -82,6 +92,12 @@ impl Saves {
 
     pub(super) fn finished(&self) -> Instant {
         self.finished
+    }
+
+    /// For how long the disk has taken [`LONG_BATCH`] over every batch, with a present one that has
+    /// taken `present` so far.
+    pub(super) fn long_for(&self, present: Duration) -> Duration {
+        self.long_batches + if present >= LONG_BATCH { present } else { Duration::ZERO }
     }
 
     pub(super) fn last_took(&self) -> Duration {

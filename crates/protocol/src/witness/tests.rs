@@ -63,7 +63,10 @@ impl Rig {
 #[test]
 fn an_idle_witness_reports_its_disk_for_as_long_as_that_is_too_slow() {
     let mut rig = Rig::new();
-    assert!(!rig.run(10, Duration::from_secs(2)).contains(&true));
+    assert!(!rig.run(10, Duration::from_millis(400)).contains(&true));
+    assert_eq!(rig.run(10, Duration::from_millis(600)).last(), Some(&true));
+    assert_eq!(rig.run(2, Duration::ZERO).last(), Some(&false));
+    assert!(!rig.run(3, Duration::from_secs(2)).contains(&true), "one long save is not enough");
     assert_eq!(rig.run(5, Duration::MAX).last(), Some(&true));
     assert!(!rig.run(20, Duration::from_millis(3500)).contains(&false));
     assert_eq!(rig.run(2, Duration::ZERO).last(), Some(&false));

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use tokio::net::TcpListener;
@@ -11,7 +11,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use twinsite_api::admin::CatalogState;
+use twinsite_api::admin::{CatalogState, FaultKind, ProcessFault};
 use twinsite_identity::{Credential, Role, secret};
 use twinsite_settings::{LocalApi, ManagerSettings};
 use twinsite_storage::{Folder, Owner};
@@ -108,6 +108,7 @@ fn start_leader(
     let mut tasks = JoinSet::new();
     tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
     tasks.spawn_on(manager.clone().keep_probing(), runtime);
+    tasks.spawn_on(watch_own_certificate(manager.clone()), runtime);
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
     tasks.spawn_on(mover::run(manager.clone(), repair_after), runtime);
     let snapshots = SnapshotCache::new(manager.clone());
@@ -115,6 +116,19 @@ fn start_leader(
     let local_routes = http::local_router(manager.clone(), snapshots.clone());
     let stepped_down = watch::Sender::new(());
     Ok(Leader { manager, snapshots, routes, local_routes, stepped_down, _tasks: tasks })
+}
+
+/// Connections that are open, and the listener on loopback, outlive the certificate.
+async fn watch_own_certificate(manager: Manager) {
+    loop {
+        let credential = manager.credential();
+        let fault = (credential.expires() <= SystemTime::now()).then(|| ProcessFault {
+            name: credential.identity().name().to_owned(),
+            kind: FaultKind::CertificateExpired,
+        });
+        manager.state().own_fault = fault;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {

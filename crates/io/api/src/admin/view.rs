@@ -20,6 +20,12 @@ pub struct Status {
     /// What is wrong with processes that report.
     #[serde(default)]
     pub faults: Vec<ProcessFault>,
+    /// Whether the nodes hold groups or volumes that the catalog does not list.
+    #[serde(default)]
+    pub catalog_is_incomplete: bool,
+    /// The volumes that are attached to gateways of one site, and to nothing else.
+    #[serde(default)]
+    pub attached_at_one_site: Vec<Name>,
     #[serde(flatten)]
     pub roles: Roles,
 }
@@ -41,6 +47,18 @@ pub enum FaultKind {
     UnknownNode,
     /// Its certificate has expired, so that it can open no new connection.
     CertificateExpired,
+    /// A gateway cannot connect to a node of its own site, although all of those work.
+    OwnSiteUnreachable,
+    /// A node's test writes hang, fail or take over half a second, and it has not withdrawn.
+    SlowDisk,
+    /// It cannot connect to some node or witness that it needs.
+    PeerUnreachable,
+    /// A member of etcd, named by its address, takes no new connection or serves no read.
+    CatalogMemberDown,
+    /// The manager uses fewer than three members of etcd, so the loss of one site can stop it.
+    CatalogTooSmall,
+    /// The manager is not the one in the witness's site, and no other stands for election.
+    NoOtherManager,
 }
 
 impl Status {
@@ -217,6 +235,10 @@ pub struct CopyView {
     /// Whether the group's witness hears the copy as a member, regardless of whether the manager
     /// hears it.
     pub heard_by_witness: bool,
+    /// Whether its disk or a path is too slow for the copy to be a member. A member then asks to
+    /// leave, and the witness does not wait for its answers.
+    #[serde(default)]
+    pub too_slow: bool,
     /// Whether the copy is being replaced. It is dropped once its replacement is in sync.
     pub leaving: bool,
     /// The bytes that failed their checksum and were repaired from another copy, since the node

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 pub use self::groups::ClusterContext;
 use self::groups::{Problem, advise, problems};
 use self::processes::{full_nodes, silent_processes};
-use crate::admin::{CatalogState, Status};
+use crate::admin::{CatalogState, FaultKind, Status};
 
 /// The headline for a witness that reports but could not decide, whatever the cause.
 pub const WITNESS_NOT_READY: &str = "The witness is not ready";
@@ -66,6 +66,11 @@ pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
     }
     advice.extend(status.resync.paused.then(|| Advice::non_urgent("Resync is paused", ALL_PAUSED)));
     advice.extend(non_urgent.into_iter().map(advise));
+    // Most other problems break paths too.
+    if advice.is_empty() {
+        advice.extend(processes::advise(status, [FaultKind::PeerUnreachable]));
+    }
+    advice.extend(processes::lack_of_redundancy(status));
     advice
 }
 

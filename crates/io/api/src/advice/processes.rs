@@ -3,7 +3,10 @@
 use twinsite_protocol::types::ids::Site;
 
 use super::Advice;
-use crate::admin::{Condition, CopyView, FaultKind, GroupState, GroupView, RoleView, Status};
+use crate::Name;
+use crate::admin::{
+    CatalogState, Condition, CopyView, FaultKind, GroupState, GroupView, RoleView, Status,
+};
 use crate::words::some_of;
 
 const NO_WITNESS: &str = "Start the witness, or mend the network to it, and restart nothing else: \
@@ -40,7 +43,36 @@ pub(super) fn full_nodes(status: &Status) -> impl Iterator<Item = Advice> {
 }
 
 pub(super) fn faults(status: &Status) -> impl Iterator<Item = Advice> {
-    let kinds = [FaultKind::CertificateExpired, FaultKind::UnknownNode, FaultKind::RequestsFail];
+    let kinds = [
+        FaultKind::CertificateExpired,
+        FaultKind::UnknownNode,
+        FaultKind::RequestsFail,
+        FaultKind::OwnSiteUnreachable,
+        FaultKind::SlowDisk,
+    ];
+    advise(status, kinds)
+}
+
+/// Advice about what stops nothing now, and would once a site is lost.
+pub(super) fn lack_of_redundancy(status: &Status) -> impl Iterator<Item = Advice> {
+    let volumes = some_of(status.attached_at_one_site.iter().map(Name::as_str));
+    let attachments = (!volumes.is_empty()).then(|| {
+        let text = format!(
+            "Attach {volumes} to a gateway of the other site too: no host could use them if one site \
+             were lost."
+        );
+        Advice::non_urgent("A volume is attached at one site only", text)
+    });
+    let kinds =
+        [FaultKind::CatalogMemberDown, FaultKind::CatalogTooSmall, FaultKind::NoOtherManager];
+    let is_catalog_up = status.roles.catalog == CatalogState::Up;
+    advise(status, kinds).filter(move |_| is_catalog_up).chain(attachments)
+}
+
+pub(super) fn advise<const N: usize>(
+    status: &Status,
+    kinds: [FaultKind; N],
+) -> impl Iterator<Item = Advice> {
     kinds.into_iter().filter_map(|kind| {
         let names = Some(some_of(status.with_fault(kind))).filter(|it| !it.is_empty())?;
         Some(match kind {
@@ -66,6 +98,37 @@ pub(super) fn faults(status: &Status) -> impl Iterator<Item = Advice> {
                      overloaded."
                 ),
             ),
+            FaultKind::OwnSiteUnreachable => Advice::non_urgent(
+                "A gateway cannot reach its own site's nodes",
+                format!(
+                    "Mend the network between {names} and the nodes of the same site: hosts there \
+                     depend on the other site."
+                ),
+            ),
+            FaultKind::SlowDisk => Advice::urgent(
+                "A disk is too slow",
+                format!(
+                    "Mend the disk of {names}: it could not take over from a lost site in time."
+                ),
+            ),
+            FaultKind::PeerUnreachable => Advice::non_urgent(
+                "A path is broken",
+                format!(
+                    "Check the network of {names}: `twinsite doctor` says what is out of reach."
+                ),
+            ),
+            FaultKind::CatalogMemberDown => Advice::non_urgent(
+                "A member of etcd is down",
+                format!("Bring back etcd at {names}: the catalog may not outlive a site."),
+            ),
+            FaultKind::CatalogTooSmall => Advice::non_urgent(
+                "etcd has too few members",
+                format!("Run etcd in all three sites, and list every member for {names}."),
+            ),
+            FaultKind::NoOtherManager => Advice::non_urgent(
+                "Only one manager runs",
+                format!("Start the other managers: no command would work without {names}."),
+            ),
         })
     })
 }
@@ -82,6 +145,11 @@ pub(super) fn silent_processes(status: &Status) -> Vec<Advice> {
             advice.push(silent_site(site, &status.groups));
         } else {
             silent.extend(roles.nodes.iter().chain(&roles.gateways).filter(is_missed));
+            // A manager does not list a gateway that was already down when it started.
+            if !status.groups.is_empty() && roles.gateways.iter().all(|it| it.site != Some(site)) {
+                let text = format!("Start a gateway at site {site}: none has reported from there.");
+                advice.push(Advice::non_urgent(format!("No gateway at site {site}"), text));
+            }
         }
     }
     if roles.witnesses.iter().any(|witness| witness.reachable) {

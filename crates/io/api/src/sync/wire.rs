@@ -102,6 +102,8 @@ pub struct DiskUse {
     pub free_bytes: u64,
     /// Whether only the node's reserve is left, so that writes to it fail with `ENOSPC`.
     pub refuses_writes: bool,
+    /// Whether small test writes hang, fail, or take too long for the node to take over a group.
+    pub is_slow: bool,
 }
 
 /// The body of a gateway's report: its directory if the report is full, and otherwise nothing. The

@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use twinsite_api::admin::{GroupState, GroupView, NodeView, Status};
+use twinsite_api::admin::{FaultKind, GroupState, GroupView, NodeView, Status};
 use twinsite_protocol::types::ids::Site;
 
 use super::Finding;
@@ -21,9 +21,21 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
     let without_witness: Vec<_> = current.into_iter().filter(|group| !could_win(group)).collect();
     let lacking = status.groups.iter().filter(|group| group.lacks_blocks_at(left));
     let lacking = Vec::from_iter(lacking.map(|group| group.name.as_str()));
+    let copies = status.groups.iter().flat_map(|group| &group.copies);
+    let slow_disks: HashSet<_> = status.with_fault(FaultKind::SlowDisk).collect();
+    let members = copies.filter(|copy| copy.site == left && copy.in_sync);
+    let slow = members.filter(|copy| copy.too_slow || slow_disks.contains(&*copy.node));
+    let slow = some_of(slow.map(|copy| &*copy.node));
     let holdings = behind.iter().filter_map(|group| group.at_risk_at(lost));
     let writes: u64 = holdings.map(|risk| risk.writes).sum();
-    let has_gateway = status.roles.gateways.iter().any(|it| it.site == Some(left) && it.reachable);
+    let gateways = || status.roles.gateways.iter().filter(|it| it.site == Some(left));
+    let has_gateway = gateways().any(|it| it.reachable);
+    let cut_off = status.with_fault(FaultKind::OwnSiteUnreachable);
+    let cut_off = some_of(cut_off.filter(|name| gateways().any(|it| it.name == *name)));
+    let nodes = status.roles.nodes.iter().filter(|it| it.site == Some(left));
+    let full = some_of(
+        nodes.map(|it| &it.name).filter(|it| status.full_nodes.contains(it)).map(String::as_str),
+    );
 
     let problems = [
         stop(&behind).map(|groups| format!("{groups}, which site {left} does not serve.")),
@@ -33,13 +45,32 @@ pub(super) fn losing_site(lost: Site, status: &Status) -> Finding {
         (!lacking.is_empty()).then(|| {
             format!("Site {left} may lack blocks of {} until it is refilled.", some_of(lacking))
         }),
+        (!slow.is_empty()).then(|| format!("{slow} may be too slow to take over.")),
         (!has_gateway).then(|| format!("No gateway reports from site {left}.")),
+        (!cut_off.is_empty()).then(|| format!("{cut_off} cannot reach a node of site {left}.")),
+        (!full.is_empty()).then(|| format!("{full} would refuse writes for lack of space.")),
     ];
     match Vec::from_iter(problems.into_iter().flatten()).join(" ") {
         text if text.is_empty() => {
             Ok.because(format!("Every group would carry on at site {left}."))
         }
         text => Failed.because(text),
+    }
+}
+
+/// A promotion, an attachment and a repair all need a manager, and its record of the group.
+pub(super) fn catalog(status: &Status) -> Finding {
+    let names = |kind| Some(some_of(status.with_fault(kind))).filter(|it| !it.is_empty());
+    if status.catalog_is_incomplete {
+        Failed.because("The nodes hold groups or volumes that the catalog does not list.")
+    } else if let Some(names) = names(FaultKind::CatalogMemberDown) {
+        Failed.because(format!("No answer from etcd at {names}. It may not outlive a site."))
+    } else if let Some(names) = names(FaultKind::CatalogTooSmall) {
+        Failed.because(format!("{names} uses too few members of etcd to have one in each site."))
+    } else if let Some(names) = names(FaultKind::NoOtherManager) {
+        Failed.because(format!("No manager would be left if the site of {names} were lost."))
+    } else {
+        Ok.because("It lists all that the nodes hold, and no part of it is known to be down.")
     }
 }
 
@@ -83,4 +114,19 @@ pub(super) fn machines(groups: &[GroupView], nodes: &[NodeView]) -> Finding {
 fn stop(groups: &[&GroupView]) -> Option<String> {
     let names = some_of(groups.iter().map(|group| group.name.as_str()));
     (!groups.is_empty()).then(|| format!("Nobody would serve {names}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_api::admin::Condition::Serving;
+
+    use super::*;
+    use crate::status::tests::{deployment, group};
+
+    #[test]
+    fn a_site_whose_member_is_too_slow_is_not_counted_on() {
+        let mut status = deployment([group(0, GroupState::InSync, [Serving; 2])]).status;
+        status.groups[0].copies[Site::B.index()].too_slow = true;
+        assert_eq!(Site::BOTH.map(|lost| losing_site(lost, &status).verdict), [Failed, Ok]);
+    }
 }

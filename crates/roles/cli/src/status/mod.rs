@@ -3,7 +3,7 @@
 mod screen;
 mod summary;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::time::{Duration, SystemTime};
 

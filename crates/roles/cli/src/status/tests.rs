@@ -6,7 +6,7 @@ use twinsite_protocol::types::ids::Site;
 use super::*;
 
 /// A group with one copy at each site, in these conditions.
-fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupView {
+pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupView {
     let copy = |site: Site| CopyView {
         node: format!("{site}-node-{}", number % 50),
         site,
@@ -14,6 +14,7 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
         in_sync: conditions[site.index()] == Serving,
         condition: conditions[site.index()],
         heard_by_witness: matches!(conditions[site.index()], Serving | Waiting),
+        too_slow: false,
         leaving: false,
         repaired_bytes: 0,
         possible_loss: false,
@@ -58,7 +59,7 @@ fn group(number: usize, state: GroupState, conditions: [Condition; 2]) -> GroupV
     }
 }
 
-fn deployment(groups: impl IntoIterator<Item = GroupView>) -> Report {
+pub(crate) fn deployment(groups: impl IntoIterator<Item = GroupView>) -> Report {
     let role = |site| RoleView { name: "process".into(), site, reachable: true };
     let both = Site::BOTH.map(|site| role(Some(site)));
     let status = json!({

@@ -86,6 +86,7 @@ async fn serve(
         Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
     started.get_or_init(|| backend.clone());
     spawn_local(backend.clone().follow_directory());
+    spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
     let gateway =
         Gateway::new(settings.id, settings.site, rand::random(), clock::now()).with_host_checks();

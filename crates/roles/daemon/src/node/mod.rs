@@ -11,6 +11,7 @@
 //!
 //! The state machine decides when a write is committed and may be acknowledged.
 
+mod disk_probe;
 mod diverged;
 mod shutdown;
 mod space;

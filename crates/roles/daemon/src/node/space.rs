@@ -13,6 +13,8 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_settings::{DiskFaults, NodeSettings};
 use twinsite_storage::Geometry;
 
+use super::disk_probe::DiskProbe;
+
 /// The free space is measured this often, and also whenever one part in `JOURNAL_PARTS` of the
 /// journal has been written. What is written between two measurements comes out of the reserve.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -59,6 +61,7 @@ pub(super) struct Space {
     journal_bytes: u64,
     faults_file: Option<PathBuf>,
     last_seen: Arc<Mutex<Option<DiskUse>>>,
+    probe: DiskProbe,
 }
 
 impl Space {
@@ -68,6 +71,7 @@ impl Space {
             journal_bytes: settings.journal_bytes.unwrap_or(Geometry::PRODUCTION.journal_bytes),
             faults_file: settings.disk_faults_file.clone(),
             last_seen: Arc::default(),
+            probe: DiskProbe::default(),
         }
     }
 
@@ -77,6 +81,8 @@ impl Space {
         self,
         report: impl Fn(NodeInput) + Send + 'static,
     ) -> io::Result<WriteCounter> {
+        let for_probe = self.clone();
+        self.probe.start(&self.dir, move || for_probe.faults())?;
         let limit = self.journal_bytes / JOURNAL_PARTS;
         let watch = move || {
             let mut was_full = false;
@@ -105,7 +111,8 @@ impl Space {
 
     /// The latest measurement. This never waits for the disk.
     pub(super) fn last_seen(&self) -> Option<DiskUse> {
-        *self.last_seen.lock().expect("nothing panics while it is held")
+        let disk = *self.last_seen.lock().expect("nothing panics while it is held");
+        disk.map(|disk| DiskUse { is_slow: self.probe.is_slow(), ..disk })
     }
 
     /// Fails as a write would if `bytes` more would not leave the reserves free, or if a test has asked
@@ -143,7 +150,12 @@ impl Space {
             available.checked_sub(reserve_for_own_hosts(capacity_bytes, self.journal_bytes));
         let room = for_hosts.unwrap_or(0).saturating_sub(capacity_bytes / IN_SERVICE_PARTS);
         let free_bytes = room.min(faults.free_bytes.unwrap_or(u64::MAX));
-        let disk = DiskUse { capacity_bytes, free_bytes, refuses_writes: for_hosts.is_none() };
+        let disk = DiskUse {
+            capacity_bytes,
+            free_bytes,
+            refuses_writes: for_hosts.is_none(),
+            is_slow: false,
+        };
         Ok((disk, available < reserve))
     }
 
@@ -170,7 +182,13 @@ mod tests {
         let faults = DiskFaults { capacity_bytes: Some(16 << 20), ..DiskFaults::default() };
         std::fs::write(&faults_file, serde_json::to_vec(&faults).unwrap()).unwrap();
         let (dir, faults_file) = (folder.path().to_owned(), Some(faults_file));
-        let space = Space { dir, journal_bytes: 1 << 20, faults_file, last_seen: Arc::default() };
+        let space = Space {
+            dir,
+            journal_bytes: 1 << 20,
+            faults_file,
+            last_seen: Arc::default(),
+            probe: DiskProbe::default(),
+        };
         assert!(space.check_room_for(8 << 20).is_ok());
         assert!(space.check_room_for(14 << 20).is_err());
     }

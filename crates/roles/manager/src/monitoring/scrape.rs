@@ -2,6 +2,7 @@
 //! number.
 
 use twinsite_api::admin::ResyncPhase;
+use twinsite_api::advice::{self, ClusterContext};
 use twinsite_metrics::Page;
 use twinsite_protocol::types::ids::Site;
 
@@ -76,6 +77,9 @@ fn resync(page: &mut Page, Totals { resync, .. }: &Totals) {
 }
 
 fn processes(page: &mut Page, snapshot: &StatusSnapshot) {
+    let advice = advice::of(&snapshot.status, ClusterContext::of(&snapshot.status));
+    page.gauge("advice", "The pieces of advice in `status`, which is not OK while there are any.")
+        .set(&[], advice.len() as f64);
     let roles = &snapshot.status.roles;
     let lists =
         [("node", &roles.nodes), ("gateway", &roles.gateways), ("witness", &roles.witnesses)];

@@ -52,6 +52,8 @@ pub(crate) fn status(state: &State) -> Status {
         resync: state.resync_control,
         full_nodes,
         faults: crate::rules::faults::of(state),
+        catalog_is_incomplete: unlisted::require_none(state).is_err(),
+        attached_at_one_site: crate::rules::faults::attached_at_one_site(state),
         roles: roles(state),
     }
 }

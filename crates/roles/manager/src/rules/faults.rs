@@ -1,7 +1,9 @@
 //! Finds what is wrong with processes that report, and that the states of the groups do not show.
 
+use std::collections::HashMap;
 use std::time::SystemTime;
 
+use twinsite_api::Name;
 use twinsite_api::admin::{FaultKind, ProcessFault};
 use twinsite_protocol::types::ids::{Peer, Site};
 
@@ -22,17 +24,49 @@ pub(crate) fn examine_failures(state: &mut State, peer: Peer) {
 
 pub(crate) fn of(state: &State) -> Vec<ProcessFault> {
     let (mut faults, today) = (Vec::new(), SystemTime::now());
+    // A node that is silent or stalled has advice of its own.
+    let is_working = |node| {
+        state
+            .metrics
+            .of(Peer::Node(node))
+            .is_some_and(|it| it.is_fresh(state.now) && !it.latest.disk_stalled)
+    };
+    let all_work = Site::BOTH
+        .map(|site| state.fleet.present().filter(|it| it.site == site).all(|it| is_working(it.id)));
     for (peer, process) in state.metrics.processes().filter(|(_, it)| it.is_fresh(state.now)) {
+        let is_cut_off = matches!(peer, Peer::Gateway(_))
+            && process.misses_own_site()
+            && process.latest.site.is_some_and(|site| all_work[site.index()]);
+        let has_slow_disk = matches!(peer, Peer::Node(node)
+            if is_working(node) && state.reports.disk(node).is_some_and(|disk| disk.is_slow));
         let certificate = state.reports.certificates.get(&peer);
         let kinds = [
             (FaultKind::RequestsFail, process.fails_requests(state.now)),
             (FaultKind::UnknownNode, process.latest.misses_unknown_node),
             (FaultKind::CertificateExpired, certificate.is_some_and(|it| it.expires <= today)),
+            (FaultKind::OwnSiteUnreachable, is_cut_off),
+            (FaultKind::SlowDisk, has_slow_disk),
+            (FaultKind::PeerUnreachable, process.misses_a_peer()),
         ];
         let kinds = kinds.into_iter().filter(|(_, holds)| *holds);
         faults.extend(kinds.map(|(kind, _)| ProcessFault { name: state.name_of(peer), kind }));
     }
+    faults.extend(state.own_fault.iter().chain(&state.catalog_health.faults).cloned());
     faults
+}
+
+/// An attachment needs the manager and its catalog, which may be lost with the same site. The site
+/// of a host that is not a gateway is unknown, so such a host counts for both.
+pub(crate) fn attached_at_one_site(state: &State) -> Vec<Name> {
+    let gateways = state.reports.gateways(state.now).map(|(id, _)| Peer::Gateway(id));
+    let sites: HashMap<_, _> =
+        gateways.filter_map(|it| Some((state.name_of(it), state.site_of(it)?))).collect();
+    let volumes = state.wanted.groups().flat_map(|group| &group.volumes);
+    let one_sided = volumes.filter(|volume| {
+        let are_all_at = |site| volume.hosts.keys().all(|it| sites.get(it.as_str()) == Some(&site));
+        !volume.hosts.is_empty() && Site::BOTH.into_iter().any(are_all_at)
+    });
+    one_sided.map(|volume| volume.name.clone()).collect()
 }
 
 #[cfg(test)]

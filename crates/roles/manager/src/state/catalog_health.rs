@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinsite_api::admin::CatalogState;
+use twinsite_api::admin::{CatalogState, ProcessFault};
 
 use super::{Moment, State};
 
@@ -16,6 +16,8 @@ pub(crate) struct CatalogHealth {
     pub has_last_commit_failed: bool,
     /// When the commit that is under way began.
     pub commit_began: Option<Moment>,
+    /// Why etcd or the managers might not outlive a site.
+    pub faults: Vec<ProcessFault>,
 }
 
 impl State {

@@ -18,6 +18,9 @@ const SYNC_WINDOW: Duration = Duration::from_secs(60);
 /// A host whose requests all fail has one fail at least this often.
 const FAILURE_GAP: Duration = Duration::from_secs(12);
 
+/// Enough time to connect to a node that has just been placed or started.
+const CONNECT_TIME: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct Measurements {
     processes: BTreeMap<Peer, Measured>,
@@ -40,6 +43,10 @@ pub(crate) struct Measured {
     examined: (u64, Moment),
     /// The last two times at which there were new ones that no group's state explained.
     unexplained: [Option<Moment>; 2],
+    /// When the process last had every connection that it wants to the nodes of its own site.
+    reached_own_site: Moment,
+    /// Likewise, to all nodes and witnesses.
+    reached_all: Moment,
 }
 
 impl Measurements {
@@ -71,6 +78,10 @@ impl Measurements {
         }
     }
 
+    pub(crate) fn of(&self, peer: Peer) -> Option<&Measured> {
+        self.processes.get(&peer)
+    }
+
     pub(crate) fn processes(&self) -> impl Iterator<Item = (Peer, &Measured)> {
         self.processes.iter().map(|(peer, process)| (*peer, process))
     }
@@ -89,6 +100,8 @@ impl Measured {
             window_began: now,
             examined,
             unexplained,
+            reached_own_site: now,
+            reached_all: now,
         }
     }
 
@@ -103,7 +116,21 @@ impl Measured {
             self.earlier_syncs[1] = self.latest.syncs.clone();
             self.window_began = now;
         }
+        if metrics.site.is_none_or(|site| metrics.nodes[site.index()].down == 0) {
+            self.reached_own_site = now;
+        }
+        if metrics.nodes.iter().chain([&metrics.witnesses]).all(|peers| peers.down == 0) {
+            self.reached_all = now;
+        }
         (self.latest, self.heard_at) = (metrics, now);
+    }
+
+    pub(crate) fn misses_a_peer(&self) -> bool {
+        self.heard_at - self.reached_all > CONNECT_TIME
+    }
+
+    pub(crate) fn misses_own_site(&self) -> bool {
+        self.heard_at - self.reached_own_site > CONNECT_TIME
     }
 
     /// Whether requests keep failing for no reason that the groups show. One batch of failures is

@@ -30,7 +30,7 @@ pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
-use twinsite_api::admin::{Event, EventKind, ResyncControl};
+use twinsite_api::admin::{Event, EventKind, ProcessFault, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
@@ -49,6 +49,8 @@ pub(crate) struct State {
     /// The current time. It is updated whenever the state is locked.
     pub now: Moment,
     pub catalog_health: catalog_health::CatalogHealth,
+    /// What is wrong with this manager's own certificate.
+    pub own_fault: Option<ProcessFault>,
     pub fleet: Fleet,
     /// The removed nodes, merged from the catalog and from what other processes agree on. Reconciliation saves any that
     /// the catalog lacks.
@@ -79,6 +81,7 @@ impl State {
             run: RunId(rand::random()),
             now: Duration::ZERO,
             catalog_health: Default::default(),
+            own_fault: None,
             fleet: Fleet::new(nodes),
             removals: Removals::default(),
             wanted: Default::default(),

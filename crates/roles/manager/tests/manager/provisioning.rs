@@ -179,3 +179,15 @@ fn two_copies_on_one_machine_are_parted_once_another_machine_is_up() {
     eventually(true, || lab.group().copies.iter().any(|copy| copy.node == "b-node-2"));
     assert_eq!(lab.group().copies.iter().filter(|copy| copy.leaving).count(), 1);
 }
+
+#[test]
+fn a_volume_that_is_attached_at_one_site_only_is_named() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let named = || lab.client.status().unwrap().attached_at_one_site;
+    assert_eq!(named(), []);
+    let gateway = lab.client.roles().unwrap().gateways.remove(0).name;
+    lab.client.attach(&name("v"), &name(&gateway)).unwrap();
+    assert_eq!(named(), [name("v")]);
+    lab.client.attach(&name("v"), &name("elsewhere")).unwrap();
+    assert_eq!(named(), []);
+}

@@ -24,6 +24,7 @@ fn a_forgotten_group_is_shown_with_its_writes_at_risk() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.lose_catalog(COMMAND_TIMEOUT);
     assert!(only_group(&lab).warnings[0].contains("the catalog does not list this group"));
+    assert!(lab.client.status().unwrap().catalog_is_incomplete);
     lab.client.wait_in_sync(LONG).unwrap();
 
     lab.arbitrate(&[Site::A], Rule::Preference);

@@ -12,7 +12,7 @@ mod size;
 mod stamps;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::rc::{Rc, Weak};
@@ -29,7 +29,7 @@ use twinsite_protocol::gateway::{
     Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
-use twinsite_protocol::types::ids::{GroupId, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
@@ -139,6 +139,29 @@ impl NbdBackend {
                 !volume.deleted.get()
             });
             self.update_idle_placements(idle, &directory);
+        }
+    }
+
+    /// Stays connected to the nodes of `site` that have a volume which any client may use here. A
+    /// site that only stands by would otherwise find a broken path when the other is lost.
+    pub(super) async fn keep_connected(self: Rc<NbdBackend>, site: Site) {
+        let (mut volumes, mut kept) = (self.volumes.clone(), BTreeSet::new());
+        loop {
+            let nodes: BTreeSet<_> = {
+                let directory = volumes.current();
+                let usable = directory.volumes.values().filter(|it| self.acl.allows(it, None));
+                let copies = usable.flat_map(|listing| {
+                    listing.placements.iter().filter(|it| it.shard == listing.address.shard)
+                });
+                copies.filter(|it| it.site == site).map(|it| it.node).collect()
+            };
+            if nodes != kept {
+                kept.clone_from(&nodes);
+                self.queue.push(GatewayInput::KeepConnected(nodes));
+            }
+            if !volumes.changed().await {
+                return;
+            }
         }
     }
 

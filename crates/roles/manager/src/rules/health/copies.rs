@@ -17,6 +17,7 @@ impl GroupHealth<'_> {
             in_sync: self.is_in_sync(placement),
             condition: self.condition(placement),
             heard_by_witness: self.is_heard_by_witness(placement.node),
+            too_slow: copy.is_some_and(|copy| copy.slowness.is_some()),
             leaving: !self.group.wants(placement.node),
             repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
             possible_loss: copy.is_some_and(|copy| copy.unvouched),
