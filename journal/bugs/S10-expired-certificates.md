@@ -1,16 +1,20 @@
-# S10: `status` said OK when certificates had expired
+# S10: `status` said OK when certificates had expired, or when etcd could not outlive a site
 
-**How it showed.** With the certificates of both nodes and the witness expired, health was OK, although no connection could have been made again. Only `doctor` failed.
+**How it showed.** With the certificates of both nodes and the witness expired, health was OK, although no connection could have been made again. Only `doctor` failed. The same held for the manager's own certificate.
+With one of etcd's five members down, or with the only running manager in a data site, both commands passed, although the loss of a site would have left nothing to promote with.
 
-**Cause.** Connections that are open outlive a certificate, and the rules of health did not look at the dates that every process reports.
+**Cause.** Connections that are open outlive a certificate, and the rules of health did not look at the dates that every process reports. The election noticed only the loss of etcd's majority, and no manager knew of the others.
 
-**Fix.** A process that reports with an expired certificate is listed in the `faults` of the status. That gives advice, so health is not OK.
+**Fix.** A process that reports with an expired certificate, and a manager whose own has expired, is listed in the `faults` of the status. That gives advice, so health is not OK.
+Each manager reads from every member of etcd every 2 s, over a new connection, which also tests the certificates of both ends. Each has a key in etcd while it stands for election. The `faults` name a member that has been silent for 7 s,
+a list of fewer than three members, and a leader that is not the preferred one and has no standby. Each fails the new check `catalog` of `doctor`.
 
-**Test.** `an_expired_certificate_is_a_fault`.
+The other suspicions of the same reports were tried as [S9](S9-catalog-cannot-be-written.md), [L15](L15-promotion-said-to-lose-nothing.md) and [L17](L17-only-current-copy-removed.md).
 
-**Cost.** None.
+**Test.** `an_expired_certificate_is_a_fault`, `status_is_not_ok_once_the_managers_own_certificate_has_expired` and `doctor_sees_that_etcd_or_the_manager_could_not_outlive_a_site`.
 
-**What remains.** The manager does not know in which sites etcd's members are, so `status` still says OK when the loss of a site would leave the catalog without a majority. I/O and failover do not depend on that.
-Nor does it notice that a member is down. `known_issue_doctor_does_not_see_that_etcd_cannot_outlive_a_site` shows that.
+**Cost.** Each manager makes a TLS handshake with each member of etcd every 2 s.
 
-**Review.** An independent review saw the test fail without the fix, and added the test of what remains.
+**What remains.** No software here can see where a machine stands. That etcd's members and the managers are spread as [the documents](../../docs/catalog.md#on-etcd) say is taken on trust, as is the witness's third site.
+
+**Review.** An independent review saw the first test fail without the fix, and showed the case of etcd. The rest has had no review.

@@ -336,6 +336,28 @@ fn a_manager_whose_certificate_has_expired_makes_way() {
 }
 
 #[test]
+fn a_manager_that_no_node_can_call_makes_way() {
+    let lab = Lab::up(ETCD);
+    let is_in_office = || ask_the_preferred_manager(&lab, "volume list").contains("volumes");
+    eventually("the preferred manager is in office", is_in_office);
+    // It keeps its path to etcd, as it would if a firewall blocked only its own port.
+    for role in ["node", "gateway", "witness"] {
+        for name in names(&processes(&lab, role).into(), "name") {
+            lab.control(&format!("cut {name} manager-0")).succeeds();
+        }
+    }
+    eventually("it has withdrawn", || !is_in_office());
+    wait_for_catalog(&lab, "up");
+    lab.add_volume("v", "g", "a", "1MiB");
+
+    // It stands again once the nodes call it.
+    for step in ["heal", "kill a-manager-0", "kill b-manager-0"] {
+        lab.control(step).succeeds();
+    }
+    eventually("the preferred manager is back in office", is_in_office);
+}
+
+#[test]
 fn etcds_authority_is_replaced_whether_or_not_its_members_are_restarted() {
     let lab = Lab::up(ETCD);
     for step in ["begin", "switch", "finish"] {
@@ -351,6 +373,28 @@ fn etcds_authority_is_replaced_whether_or_not_its_members_are_restarted() {
             output.status.success() || String::from_utf8_lossy(&output.stderr).contains("exists")
         });
     }
+}
+
+/// etcd reads its authorities only when it starts, and each certifies only the next.
+#[test]
+#[should_panic(expected = "etcd has locked the managers out")]
+fn known_issue_etcd_locks_out_the_managers_after_two_rotations_without_a_restart() {
+    let lab = Lab::up(ETCD);
+    lab.control("kill manager").succeeds();
+    for step in ["begin", "switch", "finish"].repeat(2) {
+        let rotate = format!("certificates --dir lab/credentials/etcd --rotate {step}");
+        lab.run(TWINSITE, &rotate).succeeds();
+    }
+    let log = || fs::read_to_string(lab.path("lab/logs/manager-0.log")).unwrap();
+    let start = log().len();
+    lab.control("start manager").succeeds();
+    eventually("the preferred manager is in office", || {
+        assert!(
+            !log()[start..].contains("the catalog is down"),
+            "etcd has locked the managers out"
+        );
+        log()[start..].contains("is the active one")
+    });
 }
 
 #[test]

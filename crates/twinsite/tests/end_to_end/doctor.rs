@@ -13,14 +13,22 @@ fn expect_failures(lab: &Lab, expected: &[&str]) -> Vec<Value> {
     let mut checks = Vec::new();
     eventually(&format!("just {expected:?} fail"), || {
         let output = lab.admin("doctor --json").output().unwrap();
-        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        // No manager may answer while one takes over from another.
+        let Ok(report) = serde_json::from_slice::<Value>(&output.stdout) else { return false };
         checks = report["checks"].as_array().unwrap().clone();
         let failed = checks.iter().filter(|check| check["verdict"] == "failed");
-        let failed = Vec::from_iter(failed.map(|check| check["name"].as_str().unwrap()));
+        let mut failed = Vec::from_iter(failed.map(|check| check["name"].as_str().unwrap()));
         assert_eq!(output.status.success(), failed.is_empty());
+        // On etcd, a cut that a test makes for another purpose also cuts off members of etcd.
+        failed.retain(|name| *name != "catalog" || expected.contains(name) || !is_cut_on_etcd(lab));
         failed == expected
     });
     checks
+}
+
+fn is_cut_on_etcd(lab: &Lab) -> bool {
+    let cuts = std::fs::read_to_string(lab.path("lab/config/link-0.cuts.json")).unwrap();
+    cuts.contains("catalog")
 }
 
 #[track_caller]
@@ -146,16 +154,110 @@ fn a_gateway_that_lacks_its_nodes_addresses_is_reported() {
     assert_ne!(lab.report("status")["summary"]["health"], "ok");
 }
 
-/// With one member of five gone, the loss of either site's two leaves etcd without a majority.
+#[track_caller]
+fn expect_health(lab: &Lab, health: &str) {
+    eventually(&format!("health is {health}"), || {
+        lab.report("status")["summary"]["health"] == health
+    });
+}
+
+/// The gateway has no host until the other site is lost.
 #[test]
-#[should_panic(expected = "doctor passed, although the catalog could not outlive site a")]
-fn known_issue_doctor_does_not_see_that_etcd_cannot_outlive_a_site() {
+fn an_idle_gateway_that_cannot_reach_its_own_node_is_reported() {
+    let lab = Lab::with_volume("1MiB");
+    lab.control("cut b-node-0 b-gateway-0 --one-way").succeeds();
+    let checks = expect_failures(&lab, &["reachability", "losing-a"]);
+    assert!(finding(&checks, "losing-a").contains("b-gateway-0 cannot reach"), "{checks:?}");
+    expect_health(&lab, "warning");
+    lab.control("heal").succeeds();
+    expect_failures(&lab, &[]);
+    expect_health(&lab, "ok");
+}
+
+#[test]
+fn status_names_a_broken_path_that_nothing_else_explains() {
+    let lab = Lab::with_volume("1MiB");
+    lab.fill("a", "v", 0, 4 * KIB);
+    lab.control("cut a-gateway-0 b-node-0").succeeds();
+    lab.expect_status_says(&["Check the network of a-gateway-0"]);
+}
+
+#[test]
+fn status_misses_a_gateway_that_was_down_before_the_manager_started() {
+    let lab = Lab::with_volume("1MiB");
+    for step in ["kill b-gateway-0", "kill manager", "start manager"] {
+        lab.control(step).succeeds();
+    }
+    lab.expect_status_says(&["Start a gateway at site b"]);
+}
+
+#[test]
+fn doctor_fails_while_a_node_refuses_writes() {
+    let lab = Lab::with_volume("1MiB");
+    lab.control("disk-fault b-node-0 nearly-full").succeeds();
+    expect_failures(&lab, &["hosts", "losing-a"]);
+}
+
+#[test]
+fn doctor_fails_until_a_forgotten_group_is_adopted() {
+    let lab = Lab::up("--catalog embedded");
+    lab.add_volume("v", "g", "a", "1MiB");
+    for verb in ["kill", "wipe", "start"] {
+        lab.control(&format!("{verb} manager")).succeeds();
+    }
+    expect_failures(&lab, &["catalog"]);
+    lab.admin("catalog adopt").succeeds();
+    expect_failures(&lab, &[]);
+}
+
+#[test]
+fn status_is_not_ok_once_the_managers_own_certificate_has_expired() {
+    let lab = Lab::up("--catalog embedded");
+    let renew = "certificates --dir lab/credentials --renew --valid-for 15s manager-0=manager";
+    lab.run(TWINSITE, renew).succeeds();
+    let manifest = lab.manifest();
+    let [api, token] = ["api", "token_file"].map(|key| manifest[key].as_str().unwrap());
+    eventually("it is named", || {
+        let status = format!("--api {api} --credential {token} status --json");
+        let status: Value = serde_json::from_str(&lab.run(TWINSITE, &status).succeeds()).unwrap();
+        let fault = serde_json::json!({"name": "manager-0", "kind": "certificate-expired"});
+        status["faults"].as_array().unwrap().contains(&fault)
+    });
+}
+
+/// With one member of five gone, the loss of the other site's two leaves etcd without a majority.
+#[test]
+fn doctor_sees_that_etcd_or_the_manager_could_not_outlive_a_site() {
     let lab = Lab::up("--catalog etcd");
     lab.add_volume("v", "g", "a", "1MiB");
+    let expect_finding = |words: &str| {
+        eventually(words, || {
+            finding(&expect_failures(&lab, &["catalog"]), "catalog").contains(words)
+        });
+        expect_health(&lab, "warning");
+    };
     lab.control("kill b-catalog-0").succeeds();
-    eventually("doctor passes", || lab.admin("doctor").output().unwrap().status.success());
-    lab.control("kill a-catalog-0").succeeds();
-    lab.control("kill a-catalog-1").succeeds();
-    lab.expect_status_says(&["The catalog is down"]);
-    panic!("doctor passed, although the catalog could not outlive site a");
+    expect_finding("No answer from etcd");
+    lab.control("start b-catalog-0").succeeds();
+    expect_failures(&lab, &[]);
+
+    lab.control("kill b-manager-0").succeeds();
+    lab.control("kill manager-0").succeeds();
+    expect_finding("No manager would be left");
+    lab.control("start b-manager-0").succeeds();
+    expect_failures(&lab, &[]);
+}
+
+/// No host writes, so the journal never finds out.
+#[test]
+fn an_idle_disk_that_has_hung_is_reported() {
+    let lab = Lab::with_volume("1MiB");
+    expect_failures(&lab, &[]);
+    lab.control("disk-fault b-node-0 hang").succeeds();
+    eventually("doctor does not count on site b", || {
+        let output = lab.admin("doctor --json").output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        finding(report["checks"].as_array().unwrap(), "losing-a").starts_with("failed")
+    });
+    lab.expect_status_says(&["the disk of b-node-0"]);
 }

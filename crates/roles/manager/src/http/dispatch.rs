@@ -1,13 +1,14 @@
 //! Passes requests to the [`Leader`]'s routes, or refuses them if this manager is not the leader.
 
 use aide::axum::ApiRouter;
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::HeaderValue;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use tower_service::Service;
 use twinsite_api::LeaderState;
 
+use super::Caller;
 use super::openapi::described_routes;
 use crate::error::Error;
 use crate::leadership::{Leader, Leadership};
@@ -27,6 +28,18 @@ pub(super) fn own_routes() -> ApiRouter<Leadership> {
     described_routes! {
         get_with "/standing" standing: "Whether this manager is the one to ask",
     }
+}
+
+/// Tells the election that nodes can reach this manager.
+pub(super) async fn note_caller(
+    State(leadership): State<Leadership>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+) -> Request {
+    if caller.must_be_a_node().is_ok() {
+        leadership.note_call_from_node();
+    }
+    request
 }
 
 async fn standing(State(leadership): State<Leadership>) -> Json<LeaderState> {

@@ -32,7 +32,8 @@ const HEAD_LEN_MAX: usize = 16 << 10;
 
 /// The service behind [`serve_tls`], which identifies each [`Caller`] by its certificate.
 pub(crate) fn tls_service(leadership: Leadership) -> Router {
-    dispatch::routes(leadership, |leader| &leader.routes)
+    dispatch::routes(leadership.clone(), |leader| &leader.routes)
+        .layer(map_request_with_state(leadership, dispatch::note_caller))
 }
 
 /// The service behind the plain listener on loopback, which serves operators only.

@@ -8,21 +8,37 @@
 //! A leader that loses contact with etcd therefore keeps running, unable to change the catalog,
 //! until it learns of a successor. This keeps `status` and `group promote` available. For the same
 //! reason, while etcd is too full for anybody to be elected, each manager leads in that way.
+//!
+//! Each manager also has a key under [`CANDIDATES`], which says whether nodes are calling it. Nodes
+//! keep calling a standby only if they cannot reach the leader. So a leader that no node calls
+//! meanwhile withdraws, until one does.
 
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant, SystemTime};
 
-use twinsite_api::admin::{CatalogState, Event};
+use twinsite_api::admin::{CatalogState, Event, FaultKind, ProcessFault};
 use twinsite_api::transport;
 use twinsite_etcd::{Client, LeaseId, Op};
 use twinsite_identity::{Credential, Role};
 use twinsite_settings::EtcdSettings;
 
+use super::members::Member;
 use super::{Leader, Leadership};
 use crate::catalog::{Catalog, CatalogError, Etcd, HeadTracker, LEADER_KEY};
 
 /// The etcd key that exists while the preferred manager's lease does.
 const PREFERRED_KEY: &str = "twinsite/claim";
+/// The range of the keys of the managers that stand for election. Each value is the manager's name,
+/// followed by [`CALLED`] while nodes call it.
+const CANDIDATES: (&str, &str) = ("twinsite/candidates/", "twinsite/candidates0");
+const CANDIDATES_MAX: u32 = 64;
+const CALLED: &[u8] = b" called";
+/// A node that runs calls some manager more often than this.
+const CALL_GAP: Duration = Duration::from_secs(3);
+/// How long nodes must call only other managers before the leader withdraws.
+const UNCALLED_MAX: Duration = Duration::from_secs(6);
+/// With fewer members, etcd cannot have one in each site.
+const MEMBERS_MIN: usize = 3;
 const LEASE: Duration = Duration::from_secs(4);
 const TICK: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,6 +72,13 @@ struct Candidate {
     /// when it next leads.
     unsaved_admin_events: Vec<(u64, Event)>,
     leaderless_since: Option<Instant>,
+    members: Vec<Member>,
+    /// Whether another manager stands for election.
+    has_rival: bool,
+    /// Since when this manager has led while nodes have called only others.
+    uncalled_since: Option<Instant>,
+    /// Whether this manager has withdrawn for that reason.
+    is_unreachable: bool,
     last_answer: Instant,
     warned: bool,
 }
@@ -66,7 +89,9 @@ pub(crate) fn start(
     leadership: Leadership,
     start_leader: StartLeader,
 ) -> anyhow::Result<ElectionHandle> {
-    let (etcd, lease) = (connect(settings)?, LeaseId::from_random(rand::random()));
+    let for_etcd = Credential::load_as(&settings.credential, Role::Manager)?;
+    let (etcd, lease) = (connect(settings, &for_etcd), LeaseId::from_random(rand::random()));
+    let members = settings.members.iter().map(|address| Member::watch(address, &for_etcd));
     let mut candidate = Candidate {
         etcd: etcd.clone(),
         leadership,
@@ -79,31 +104,36 @@ pub(crate) fn start(
         catalog_head: None,
         unsaved_admin_events: Vec::new(),
         leaderless_since: None,
+        members: members.collect::<Result<_, _>>()?,
+        has_rival: true,
+        uncalled_since: None,
+        is_unreachable: false,
         last_answer: Instant::now(),
         warned: false,
     };
     // The lease is renewed on its own thread, because loading a large catalog may take longer than
     // the lease. Errors are dropped here, since the election thread logs the same outage.
-    let renewing = every_tick("lease", move || drop(etcd.hold(lease, LEASE)))?;
-    Ok(ElectionHandle { _threads: [renewing, every_tick("election", move || candidate.tick())?] })
+    let renewing = repeat("lease", TICK, move || drop(etcd.hold(lease, LEASE)))?;
+    Ok(ElectionHandle { _threads: [renewing, repeat("election", TICK, move || candidate.tick())?] })
 }
 
-fn connect(settings: &EtcdSettings) -> anyhow::Result<Client> {
-    let credential = Credential::load_as(&settings.credential, Role::Manager)?;
-    let agent = transport::tls_agent(&credential, Role::Catalog, CALL_TIMEOUT);
+fn connect(settings: &EtcdSettings, credential: &Credential) -> Client {
+    let agent = transport::tls_agent(credential, Role::Catalog, CALL_TIMEOUT);
     // Most members' names are needed only after a failure, which the name server may share.
     settings.members.iter().for_each(|name| drop(twinsite_names::Names::system().known(name)));
     let urls = settings.members.iter().map(|address| format!("https://{address}"));
-    Ok(Client::new(agent, urls.collect(), CALL_TIMEOUT))
+    Client::new(agent, urls.collect(), CALL_TIMEOUT)
 }
 
-fn every_tick(
+/// Does `work` after each `pause`, on a thread that ends when the result is dropped.
+pub(super) fn repeat(
     name: &str,
+    pause: Duration,
     mut work: impl FnMut() + Send + 'static,
 ) -> std::io::Result<SyncSender<()>> {
     let (alive, dropped) = mpsc::sync_channel(0);
     std::thread::Builder::new().name(name.into()).spawn(move || {
-        while dropped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
+        while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
             work();
         }
     })?;
@@ -123,6 +153,10 @@ impl Candidate {
                 }
                 self.last_answer = Instant::now();
                 self.leadership.set_catalog(CatalogState::Up);
+                // The election does not depend on this, so it goes on when etcd is too full for it.
+                if let Err(error) = self.compare_with_others() {
+                    tracing::debug!("{error:#}");
+                }
             }
             Err(error) if self.last_answer.elapsed() >= LEASE => {
                 if !std::mem::replace(&mut self.warned, true) {
@@ -132,10 +166,61 @@ impl Candidate {
             }
             Err(error) => tracing::debug!("{error:#}"),
         }
+        if let Some(leader) = self.leadership.leader() {
+            leader.manager.state().catalog_health.faults = self.faults();
+        }
+    }
+
+    /// Updates this manager's key among the candidates, and reads those of the others.
+    fn compare_with_others(&mut self) -> Result<(), twinsite_etcd::Error> {
+        let uncalled_since = self.uncalled_since.take();
+        let all = self.etcd.range(CANDIDATES.0, CANDIDATES.1, CANDIDATES_MAX)?;
+        let (own, others): (Vec<_>, Vec<_>) =
+            all.into_iter().map(|it| it.value).partition(|value| value.starts_with(&self.name));
+        let is_called = self.leadership.was_called_within(CALL_GAP);
+        self.has_rival = !others.is_empty();
+        if is_called || !self.has_rival {
+            self.is_unreachable = false;
+        } else if self.catalog_head.is_some() && others.iter().any(|it| it.ends_with(CALLED)) {
+            let since = *self.uncalled_since.insert(uncalled_since.unwrap_or_else(Instant::now));
+            if since.elapsed() >= UNCALLED_MAX {
+                tracing::warn!("nodes reach other managers but not this one, so it withdraws");
+                self.is_unreachable = true;
+            }
+        }
+        let value = [&self.name[..], if is_called { CALLED } else { &[] }].concat();
+        if !self.is_unreachable && own.first() != Some(&value) {
+            let key = self.candidate_key();
+            self.etcd.transact(&[], &[Op::PutLeased(&key, &value, self.lease)])?;
+        }
+        Ok(())
+    }
+
+    fn candidate_key(&self) -> String {
+        format!("{}{}", CANDIDATES.0, String::from_utf8_lossy(&self.name))
+    }
+
+    /// The reasons for which the loss of a data site might leave no catalog or no manager.
+    fn faults(&self) -> Vec<ProcessFault> {
+        let identity = self.credential.identity();
+        let own = [
+            (self.members.len() < MEMBERS_MIN).then_some(FaultKind::CatalogTooSmall),
+            (!self.preferred && !self.has_rival).then_some(FaultKind::NoOtherManager),
+        ];
+        let own = own.into_iter().flatten().map(|kind| (identity.name(), kind));
+        let down = self.members.iter().filter(|member| member.is_down());
+        let all = own.chain(down.map(|member| (&*member.address, FaultKind::CatalogMemberDown)));
+        all.map(|(name, kind)| ProcessFault { name: name.to_owned(), kind }).collect()
     }
 
     fn run_election_step(&mut self) -> anyhow::Result<()> {
         if self.credential.expires() <= SystemTime::now() {
+            self.withdraw()?;
+            anyhow::bail!(
+                "this manager's certificate has expired, so it does not stand for election"
+            );
+        }
+        if self.is_unreachable {
             return self.withdraw();
         }
         let claimed = self.etcd.get(PREFERRED_KEY)?.is_some();
@@ -161,8 +246,7 @@ impl Candidate {
         Ok(())
     }
 
-    /// Gives up both keys. Nobody can call a manager whose certificate has expired, so it must not
-    /// keep the others from leading.
+    /// Gives up its keys. A manager that nobody can call must not keep the others from leading.
     fn withdraw(&mut self) -> anyhow::Result<()> {
         self.step_down();
         for key in [PREFERRED_KEY, LEADER_KEY] {
@@ -170,7 +254,11 @@ impl Candidate {
                 self.etcd.transact(&[(key, Some(&self.name))], &[Op::Delete(key)])?;
             }
         }
-        anyhow::bail!("this manager's certificate has expired, so it does not stand for election")
+        let key = self.candidate_key();
+        if self.etcd.get(&key)?.is_some() {
+            self.etcd.transact(&[], &[Op::Delete(&key)])?;
+        }
+        Ok(())
     }
 
     /// Leaves the lead to the manager that has been elected. If none has, leads without changing the

@@ -5,9 +5,11 @@
 //! [`election`].
 
 pub(crate) mod election;
+mod members;
 mod metrics;
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use tokio::sync::watch;
@@ -41,17 +43,28 @@ struct Inner {
     leader: Option<Arc<Leader>>,
     catalog: CatalogState,
     term: u64,
+    /// When a node last called this process, whether or not it was the leader.
+    called_at: Option<Instant>,
 }
 
 impl Leadership {
     pub(crate) fn without_leader() -> Leadership {
-        let inner = Inner { leader: None, catalog: CatalogState::Down, term: 0 };
+        let inner = Inner { leader: None, catalog: CatalogState::Down, term: 0, called_at: None };
         Leadership(Arc::new(Mutex::new(inner)))
     }
 
     pub(crate) fn install(&self, leader: Leader, term: u64, catalog: CatalogState) {
         let leader = Some(Arc::new(leader));
-        *self.inner() = Inner { leader, catalog, term };
+        let mut inner = self.inner();
+        *inner = Inner { leader, catalog, term, called_at: inner.called_at };
+    }
+
+    pub(crate) fn note_call_from_node(&self) {
+        self.inner().called_at = Some(Instant::now());
+    }
+
+    fn was_called_within(&self, span: Duration) -> bool {
+        self.inner().called_at.is_some_and(|at| at.elapsed() < span)
     }
 
     pub(crate) fn leader(&self) -> Option<Arc<Leader>> {
