@@ -2,10 +2,49 @@
 
 **How it showed.** With 678 million entries in its dirty maps, a node's share of the brief's cut of three hours, a survivor took 9.2 GiB where 1.5 are promised, and stalled for 5.7 s with its disk in memory.
 
-**Cause.** Every checkpoint encodes every dirty map into one buffer, copies that, and writes it twice. The writes that go on meanwhile copy each bitmap that they touch, and the journal waits when it is full.
+**Cause.** Every checkpoint encoded every dirty map into one buffer, copied that, and wrote it twice. The writes that went on meanwhile copied each bitmap that they touched, and the journal waited when it was full.
+Each absent copy also had a map of its own, although copies that leave together lack the same blocks.
 
-**Fix.** None has been tried. A checkpoint should append only the blocks that became dirty since the last one, as it does for the store's map, and the copies that left together should share one map.
+**Fix.** It has three parts.
+- **A bitmap never changes** (`node/resync/span.rs`). Each span of 8 GiB has a bitmap and a list of at most 512 blocks in which it differs from that. When the list is full, a new bitmap replaces both. So a write copies at most a list, even during a checkpoint.
+- **A checkpoint writes only the new bitmaps** (`storage/src/parts.rs`), one at a time, to the same place in `dirty-maps.0` and `dirty-maps.1`. It uses only space to which the previous checkpoint does not refer.
+  The checkpoint file holds the lists, the bitmaps of up to 2 KiB, and the place and checksum of each other bitmap. Recovery needs one good copy of each, and saves anew those that have only one. A bitmap with no good copy is treated like a checkpoint with none.
+- **Maps share their bitmaps.** When two maps have just made equal bitmaps for a span, one is dropped. They are compared bit by bit, so nothing depends on when the copies left.
 
-**Test.** `dirty_map_rewritten_whole`, which is expected to fail. It has 100 million entries.
+A checkpoint still holds exactly the state that the journal's records give. No block is added to a map or left out of it to save space.
 
-**What remains.** All of it.
+Two other designs were only reasoned about. A chain of changes, as for the store's map, needs either the previous maps in memory or a record of every way in which a map can change, and it is rewritten whole from time to time, which brings the stall back.
+A coarser map is small, but a resync would send many times the data, and could send a lost block over a good one that was never written.
+
+One run each, on a busy machine with the disks in memory, and 25,000 writes a second offered:
+
+| Entries | | Memory | Longest stall | Writes a second | Errors |
+|---|---|---|---|---|---|
+| None | | 0.5 GiB | 0.1 s | 24,950 | 0 |
+| 3 maps of 226 million, the original case | Before | 9.5 GiB | 8.9 s | 19,600 | 433,438 |
+| | After | 0.64 GiB | under 0.1 s | 24,980 | 0 |
+| The same, with every write to a new block of any volume | After | 1.2 GiB | 0.1 s | 20,700 | 0 |
+| The same with 3 maps of 678 million | After | 2.1 GiB | 0.1 s | 21,200 | 0 |
+
+In the last two the checkpoint file had 9 MiB, the bitmaps had 435 and 1,306 MiB in each file, and writes went on 3.3 and 3.8 s after a kill and a restart. Why they fell short of the offered rate was not examined.
+
+The older case has 100 million entries. Its memory went from 494 to 2,520 MiB before, and from 489 to 495 MiB after. It also compares what checkpoints write with what hosts write, and that ratio fell from 7.8 to 2.4, which is still above its limit of 1.
+The case makes its whole map just before it measures, so the one save of that map is counted, and the hosts reached only 1,900 of their 14,000 writes a second. With a pause of 8 s for that save, the ratio is 0.0.
+
+**Test.** `a_checkpoint_saves_little_of_large_dirty_maps_and_absent_copies_share_them` counts the bytes that checkpoints write. `a_map_is_a_set_of_blocks` checks the spans against a plain set.
+`tests/storage/parts.rs` damages the files and crashes at every operation. The state in all the storage crate's crash and fault tests now lies in such parts.
+The lists are shorter for small maps, and the simulator's geometry keeps only bitmaps of up to 24 bytes in the checkpoint file, so the simulator takes the same paths. `every_promise_holds` requires that it recovers from these files.
+These tests fail if every bitmap is written again, if none is shared, if the files are not synced, or if a checkpoint uses the space of the one before.
+In a lab, 65,000 scattered writes during a cut all reached the other site, although both survivors were killed three times, and one lost one of the two files each time.
+
+**Cost.** The formats of a dirty map on the wire and on the disk have changed, and a folder has two more files during a cut. They keep the greatest size that they have had until no large bitmap is left.
+A dense map takes 2% more memory. With two absent copies, each write looks its span up a few more times. A bitmap that stays unchanged is no longer rewritten, so rot in one of its copies is found only at the next start.
+If both copies of the checkpoint are rolled back, the bitmaps that they refer to may be gone, and the node then starts empty, as it does when the store's map is gone.
+
+**What remains.** The maps are still in memory, at 2 bytes for each scattered block and at most a bit for each block of the volumes. That meets the [target](../../docs/resync.md) of 64 MiB for each TB of volumes, but it is 470 MiB for each TB that was written,
+and `docs/limits.md` allows 256 for each TB that is stored. So a node that stores little else can exceed its allowance beyond about 400 million blocks, and copies that left at different times share few bitmaps or none.
+`known_issue_a_map_of_scattered_blocks_outgrows_the_memory_allowed_for_their_data` shows it. A fix would have to read bitmaps from the disk while it applies a write, and has not been tried.
+
+A trim of more than 2 MiB that changes a map replaces its span's bitmap at once. Thousands of them between two checkpoints, each in another span, make the checkpoint save all those bitmaps, and can hold the old ones in memory until it ends.
+
+**Review.** None yet.

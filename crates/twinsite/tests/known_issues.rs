@@ -98,7 +98,6 @@ expected_to_fail! {
     both_sites_lose_their_last_writes: ByTiming,
     promotion_beside_a_hidden_survivor: ByTiming,
     witness_dies_during_change: ByTiming,
-    dirty_map_rewritten_whole: ByTiming,
     overload_gives_eio: ByTiming,
     both_restarted_link_down: Always,
     both_sites_dip_one_returns: Always,

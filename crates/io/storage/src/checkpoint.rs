@@ -9,17 +9,20 @@
 //! [superblock](Superblock) names.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
+use twinsite_protocol::types::store::EncodedState;
 
 use crate::chain::Chain;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
 use crate::journal::{Journal, ReplayPoint, Superblock};
 use crate::marker::FORMAT;
+use crate::parts::{FiledParts, PartTable};
 use crate::recovery::OpenError;
 use crate::store::{FrozenStore, NewSnapshot, Snapshot, Store};
 
@@ -28,11 +31,12 @@ use crate::store::{FrozenStore, NewSnapshot, Snapshot, Store};
 pub struct Checkpoint {
     point: ReplayPoint,
     frozen: FrozenStore,
-    state: Bytes,
+    state: EncodedState,
     pub(crate) losses: BTreeSet<GroupId>,
     /// The results of the parts of `save` that have succeeded, which a retry does not repeat.
     new_snapshot: Option<NewSnapshot>,
     chain: Option<Chain>,
+    parts: Option<(PartTable, Arc<FiledParts>)>,
 }
 
 /// The contents of a checkpoint file.
@@ -40,22 +44,29 @@ pub struct Checkpoint {
 pub(crate) struct Saved<S = Snapshot> {
     pub(crate) point: ReplayPoint,
     pub(crate) snapshot: S,
+    /// The durable state without its parts.
     pub(crate) state: Bytes,
     /// Where the snapshot's map is, if the snapshot has been saved without it.
     pub(crate) chain: Option<Chain>,
     /// The groups with lost blocks that `state` does not know of. The node is told before the next
     /// checkpoint is due, so that one's state does know.
     pub(crate) losses: BTreeSet<GroupId>,
+    pub(crate) parts: PartTable,
 }
 
 impl Checkpoint {
     /// Captures the store. Call this when `StoreOp::Checkpoint` is reached in the stream of store
     /// operations.
-    pub fn begin(journal: &mut Journal, store: &mut Store, lsn: Lsn, state: Bytes) -> Checkpoint {
+    pub fn begin(
+        journal: &mut Journal,
+        store: &mut Store,
+        lsn: Lsn,
+        state: EncodedState,
+    ) -> Checkpoint {
         Checkpoint::new(journal.begin_checkpoint(lsn), store.begin_checkpoint(), state)
     }
 
-    pub(crate) fn new(point: ReplayPoint, frozen: FrozenStore, state: Bytes) -> Checkpoint {
+    pub(crate) fn new(point: ReplayPoint, frozen: FrozenStore, state: EncodedState) -> Checkpoint {
         Checkpoint {
             point,
             frozen,
@@ -63,6 +74,7 @@ impl Checkpoint {
             losses: BTreeSet::new(),
             new_snapshot: None,
             chain: None,
+            parts: None,
         }
     }
 
@@ -79,15 +91,25 @@ impl Checkpoint {
             let FrozenStore { chain: last, snapshot: old, .. } = &self.frozen;
             self.chain = Some(Chain::save(disk, *last, old, snapshot)?);
         }
+        let (table, filed) = match &self.parts {
+            Some(written) => written,
+            None => {
+                let last = &self.frozen.filed_parts;
+                let (table, filed) = last.save_next(disk, &self.state.parts, snapshot.shape())?;
+                self.parts.insert((table, Arc::new(filed)))
+            }
+        };
         disk.sync_folder()?;
-        let (point, state, chain) = (self.point, self.state.clone(), self.chain);
+        let (point, state, chain) = (self.point, self.state.rest.clone(), self.chain);
         let bare = chain.map(|_| snapshot.without_map());
         let (snapshot, losses) = (bare.as_ref().unwrap_or(snapshot), self.losses.clone());
-        let encoded = Saved { point, snapshot, state, chain, losses }.encode();
+        let encoded =
+            Saved { point, snapshot, state, chain, losses, parts: table.clone() }.encode();
         Superblock::record_begun(disk, &point)?;
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
         Superblock::record_completed(disk, &point)?;
+        filed.remove_unused_files(disk)?;
         Chain::remove_all_but(disk, chain)
     }
 
@@ -112,6 +134,7 @@ impl Checkpoint {
     pub(crate) fn finish_store(&self, store: &mut Store) {
         let new_snapshot = self.new_snapshot.as_ref().expect("the checkpoint has been saved");
         store.finish_checkpoint(new_snapshot, self.chain);
+        store.filed_parts = self.parts.as_ref().expect("the checkpoint has been saved").1.clone();
     }
 }
 

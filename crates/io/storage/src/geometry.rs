@@ -107,6 +107,12 @@ impl Shape {
         self.segment_blocks * u64::from(self.segments_per_file)
     }
 
+    /// The longest part of the durable state that is saved in the checkpoint file itself: half a
+    /// page of the index, which is 2 KiB in production.
+    pub(crate) fn inline_part_bytes(&self) -> usize {
+        8 * self.leaf_entries
+    }
+
     pub(crate) fn zone_of(&self, block: u64) -> Range<u64> {
         let start = block - block % self.zone_blocks;
         start..start + self.zone_blocks

@@ -23,6 +23,7 @@ mod folder;
 mod geometry;
 mod journal;
 mod marker;
+mod parts;
 mod quarantine;
 mod ranges;
 mod recovery;

@@ -15,6 +15,7 @@
 //! another replica can detect the loss.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -22,7 +23,7 @@ use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::node::{DurableState, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
-use twinsite_protocol::types::store::Change;
+use twinsite_protocol::types::store::{Change, EncodedState, Part};
 
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, DiskError, FileId};
@@ -53,6 +54,20 @@ pub trait Fold: Default + Serialize + DeserializeOwned {
     fn damaged() -> Self::Record;
 
     fn apply(&mut self, record: &Self::Record, changes: &mut Vec<Change>);
+
+    /// By default a state has no parts.
+    fn encode(&self) -> EncodedState {
+        postcard::to_stdvec(self).expect("a durable state can be encoded").into()
+    }
+
+    fn decode_part(_encoded: &[u8]) -> Option<Arc<dyn Part>> {
+        None
+    }
+
+    /// Every part comes from [`decode_part`](Fold::decode_part).
+    fn decode(encoded: EncodedState) -> postcard::Result<Self> {
+        postcard::from_bytes(&encoded.rest)
+    }
 }
 
 impl Fold for DurableState {
@@ -64,6 +79,18 @@ impl Fold for DurableState {
 
     fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
         DurableState::apply(self, record, changes);
+    }
+
+    fn encode(&self) -> EncodedState {
+        DurableState::encode(self)
+    }
+
+    fn decode_part(encoded: &[u8]) -> Option<Arc<dyn Part>> {
+        DurableState::decode_part(encoded)
+    }
+
+    fn decode(encoded: EncodedState) -> postcard::Result<DurableState> {
+        DurableState::decode(encoded)
     }
 }
 
@@ -129,11 +156,14 @@ pub fn recover_as<L: Fold>(
     disk.sync(FileId::Spill)?;
 
     let superblock = Superblock::read(disk)?;
-    let Saved { point, snapshot, state, chain, losses } = Saved::load(disk, &superblock, node)?;
-    let mut durable_state: L = postcard::from_bytes(&state)
+    let Saved { point, snapshot, state, chain, losses, parts } =
+        Saved::load(disk, &superblock, node)?;
+    let (parts, filed_parts) = parts.load(disk, L::decode_part)?;
+    let mut durable_state = L::decode(EncodedState { rest: state, parts })
         .map_err(|reason| OpenError::Undecodable { lsn: point.lsn, reason })?;
     let short_files = snapshot.short_files(disk)?;
     let mut store = Store::restore(snapshot, chain);
+    store.filed_parts = Arc::new(filed_parts);
     let mut replay = Replay::new(point);
     while let Some((lsn, encoded)) = replay.next_record(disk)? {
         let record = postcard::from_bytes(&encoded);
@@ -180,8 +210,7 @@ fn open_incarnation(
     durable_state: &impl Fold,
     earlier_losses: BTreeSet<GroupId>,
 ) -> Result<Vec<GroupId>, DiskError> {
-    let state = postcard::to_stdvec(durable_state).expect("a durable state can be encoded").into();
-    let mut checkpoint = Checkpoint::new(point, store.begin_checkpoint(), state);
+    let mut checkpoint = Checkpoint::new(point, store.begin_checkpoint(), durable_state.encode());
     checkpoint.losses = earlier_losses;
     checkpoint.save(disk)?;
     checkpoint.finish_store(store);

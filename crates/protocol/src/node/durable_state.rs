@@ -4,9 +4,11 @@
 //! The running node and recovery both build it with [`DurableState::apply`], so they cannot
 //! disagree.
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::at_risk::AtRisk;
@@ -22,7 +24,7 @@ use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
 use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, View};
 use crate::types::scrub::Rescrub;
-use crate::types::store::{Change, ImageId, Unencoded};
+use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::Basis;
 use crate::wire::message::QuorumState;
@@ -208,9 +210,39 @@ impl DurableState {
 
     pub(super) fn snapshot(&self) -> Unencoded {
         let durable_state = self.clone();
-        Unencoded::new(move || {
-            postcard::to_stdvec(&durable_state).expect("a durable state can be encoded").into()
-        })
+        Unencoded::new(move || durable_state.encode())
+    }
+
+    /// The state as a checkpoint saves it. Its parts are the bitmaps of the dirty maps.
+    pub fn encode(&self) -> EncodedState {
+        let (mut rest, empty) = (self.clone(), Arc::new(RoaringBitmap::new()));
+        let take = |bitmap: &mut _| std::mem::replace(bitmap, empty.clone()) as Arc<dyn Part>;
+        let parts = rest.bitmaps_mut().map(take).collect();
+        let rest = postcard::to_stdvec(&rest).expect("a durable state can be encoded").into();
+        EncodedState { rest, parts }
+    }
+
+    pub fn decode_part(encoded: &[u8]) -> Option<Arc<dyn Part>> {
+        Some(Arc::new(RoaringBitmap::deserialize_from(encoded).ok()?))
+    }
+
+    /// The reverse of [`encode`](DurableState::encode).
+    pub fn decode(encoded: EncodedState) -> postcard::Result<DurableState> {
+        const MISMATCH: postcard::Error = postcard::Error::DeserializeBadEncoding;
+        let mut durable_state: DurableState = postcard::from_bytes(&encoded.rest)?;
+        let mut parts = encoded.parts.into_iter();
+        for bitmap in durable_state.bitmaps_mut() {
+            let part: Arc<dyn Any + Send + Sync> = parts.next().ok_or(MISMATCH)?;
+            *bitmap = part.downcast().map_err(|_| MISMATCH)?;
+        }
+        parts.next().map_or(Ok(durable_state), |_| Err(MISMATCH))
+    }
+
+    fn bitmaps_mut(&mut self) -> impl Iterator<Item = &mut Arc<RoaringBitmap>> {
+        // The others have none, and need not be copied.
+        let replicas = self.replicas.values_mut();
+        let with_maps = replicas.filter(|it| !it.dirty_logs.is_empty() || it.staging.is_some());
+        with_maps.flat_map(|durable| Arc::make_mut(durable).bitmaps_mut())
     }
 
     pub(super) fn is_news(&self, node: NodeId, layout: &Layout) -> bool {
@@ -415,7 +447,7 @@ impl DurableReplica {
         let passes = self.log.scrub().passes;
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
-            self.dirty_logs.values_mut().for_each(|dirty_log| dirty_log.note_applied(&applied));
+            DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied);
             self.at_risk.note_applied(&applied);
             match applied {
                 Applied::Write(_, write) => {

@@ -5,6 +5,7 @@
 //! in the order given. They need not be durable until the next checkpoint, because recovery
 //! replays the journal and so repeats every [`Change`] made since the last one.
 
+use std::any::Any;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -48,17 +49,37 @@ pub enum Asker {
     Node,
 }
 
-/// Bytes that are encoded on demand, because encoding them takes too long for the node's own
-/// thread.
+/// A piece of a durable state that never changes, and may be large. The store recognises it by its
+/// [`Arc`], and saves it only once, however many checkpoints refer to it and however often.
+pub trait Part: Any + Send + Sync {
+    fn encode(&self) -> Vec<u8>;
+}
+
+/// A durable state, ready to be saved.
+#[derive(Clone, Default)]
+pub struct EncodedState {
+    /// All but the parts. Every checkpoint saves this whole.
+    pub rest: Bytes,
+    pub parts: Vec<Arc<dyn Part>>,
+}
+
+/// A state that has no parts.
+impl From<Vec<u8>> for EncodedState {
+    fn from(whole: Vec<u8>) -> EncodedState {
+        EncodedState { rest: whole.into(), parts: Vec::new() }
+    }
+}
+
+/// A state that is encoded on demand, because encoding it takes too long for the node's own thread.
 #[derive(Clone)]
-pub struct Unencoded(Arc<dyn Fn() -> Bytes + Send + Sync>);
+pub struct Unencoded(Arc<dyn Fn() -> EncodedState + Send + Sync>);
 
 impl Unencoded {
-    pub fn new(encode: impl Fn() -> Bytes + Send + Sync + 'static) -> Unencoded {
+    pub fn new(encode: impl Fn() -> EncodedState + Send + Sync + 'static) -> Unencoded {
         Unencoded(Arc::new(encode))
     }
 
-    pub fn encode(&self) -> Bytes {
+    pub fn encode(&self) -> EncodedState {
         self.0()
     }
 }

@@ -144,7 +144,7 @@ impl Cut<'_> {
     }
 }
 
-/// As a checkpoint does, and a restart.
+/// All of the maps at once. A restart loads them so, but a checkpoint saves only what has changed.
 fn save_and_load(maps: &[DirtyMap]) -> anyhow::Result<(u64, Duration, Duration)> {
     let began = Instant::now();
     let bytes = postcard::to_stdvec(maps)?;

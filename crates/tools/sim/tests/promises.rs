@@ -47,6 +47,7 @@ fn every_promise_holds() {
         "copy Repaired",
         "disk Checkpoint",
         "disk CrashInsideStep",
+        "disk DirtyMapFilesInRecovery",
         "disk JournalDamaged",
         "disk Stalled",
         "fault BadFile",

@@ -12,7 +12,7 @@ use std::time::Duration;
 pub(crate) use file::DIRECT_ALIGN;
 pub use file::FileDisk;
 pub(crate) use health::Health;
-pub(crate) use retry::{Patience, salvage};
+pub(crate) use retry::{Patience, salvage, try_read};
 pub(crate) use shared_wait::with_shared_wait;
 pub use sim::{FileFault, ReadFault, SimDisk};
 
@@ -89,6 +89,8 @@ pub enum FileId {
         slot: bool,
         copy: u8,
     },
+    /// Copy 0 or copy 1 of the large parts of the durable state.
+    Parts(u8),
 }
 
 /// What a file is for.
@@ -118,9 +120,10 @@ impl FileId {
             FileId::JournalEnd => FileKind::JournalEnd,
             FileId::Data(_) => FileKind::Data,
             FileId::Index(_) | FileId::IndexCopy(_) => FileKind::Index,
-            FileId::Checkpoint(_) | FileId::CheckpointDraft | FileId::Map { .. } => {
-                FileKind::Checkpoint
-            }
+            FileId::Checkpoint(_)
+            | FileId::CheckpointDraft
+            | FileId::Map { .. }
+            | FileId::Parts(_) => FileKind::Checkpoint,
         }
     }
 }
@@ -141,6 +144,7 @@ impl fmt::Display for FileId {
             FileId::Checkpoint(copy) => write!(f, "checkpoint.{copy}"),
             FileId::CheckpointDraft => f.write_str("checkpoint.draft"),
             FileId::Map { slot, copy } => write!(f, "map-{}.{copy}", u8::from(*slot)),
+            FileId::Parts(copy) => write!(f, "dirty-maps.{copy}"),
         }
     }
 }

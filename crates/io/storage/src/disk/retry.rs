@@ -111,7 +111,7 @@ fn reads_any(disk: &mut impl ReadDisk, file: FileId, offsets: [u64; 3]) -> Resul
     Ok(false)
 }
 
-pub(super) fn try_read(
+pub(crate) fn try_read(
     disk: &mut impl ReadDisk,
     file: FileId,
     offset: u64,

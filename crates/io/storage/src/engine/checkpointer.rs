@@ -111,7 +111,6 @@ impl Checkpointer {
 mod tests {
     use std::sync::mpsc::channel;
 
-    use bytes::Bytes;
     use twinsite_protocol::types::extent::{Content, Extent, Piece};
     use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
     use twinsite_protocol::types::store::ImageId;
@@ -146,7 +145,7 @@ mod tests {
             let mut store = lock(&store);
             store.apply(Change::Write { volume, piece: piece(byte) });
             to_points.send(ReplayPoint::first(Geometry::TINY, NodeId(0), 0)).unwrap();
-            to_saver.send((store.begin_checkpoint(), Unencoded::new(Bytes::new))).unwrap();
+            to_saver.send((store.begin_checkpoint(), Unencoded::new(Default::default))).unwrap();
         };
         let is_finish = |job| matches!(job, JournalJob::FinishCheckpoint);
         begin(1);

@@ -48,6 +48,7 @@ pub(crate) use self::snapshot::Snapshot;
 use self::stacks::{LayerId, Stacks};
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError, Patience, with_shared_wait};
+use crate::parts::FiledParts;
 
 /// The store's state in memory. Its methods never touch the disk. They return objects, such as
 /// [`PendingRead`] and [`Hole`], that do the I/O on any thread.
@@ -65,6 +66,8 @@ pub struct Store {
     snapshot: Arc<Snapshot>,
     /// Where the snapshot's map is stored, if it is not in the checkpoint file itself.
     chain: Option<Chain>,
+    /// The parts of the durable state that the snapshot's checkpoint has outside its file.
+    pub(crate) filed_parts: Arc<FiledParts>,
     /// The previous snapshot, whose blocks a slow read may still need.
     former: Weak<Snapshot>,
     to_punch: SegmentsToPunch,
@@ -78,6 +81,7 @@ pub(crate) struct FrozenStore {
     generation: Arc<Generation>,
     pub(crate) snapshot: Arc<Snapshot>,
     pub(crate) chain: Option<Chain>,
+    pub(crate) filed_parts: Arc<FiledParts>,
 }
 
 impl Store {
@@ -93,6 +97,7 @@ impl Store {
             to_punch: snapshot.empty_segments(),
             snapshot: Arc::new(snapshot),
             chain,
+            filed_parts: Arc::default(),
         }
     }
 
@@ -166,7 +171,13 @@ impl Store {
         assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
         (self.unsaved, self.unsaved_drop) = (0, false);
         let (stacks, snapshot) = (self.stacks.clone(), self.snapshot.clone());
-        FrozenStore { stacks, generation, snapshot, chain: self.chain }
+        FrozenStore {
+            stacks,
+            generation,
+            snapshot,
+            chain: self.chain,
+            filed_parts: self.filed_parts.clone(),
+        }
     }
 
     /// Switches to the new snapshot. Both copies of the checkpoint must be durable.

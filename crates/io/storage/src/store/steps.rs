@@ -12,6 +12,7 @@ use super::leaf::Leaf;
 use super::mask::Mask;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
+use crate::geometry::Shape;
 use crate::ranges::Ranges;
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +38,10 @@ impl Snapshot {
     pub(crate) fn is_small(&self) -> bool {
         let leaves: usize = self.layers.values().map(|layer| layer.leaves.len()).sum();
         leaves + self.to_free.len() <= 2 * self.index.shape.leaf_entries
+    }
+
+    pub(crate) fn shape(&self) -> Shape {
+        self.index.shape
     }
 
     pub(crate) fn without_map(&self) -> Snapshot {

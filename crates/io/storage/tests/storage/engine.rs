@@ -77,10 +77,9 @@ impl Node {
     fn begin_checkpoint(&mut self) {
         self.append();
         self.await_synced();
-        let state = postcard::to_stdvec(&DurableState::default()).unwrap().into();
         self.engine.perform([StoreOp::Checkpoint {
             lsn: self.last,
-            state: Unencoded::new(move || bytes::Bytes::clone(&state)),
+            state: Unencoded::new(|| DurableState::default().encode()),
         }]);
     }
 

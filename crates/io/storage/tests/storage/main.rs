@@ -1,12 +1,14 @@
 //! The storage crate, from the outside.
 
 mod crashes;
+mod dirty_maps;
 mod engine;
 mod file_faults;
 mod folder;
 mod forgery;
 mod journal;
 mod model;
+mod parts;
 mod read_faults;
 mod rig;
 mod store;

@@ -1,8 +1,11 @@
 //! A stand-in for the node, which drives the core one step at a time.
 
+use std::any::Any;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
-use twinsite_protocol::types::store::Change;
+use twinsite_protocol::types::store::{Change, EncodedState, Part};
 use twinsite_storage::{
     Checkpoint, DiskError, Fold, Geometry, Journal, OpenError, Recovered, SimDisk, Store,
     recover_as,
@@ -14,9 +17,25 @@ use crate::model::{Op, Sectors, read_image};
 pub(crate) const GEOMETRY: Geometry =
     Geometry { journal_bytes: 5 << 10, batch_bytes: 1 << 10, ..Geometry::TINY };
 
-/// A durable state that remembers every record.
+/// A durable state that remembers every record. It keeps them in parts, and merges two that are equally
+/// long. So each checkpoint keeps some parts, drops some and adds some, both short and long.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct History(pub(crate) Vec<Op>);
+pub(crate) struct History(Vec<Arc<Ops>>);
+
+#[derive(Serialize, Deserialize)]
+struct Ops(Vec<Op>);
+
+impl Part for Ops {
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).unwrap()
+    }
+}
+
+impl History {
+    pub(crate) fn ops(&self) -> Vec<Op> {
+        self.0.iter().flat_map(|part| part.0.clone()).collect()
+    }
+}
 
 impl Fold for History {
     type Record = Op;
@@ -26,8 +45,27 @@ impl Fold for History {
     }
 
     fn apply(&mut self, op: &Op, changes: &mut Vec<Change>) {
-        self.0.push(op.clone());
+        let mut ops = vec![op.clone()];
+        while let Some(last) = self.0.pop_if(|last| last.0.len() == ops.len()) {
+            ops = [&last.0[..], &ops].concat();
+        }
+        self.0.push(Arc::new(Ops(ops)));
         changes.extend(op.change());
+    }
+
+    fn encode(&self) -> EncodedState {
+        let parts = self.0.iter().map(|part| part.clone() as Arc<dyn Part>).collect();
+        EncodedState { parts, ..EncodedState::default() }
+    }
+
+    fn decode_part(encoded: &[u8]) -> Option<Arc<dyn Part>> {
+        Some(Arc::new(postcard::from_bytes::<Ops>(encoded).ok()?))
+    }
+
+    fn decode(encoded: EncodedState) -> postcard::Result<History> {
+        let downcast =
+            |part: Arc<dyn Part>| (part as Arc<dyn Any + Send + Sync>).downcast().unwrap();
+        Ok(History(encoded.parts.into_iter().map(downcast).collect()))
     }
 }
 
@@ -39,6 +77,8 @@ pub(crate) struct Rig {
     pub(crate) ops: Vec<Op>,
     pub(crate) durable: usize,
     pub(crate) applied: usize,
+    /// The records that have reached the store.
+    history: History,
     /// The losses that recovery and the checkpoints since have reported.
     pub(crate) losses: Vec<GroupId>,
     /// Like the node, it checkpoints only once all that it had appended when asked is durable.
@@ -54,8 +94,9 @@ impl Rig {
     pub(crate) fn recover(disk: &mut SimDisk, geometry: Geometry) -> Result<Rig, OpenError> {
         // Like a real node, it has a different seed at each start.
         let seed = disk.operations();
-        let Recovered { durable_state: History(ops), last, losses, journal, store, .. } =
+        let Recovered { durable_state: history, last, losses, journal, store, .. } =
             recover_as(disk, geometry, NodeId(1), seed)?;
+        let ops = History::ops(&history);
         assert_eq!(last.0, ops.len() as u64);
         let (disk, durable, applied) = (disk.clone(), ops.len(), ops.len());
         Ok(Rig {
@@ -65,6 +106,7 @@ impl Rig {
             ops,
             durable,
             applied,
+            history,
             losses,
             checkpoint_at: None,
             checkpoint: None,
@@ -96,9 +138,9 @@ impl Rig {
             && (self.applied < self.durable || op.may_be_early())
         {
             self.applied += 1;
-            if let Some(change) = op.change() {
-                self.store.apply(change);
-            }
+            let mut changes = Vec::new();
+            self.history.apply(op, &mut changes);
+            changes.into_iter().for_each(|change| self.store.apply(change));
         }
     }
 
@@ -126,7 +168,7 @@ impl Rig {
                 checkpoint.finish(&mut self.journal, &mut self.store, &mut self.disk)?;
             }
             None if self.checkpoint_at == Some(self.applied) && self.durable >= self.applied => {
-                let state = postcard::to_stdvec(&self.ops[..self.applied]).unwrap().into();
+                let state = self.history.encode();
                 let lsn = Lsn(self.applied as u64);
                 let begun = Checkpoint::begin(&mut self.journal, &mut self.store, lsn, state);
                 (self.checkpoint, self.checkpoint_at) = (Some((begun, false)), None);

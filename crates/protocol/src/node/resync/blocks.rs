@@ -74,6 +74,16 @@ impl DirtyBlocks {
         self.data.remove(volume, extent);
     }
 
+    /// See [`DirtyMap::share_with`].
+    pub(super) fn share_with(&mut self, other: &DirtyBlocks, volume: VolumeId, extent: Extent) {
+        self.zeros.share_with(&other.zeros, volume, extent);
+        self.data.share_with(&other.data, volume, extent);
+    }
+
+    pub(super) fn maps_mut(&mut self) -> [&mut DirtyMap; 2] {
+        [&mut self.zeros, &mut self.data]
+    }
+
     pub(super) fn touches(&self, volume: VolumeId, extent: Extent) -> bool {
         [&self.zeros, &self.data].iter().any(|map| map.within(volume, extent).next().is_some())
     }

@@ -16,10 +16,11 @@ use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
 use crate::mutants::{self, Mutant};
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
-use crate::types::ids::VolumeId;
+use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Applied, Log};
 use crate::types::store::Digests;
 use crate::util::extent_set::ExtentSet;
+use crate::util::tables::SmallVec;
 use crate::wire::message::{Basis, ChunkId, ResumePoint, StagingId};
 use crate::wire::validate::{self, SPAN_MAX, Validate, Validity, require};
 
@@ -130,7 +131,7 @@ impl DirtyLog {
     }
 
     /// Updates the dirty blocks for an entry that has been applied.
-    pub(in crate::node) fn note_applied(&mut self, applied: &Applied) {
+    fn note_applied(&mut self, applied: &Applied) {
         match applied {
             Applied::Write(_, write) => {
                 self.track_unwritten(write.volume, write.piece.extent());
@@ -148,6 +149,24 @@ impl DirtyLog {
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
             Applied::Repeat(..) | Applied::Refused(_) | Applied::Rescrub(_) => {}
+        }
+    }
+
+    /// Updates all of a replica's dirty logs for an entry that has been applied. Replicas that left
+    /// together lack the same blocks, so their logs share their bitmaps.
+    pub(in crate::node) fn note_applied_in_all(
+        dirty_logs: &mut BTreeMap<NodeId, Box<DirtyLog>>,
+        applied: &Applied,
+    ) {
+        let mut earlier: SmallVec<&DirtyLog> = SmallVec::new();
+        for dirty_log in dirty_logs.values_mut() {
+            dirty_log.note_applied(applied);
+            if let Applied::Write(_, write) = applied {
+                for other in &earlier {
+                    dirty_log.dirty.share_with(&other.dirty, write.volume, write.piece.extent());
+                }
+            }
+            earlier.push(dirty_log);
         }
     }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::span::{SPAN, Span};
 use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
 use crate::wire::validate::{Validate, Validity, require};
@@ -14,18 +15,14 @@ use crate::wire::validate::{Validate, Validity, require};
 /// A volume and a block in it.
 pub(super) type Address = (VolumeId, u64);
 
-/// The blocks that one bitmap covers: 8 GiB of a volume, in about 256 KiB. That bounds what a write
-/// must copy while a checkpoint shares the bitmap.
-const SPAN: u64 = 1 << 21;
-
-/// A set of blocks, kept as compressed bitmaps that are shared copy-on-write with checkpoints.
+/// A set of blocks, kept as spans that are shared copy-on-write with checkpoints.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DirtyMap {
-    spans: BTreeMap<(VolumeId, u64), Arc<RoaringBitmap>>,
+    spans: BTreeMap<(VolumeId, u64), Arc<Span>>,
     blocks: u64,
 }
 
-/// Cuts a range of blocks where it crosses from one bitmap to the next.
+/// Cuts a range of blocks where it crosses from one span to the next.
 fn by_span(blocks: Range<u64>) -> impl Iterator<Item = (u64, Range<u32>)> {
     (blocks.start / SPAN..blocks.end.div_ceil(SPAN)).map(move |span| {
         let within = |block: u64| block.saturating_sub(span * SPAN).min(SPAN) as u32;
@@ -39,67 +36,69 @@ impl DirtyMap {
     }
 
     pub fn encoded_len(&self) -> usize {
-        self.spans.values().map(|bitmap| size_of::<Address>() + bitmap.serialized_size()).sum()
+        self.spans.values().map(|span| size_of::<Address>() + span.encoded_len()).sum()
     }
 
     pub fn insert(&mut self, volume: VolumeId, extent: Extent) {
-        for (span, blocks) in by_span(extent.blocks()) {
-            let bitmap = Arc::make_mut(self.spans.entry((volume, span)).or_default());
-            self.blocks += match blocks.len() {
-                1 => u64::from(bitmap.insert(blocks.start)),
-                // The ends are inserted singly first. A Roaring container that begins with a range
-                // is a list of runs, which never becomes a bitmap and can grow to sixteen times the
-                // size of one.
-                _ => {
-                    let ends =
-                        [blocks.start, blocks.end - 1].map(|end| u64::from(bitmap.insert(end)));
-                    ends[0] + ends[1] + bitmap.insert_range(blocks)
-                }
-            };
-        }
-    }
-
-    pub(super) fn remove(&mut self, volume: VolumeId, extent: Extent) {
-        for (span, blocks) in by_span(extent.blocks()) {
-            let Some(bitmap) = self.spans.get_mut(&(volume, span)).map(Arc::make_mut) else {
-                continue;
-            };
-            self.blocks -= match blocks.len() {
-                1 => u64::from(bitmap.remove(blocks.start)),
-                _ => bitmap.remove_range(blocks),
-            };
-            if bitmap.is_empty() {
-                self.spans.remove(&(volume, span));
-            } else if bitmap.serialized_size() as u64 > 2 * SPAN / 8 {
-                // Long runs have been cut into so many short ones that plain bits are smaller.
-                bitmap.optimize();
+        for (number, blocks) in by_span(extent.blocks()).filter(|(_, it)| !it.is_empty()) {
+            let span = self.spans.entry((volume, number)).or_default();
+            let added = blocks.len() as u64 - span.count(&blocks);
+            if added > 0 {
+                Arc::make_mut(span).set(blocks, true);
+                self.blocks += added;
             }
         }
     }
 
+    pub(super) fn remove(&mut self, volume: VolumeId, extent: Extent) {
+        for (number, blocks) in by_span(extent.blocks()) {
+            let Some(span) = self.spans.get_mut(&(volume, number)) else { continue };
+            let removed = span.count(&blocks);
+            if removed == span.len() {
+                self.spans.remove(&(volume, number));
+            } else if removed > 0 {
+                Arc::make_mut(span).set(blocks, false);
+            }
+            self.blocks -= removed;
+        }
+    }
+
+    /// Drops the new bitmaps around `extent` that `other` has too, and uses those of `other`. The
+    /// set does not change.
+    pub(super) fn share_with(&mut self, other: &DirtyMap, volume: VolumeId, extent: Extent) {
+        for key in by_span(extent.blocks()).map(|(number, _)| (volume, number)) {
+            if let Some((ours, theirs)) = self.spans.get_mut(&key).zip(other.spans.get(&key))
+                && ours.duplicates(theirs)
+            {
+                *ours = theirs.clone();
+            }
+        }
+    }
+
+    /// The spans' bitmaps, in an order that encoding the map does not change.
+    pub(super) fn bitmaps_mut(&mut self) -> impl Iterator<Item = &mut Arc<RoaringBitmap>> {
+        self.spans.values_mut().map(|span| Arc::make_mut(span).base_mut())
+    }
+
     /// The runs of blocks in the map among those that `extent` touches.
     pub(super) fn within(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = Extent> {
-        let bitmaps = by_span(extent.blocks()).filter_map(move |(span, blocks)| {
-            Some((span, self.spans.get(&(volume, span))?.range(blocks)))
+        let spans = by_span(extent.blocks()).filter_map(move |(number, blocks)| {
+            Some((number, self.spans.get(&(volume, number))?.runs(blocks)))
         });
-        bitmaps.flat_map(|(span, mut blocks)| {
-            let at = move |block: &u32| span * SPAN + u64::from(*block);
-            let runs = std::iter::from_fn(move || blocks.next_range());
-            runs.map(move |run| Extent::of_blocks(at(run.start())..at(run.end()) + 1))
+        spans.flat_map(|(number, runs)| {
+            let at = move |block: u32| number * SPAN + u64::from(block);
+            runs.map(move |run| Extent::of_blocks(at(run.start)..at(run.end)))
         })
     }
 
     pub(super) fn remove_volume(&mut self, volume: VolumeId) {
         let spans = self.spans.extract_if((volume, 0)..=(volume, u64::MAX), |_, _| true);
-        self.blocks -= spans.map(|(_, bitmap)| bitmap.len()).sum::<u64>();
+        self.blocks -= spans.map(|(_, span)| span.len()).sum::<u64>();
     }
 
     /// The number of runs of blocks, unless it is above `limit`.
     pub(super) fn run_count(&self, limit: usize) -> Option<usize> {
-        let runs = self.spans.values().flat_map(|bitmap| {
-            let mut blocks = bitmap.iter();
-            std::iter::from_fn(move || blocks.next_range())
-        });
+        let runs = self.spans.values().flat_map(|span| span.runs(0..SPAN as u32));
         Some(runs.take(limit + 1).count()).filter(|count| *count <= limit)
     }
 
@@ -110,7 +109,7 @@ impl DirtyMap {
             match other.spans.get(key) {
                 None => rest.put(*key, ours.clone()),
                 Some(theirs) if Arc::ptr_eq(ours, theirs) => {}
-                Some(theirs) => rest.put(*key, Arc::new(&**ours - &**theirs)),
+                Some(theirs) => rest.put(*key, Arc::new(ours.without(theirs))),
             }
         }
         rest
@@ -118,8 +117,9 @@ impl DirtyMap {
 
     pub(super) fn insert_all(&mut self, other: &DirtyMap) {
         for (key, theirs) in &other.spans {
-            let union =
-                self.take(*key).map(|ours| Arc::new(Arc::unwrap_or_clone(ours) | &**theirs));
+            let union = self
+                .take(*key)
+                .map(|ours| Arc::new((ours.to_bitmap() | theirs.to_bitmap()).into()));
             self.put(*key, union.unwrap_or_else(|| theirs.clone()));
         }
     }
@@ -127,33 +127,33 @@ impl DirtyMap {
     pub(super) fn remove_all(&mut self, other: &DirtyMap) {
         for (key, theirs) in &other.spans {
             if let Some(ours) = self.take(*key) {
-                self.put(*key, Arc::new(Arc::unwrap_or_clone(ours) - &**theirs));
+                self.put(*key, Arc::new(ours.without(theirs)));
             }
         }
     }
 
-    /// Takes bitmaps from the front until they have at least `len` bytes when encoded.
+    /// Takes spans from the front until they have at least `len` bytes when encoded.
     pub(super) fn take_front(&mut self, mut len: usize) -> DirtyMap {
         let mut front = DirtyMap::default();
         while len > 0
-            && let Some((key, bitmap)) = self.spans.pop_first()
+            && let Some((key, span)) = self.spans.pop_first()
         {
-            self.blocks -= bitmap.len();
-            len = len.saturating_sub(size_of::<Address>() + bitmap.serialized_size());
-            front.put(key, bitmap);
+            self.blocks -= span.len();
+            len = len.saturating_sub(size_of::<Address>() + span.encoded_len());
+            front.put(key, span);
         }
         front
     }
 
-    fn take(&mut self, key: (VolumeId, u64)) -> Option<Arc<RoaringBitmap>> {
-        self.spans.remove(&key).inspect(|bitmap| self.blocks -= bitmap.len())
+    fn take(&mut self, key: (VolumeId, u64)) -> Option<Arc<Span>> {
+        self.spans.remove(&key).inspect(|span| self.blocks -= span.len())
     }
 
-    /// Adds the bitmap of a span that has none.
-    fn put(&mut self, key: (VolumeId, u64), bitmap: Arc<RoaringBitmap>) {
-        if !bitmap.is_empty() {
-            self.blocks += bitmap.len();
-            self.spans.insert(key, bitmap);
+    /// Adds a span that the map does not have.
+    fn put(&mut self, key: (VolumeId, u64), span: Arc<Span>) {
+        if span.len() > 0 {
+            self.blocks += span.len();
+            self.spans.insert(key, span);
         }
     }
 
@@ -165,15 +165,16 @@ impl DirtyMap {
         runs: u64,
     ) -> Option<(VolumeId, Vec<Extent>)> {
         let first = (from.0, from.1 / SPAN);
-        self.spans.range(first..).find_map(|(key @ (volume, span), bitmap)| {
-            let mut blocks = bitmap.range(if *key == first { (from.1 % SPAN) as u32 } else { 0 }..);
+        self.spans.range(first..).find_map(|(key @ (volume, number), span)| {
+            let skipped = if *key == first { (from.1 % SPAN) as u32 } else { 0 };
+            let mut found = span.runs(skipped..SPAN as u32);
             let (mut extents, mut left) = (Vec::new(), limit);
             while left > 0
                 && (extents.len() as u64) < runs
-                && let Some(run) = blocks.next_range()
+                && let Some(run) = found.next()
             {
-                let start = span * SPAN + u64::from(*run.start());
-                let len = left.min(u64::from(run.end() - run.start()) + 1);
+                let start = number * SPAN + u64::from(run.start);
+                let len = left.min(run.len() as u64);
                 extents.push(Extent::of_blocks(start..start + len));
                 left -= len;
             }
@@ -185,12 +186,100 @@ impl DirtyMap {
 impl Validate for DirtyMap {
     fn validate(&self) -> Validity {
         let DirtyMap { spans, blocks } = self;
-        let is_in_range = spans.iter().all(|((_, span), bitmap)| {
-            *span < VOLUME_SIZE_MAX / BLOCK / SPAN
-                && bitmap.max().is_some_and(|last| u64::from(last) < SPAN)
-        });
+        let is_in_range = spans.keys().all(|(_, number)| *number < VOLUME_SIZE_MAX / BLOCK / SPAN);
         require(is_in_range, "a dirty block is out of range")?;
-        let counted: u64 = spans.values().map(|bitmap| bitmap.len()).sum();
+        spans.values().try_for_each(|span| span.validate())?;
+        let counted: u64 = spans.values().map(|span| span.len()).sum();
         require(counted == *blocks, "a dirty map miscounts its blocks")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const VOLUME: VolumeId = VolumeId(1);
+
+    type Model = BTreeSet<u64>;
+
+    /// Blocks near the ends of a span and of one of its bitmap's containers.
+    fn any_blocks(rng: &mut SmallRng, width: u64) -> Range<u64> {
+        let middle = [width, 1 << 16, SPAN][rng.random_range(0..3)];
+        let start = middle - width + rng.random_range(0..2 * width);
+        let longest = if rng.random_bool(0.01) { width } else { [1, 1, 8][rng.random_range(0..3)] };
+        start..start + rng.random_range(1..=longest)
+    }
+
+    fn runs_of<'a>(blocks: impl IntoIterator<Item = &'a u64>) -> Vec<Extent> {
+        let blocks = Vec::from_iter(blocks.into_iter().copied());
+        let runs = blocks.chunk_by(|a, b| a + 1 == *b && b % SPAN != 0);
+        runs.map(|run| Extent::of_blocks(run[0]..run[run.len() - 1] + 1)).collect()
+    }
+
+    fn check(map: &DirtyMap, model: &Model) {
+        let encoded = postcard::to_stdvec(map).unwrap();
+        assert!(encoded.len() <= map.encoded_len() + 8);
+        let map: DirtyMap = postcard::from_bytes(&encoded).unwrap();
+        map.validate().unwrap();
+        assert_eq!(map.bytes(), model.len() as u64 * BLOCK);
+        let runs = runs_of(model);
+        assert_eq!(Vec::from_iter(map.within(VOLUME, Extent::of_blocks(0..2 * SPAN))), runs);
+        assert_eq!(map.run_count(runs.len()), Some(runs.len()));
+        let (mut found, mut from) = (Model::new(), 0);
+        while let Some((_, extents)) = map.next((VOLUME, from), 100, 7) {
+            found.extend(extents.iter().flat_map(|extent| extent.blocks()));
+            from = found.last().unwrap() + 1;
+        }
+        assert_eq!(&found, model);
+    }
+
+    /// `docs/limits.md` allows 256 MiB for each TB that a node stores.
+    #[test]
+    #[should_panic(expected = "MiB for each TB")]
+    fn known_issue_a_map_of_scattered_blocks_outgrows_the_memory_allowed_for_their_data() {
+        let mut map = DirtyMap::default();
+        (0..SPAN).step_by(80).for_each(|at| map.insert(VOLUME, Extent::of_blocks(at..at + 1)));
+        let per_tb = (map.encoded_len() as u64 * 1_000_000_000_000 / map.bytes()) >> 20;
+        assert!(per_tb <= 256, "{per_tb} MiB for each TB");
+    }
+
+    #[test]
+    fn a_map_is_a_set_of_blocks() {
+        for seed in 0..24 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let width = [20, 1000, 20_000][seed as usize % 3];
+            let (mut map, mut model) = (DirtyMap::default(), Model::new());
+            let mut earlier = (map.clone(), model.clone());
+            for _ in 0..30 {
+                let inserts = rng.random_range(0.2..1.0);
+                for _ in 0..[3, 300, 1000][rng.random_range(0..3)] {
+                    let blocks = any_blocks(rng, width);
+                    if rng.random_bool(inserts) {
+                        map.insert(VOLUME, Extent::of_blocks(blocks.clone()));
+                        model.extend(blocks);
+                    } else {
+                        map.remove(VOLUME, Extent::of_blocks(blocks.clone()));
+                        model.extract_if(blocks, |_| true).for_each(drop);
+                    }
+                    let blocks = any_blocks(rng, width);
+                    let within = map.within(VOLUME, Extent::of_blocks(blocks.clone()));
+                    assert_eq!(Vec::from_iter(within), runs_of(model.range(blocks)));
+                }
+                check(&map, &model);
+                check(&earlier.0, &earlier.1);
+                check(&map.without(&earlier.0), &(&model - &earlier.1));
+                let (mut union, mut difference) = (earlier.0.clone(), earlier.0.clone());
+                union.insert_all(&map);
+                check(&union, &(&model | &earlier.1));
+                difference.remove_all(&map);
+                check(&difference, &(&earlier.1 - &model));
+                earlier = (map.clone(), model.clone());
+            }
+        }
     }
 }

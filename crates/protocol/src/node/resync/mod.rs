@@ -52,6 +52,7 @@ mod reservations;
 mod scheduler;
 mod source;
 mod sources;
+mod span;
 mod staging;
 #[cfg(test)]
 mod tests;

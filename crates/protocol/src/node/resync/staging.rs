@@ -5,12 +5,14 @@
 //! admission.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::DirtyBlocks;
 use super::map_transfer::{MapTransfer, SEALED_MAP_MAX};
-use super::{DirtyLog, MapPart};
+use super::{DirtyLog, DirtyMap, MapPart};
 use crate::mutants::{self, Mutant};
 use crate::node::at_risk::AtRisk;
 use crate::node::durable_state::DurableReplica;
@@ -168,6 +170,16 @@ impl DurableReplica {
             }
             (_, None) => unreachable!("staging has not begun"),
         }
+    }
+
+    /// The bitmaps of all the replica's dirty maps, in an order that encoding it does not change.
+    pub(in crate::node) fn bitmaps_mut(&mut self) -> impl Iterator<Item = &mut Arc<RoaringBitmap>> {
+        let staged = self.staging.iter_mut().flat_map(|Staging { inherited, sealed, .. }| {
+            let sealed = sealed.iter_mut().flat_map(|it| it.dirty_logs.values_mut());
+            inherited.values_mut().chain(sealed.map(|it| &mut it.dirty))
+        });
+        let all = self.dirty_logs.values_mut().map(|it| &mut it.dirty).chain(staged);
+        all.flat_map(DirtyBlocks::maps_mut).flat_map(DirtyMap::bitmaps_mut)
     }
 
     /// Whether the old image or the staged layer may hold something of `volume`.

@@ -76,6 +76,9 @@ impl World {
         }
         let (drive, rng) = (&mut self.drives[id.0 as usize], &mut self.rng);
         drive.disk.set_full(false);
+        if drive.disk.names_of(FileKind::Checkpoint).contains(&FileId::Parts(0)) {
+            self.coverage.count(Mark::new("disk", "DirtyMapFilesInRecovery"));
+        }
         // An attempt that is cut short may record the damage, and then the next one finds none.
         let mut first_verdict = None;
         if rng.chance(0.15) {

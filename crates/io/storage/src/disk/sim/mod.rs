@@ -77,6 +77,7 @@ pub struct SimDisk {
     durable_names: BTreeMap<FileId, Inode>,
     unsynced_names: Vec<NameChange>,
     operations: u64,
+    bytes_written: u64,
     dead_from: Option<u64>,
     full: bool,
     sync_fails: bool,
@@ -160,6 +161,11 @@ impl SimDisk {
     /// How many operations have succeeded or been refused for lack of space.
     pub fn operations(&self) -> u64 {
         self.operations
+    }
+
+    /// How many bytes all the writes that succeeded have had.
+    pub fn bytes_written(&self) -> u64 {
+        self.bytes_written
     }
 
     /// The space that the files of that kind take.
@@ -256,6 +262,7 @@ impl Disk for SimDisk {
             return Err(DiskError::Full);
         }
         self.create(name).write(offset, data);
+        self.bytes_written += data.len() as u64;
         Ok(())
     }
 
