@@ -6,6 +6,7 @@ mod cluster;
 mod common;
 mod dropped_replica;
 mod hung_recorder;
+mod old_lease;
 mod staged_faults;
 mod standby;
 mod survivor;

@@ -17,7 +17,7 @@ use twinsite_protocol::types::layout::{Layout, Placement};
 use twinsite_protocol::types::log::RequestId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::{GroupMessage, Message, Opening, Request};
+use twinsite_protocol::wire::message::{GroupMessage, Message, Opening, Reply, Request};
 use twinsite_protocol::witness::{GroupRecord, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -51,6 +51,8 @@ pub(crate) struct Cluster {
     held: BTreeSet<Path>,
     /// The witnesses whose saves never end.
     hung: BTreeSet<Peer>,
+    /// What the nodes have answered to gateways.
+    pub(crate) replies: Vec<Reply>,
 }
 
 impl Cluster {
@@ -82,6 +84,7 @@ impl Cluster {
             cut: BTreeSet::new(),
             held: BTreeSet::new(),
             hung: BTreeSet::new(),
+            replies: Vec::new(),
         }
     }
 
@@ -109,7 +112,7 @@ impl Cluster {
         self.hung.insert(witness);
     }
 
-    /// A gateway at site a connects to the node and sends the requests. It hears no answer.
+    /// A gateway at site a connects to the node and sends the requests.
     pub(crate) fn request(&mut self, node: Peer, group: GroupId, requests: Vec<Request>) {
         let path = (Peer::Gateway(GatewayId(0)), node);
         let requests = (0..).zip(requests).map(|(id, it)| GroupMessage::Request(RequestId(id), it));
@@ -310,6 +313,9 @@ impl Cluster {
     /// Returns the effect if it does not concern the network.
     fn carry_out<O>(&mut self, from: Peer, effect: Effect<O>) -> Option<O> {
         match effect {
+            Effect::Send(_, Message::Group(_, GroupMessage::Reply(_, reply, _))) => {
+                self.replies.push(reply)
+            }
             Effect::Send(to, message) => self.in_flight.get_mut(&(from, to))?.push_back(message),
             Effect::Close(to) => {
                 paths(&[from], &[to]).for_each(|it| _ = self.in_flight.remove(&it))

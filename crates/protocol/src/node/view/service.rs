@@ -261,7 +261,13 @@ impl OpenView {
             return cx.reply(caller, Reply::Retry);
         }
         // A write cannot commit without its shard's members, but it can without the other shards'.
-        let needs_check = match request {
+        let needs_check = match &request {
+            // Its refusal is not logged, so it is a read of the volume's size.
+            Request::Write { write, .. }
+                if !cx.durable.log.will_hold(write.volume, write.piece.extent()) =>
+            {
+                true
+            }
             Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
                 !mutants::active(Mutant::ReadOnLease)
             }
