@@ -232,7 +232,9 @@ impl Replica {
             absent.filter(|m| !matches!(m.member_state(config), Some(MemberState::Member { .. })));
         let mut absent: Vec<_> = absent.map(|peer| peer.placement.node).collect();
         for recorder in self.unheard_recorders(durable, shared) {
-            if let (Peer::Node(node), Fitness::Unvouched) = (recorder, self.trust) {
+            if let (Peer::Node(node), Fitness::Unvouched) = (recorder, self.trust)
+                && !absent.contains(&node)
+            {
                 absent.push(node);
             }
         }
