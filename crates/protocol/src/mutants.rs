@@ -77,6 +77,20 @@ pub enum Mutant {
     TrustFirstCheckpoint,
     /// Recovery does not check that the journal and the checkpoint belong together.
     IgnoreSuperblock,
+    /// A copy that a promotion left out saves nothing of what a resync replaces.
+    DiscardDiverged,
+    /// Only a survivor saves its diverged data, and not the other members that a promotion left out.
+    ForgetDeposed,
+    /// A witness ignores the configurations that the manager tells it of.
+    IgnoreRecall,
+    /// A witness that has started decides before the manager has had time to answer.
+    SkipRecallWait,
+    /// A witness that comes back within reach never takes over from a standby that has failed.
+    StayDeposed,
+    /// Data counts as lost after one failed read.
+    GiveUpReadAtOnce,
+    /// Recovery does not compare the journal with the file that names its last durable record.
+    IgnoreJournalEnd,
     /// Blocks and index pages are guarded by CRC-32C.
     LinearChecksum,
     /// A copy whose recovery reported damage does not ask for a pass of the scrub.
@@ -184,6 +198,13 @@ impl Mutant {
         Mutant::PredictableSalt,
         Mutant::TrustFirstCheckpoint,
         Mutant::IgnoreSuperblock,
+        Mutant::DiscardDiverged,
+        Mutant::ForgetDeposed,
+        Mutant::IgnoreRecall,
+        Mutant::SkipRecallWait,
+        Mutant::StayDeposed,
+        Mutant::GiveUpReadAtOnce,
+        Mutant::IgnoreJournalEnd,
         Mutant::LinearChecksum,
         Mutant::SkipRescrub,
         Mutant::LoneSurvivorOfFour,

@@ -331,6 +331,7 @@ impl Witness {
                 self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
                 self.pending.push(group);
             }
+            WitnessInput::Recall(_) if mutants::active(Mutant::IgnoreRecall) => {}
             WitnessInput::Recall(configs) => {
                 for (group, key, config) in configs.into_iter().filter(|it| it.2.validate().is_ok())
                 {
@@ -368,7 +369,7 @@ impl Witness {
         if let Some(started) = self.awaits_recall.filter(|it| now < *it + RECALL_WAIT_UNTRUSTED) {
             let is_trusted = self.groups.get(&group)?.proposer.hears_a_trusted_copy();
             let due = started + if is_trusted { RECALL_WAIT } else { RECALL_WAIT_UNTRUSTED };
-            if now < due {
+            if now < due && !mutants::active(Mutant::SkipRecallWait) {
                 self.timers.set(group, due);
                 return None;
             }

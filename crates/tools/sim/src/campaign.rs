@@ -26,6 +26,8 @@ pub struct Options {
     /// Whether a trace shows heartbeats too.
     pub heartbeats: bool,
     pub family: Family,
+    /// Whether the known issues of stopped clocks and of aftershocks count as failures.
+    pub strict: bool,
     /// It has an effect only in a build with debug assertions.
     pub bug: Option<Mutant>,
 }
@@ -60,7 +62,8 @@ thread_local! {
 pub fn run(seed: u64, options: Options) -> Run {
     catch_panics();
     plant(options.bug);
-    let mut simulation = Simulation::new(seed, options.family, Trace::new(options.trace));
+    let mut simulation =
+        Simulation::new(seed, options.family, options.strict, Trace::new(options.trace));
     simulation.world.trace_heartbeats = options.heartbeats;
     SEED.set(Some(seed));
     let verdict = panic::catch_unwind(AssertUnwindSafe(|| simulation.run()));

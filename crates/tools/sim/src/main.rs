@@ -44,6 +44,9 @@ struct Arguments {
     /// Which kind of scenario to run.
     #[arg(long, value_enum, default_value_t)]
     scenario: Family,
+    /// Count the known issues of stopped clocks and of aftershocks as failures.
+    #[arg(long)]
+    strict: bool,
     /// Plant a deliberate bug, such as AckBeforeSync.
     #[arg(long, value_parser = parse_bug)]
     bug: Option<Mutant>,
@@ -59,8 +62,8 @@ fn parse_bug(name: &str) -> Result<Mutant, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, heartbeats, scenario, bug, .. } = arguments;
-    let options = Options { trace, heartbeats, family: scenario, bug };
+    let Arguments { trace, heartbeats, scenario, strict, bug, .. } = arguments;
+    let options = Options { trace, heartbeats, family: scenario, strict, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

@@ -40,6 +40,12 @@ pub enum Family {
     CrossedShards,
     /// A path or a disk is up, but does too little.
     Slowness,
+    /// Clocks stand still, among cuts and crashes.
+    StoppedClocks,
+    /// Disks lose their newest writes or go back further, often together with the witness's.
+    Rollbacks,
+    /// A storm is followed by lasting faults and repairs, one at a time.
+    Aftershocks,
 }
 
 impl Family {
@@ -59,6 +65,11 @@ impl Family {
             Counterexamples => safety::counterexample(rng),
             CrossedShards => safety::crossed_shards(rng),
             Slowness => slowness::draw(rng),
+            StoppedClocks if rng.chance(0.2) => safety::stopped_clock(rng),
+            StoppedClocks => Scenario::stopped_clocks(rng),
+            Rollbacks if rng.chance(0.2) => safety::rollback(rng),
+            Rollbacks => Scenario::rollbacks(rng),
+            Aftershocks => Scenario::with_aftershocks(rng),
         }
     }
 }
@@ -74,9 +85,14 @@ pub(crate) struct Scenario {
     pub(crate) moves: bool,
     /// Whether there is one more volume, whose hosts move between gateways and are detached.
     pub(crate) fenced_volume: bool,
+    /// Whether the manager tells a witness that starts of the newest configurations. Only then may the
+    /// disks of a witness and a node be harmed together.
+    pub(crate) recalls: bool,
     pub(crate) weather: Weather,
     /// When faults may begin, and when they all end.
     pub(crate) storm: std::ops::Range<Time>,
+    /// How many lasting faults and repairs follow once all is well again.
+    pub(crate) aftershocks: u32,
     pub(crate) load: Load,
     /// What all the hosts' sectors look like. With `None`, each write draws its own.
     pub(crate) pattern: Option<Pattern>,
@@ -134,6 +150,8 @@ pub(crate) enum Fault {
     SiteLoss,
     Blackout,
     Pause,
+    /// A pause that the process's clock does not count.
+    StoppedClock,
     SlowDisk,
     HungDisk,
     FullDisk,
@@ -147,6 +165,10 @@ pub(crate) enum Fault {
     BadRedundantFile,
     OldNodeDisk,
     EmptyNodeDisk,
+    /// A node, or a whole survivor, loses up to a second of what it had made durable.
+    ShortRollback,
+    /// The same, but one bit rots in what was last written to the journal.
+    LastBatchRot,
     OldWitnessDisk,
     EmptyWitnessDisk,
     /// A site goes off until the operator has promoted the other.
@@ -159,7 +181,7 @@ impl Fault {
     const CLEAN: [Fault; 5] =
         [Fault::LinkCut, Fault::OneWayCut, Fault::SiteLoss, Fault::NodeKill, Fault::Departure];
     const BENIGN: [Fault; 3] = [Fault::Lag, Fault::SlowDisk, Fault::WitnessKill];
-    const OTHERS: [Fault; 24] = [
+    const OTHERS: [Fault; 27] = [
         Fault::PairCut,
         Fault::WitnessCut,
         Fault::Isolation,
@@ -172,6 +194,7 @@ impl Fault {
         Fault::PowerLoss,
         Fault::Blackout,
         Fault::Pause,
+        Fault::StoppedClock,
         Fault::HungDisk,
         Fault::FullDisk,
         Fault::FailedSync,
@@ -180,6 +203,8 @@ impl Fault {
         Fault::BadRedundantFile,
         Fault::OldNodeDisk,
         Fault::EmptyNodeDisk,
+        Fault::ShortRollback,
+        Fault::LastBatchRot,
         Fault::OldWitnessDisk,
         Fault::EmptyWitnessDisk,
         Fault::SurvivorLoss,
@@ -234,6 +259,8 @@ impl Scenario {
             placements,
             moves,
             fenced_volume,
+            recalls: rng.chance(0.5),
+            aftershocks: 0,
             weather,
             storm,
             load,
@@ -258,6 +285,8 @@ impl Scenario {
             placements,
             moves: true,
             fenced_volume: false,
+            recalls: false,
+            aftershocks: 0,
             weather: Weather::Stormy { faults, gap, ambush },
             storm: ms(3000)..rng.within(ms(8000)..=ms(20_000)),
             load: rng.one_of(&[Load::Small, Load::Large]),
@@ -282,6 +311,8 @@ impl Scenario {
         let (gap, ambush) = (rng.spread(ms(1500)..=ms(4000)), rng.one_of(&[0.0, 0.02, 0.06]));
         Scenario {
             fenced_volume: false,
+            recalls: false,
+            aftershocks: 0,
             topology,
             placements: vec![layout.placements.clone()],
             layouts: vec![layout],
@@ -292,6 +323,45 @@ impl Scenario {
             pattern: rng.chance(0.6).then_some(Pattern::OwnCrc),
             medium: Medium::Values,
         }
+    }
+
+    fn stopped_clocks(rng: &mut Rng) -> Scenario {
+        use Fault::*;
+        let others =
+            [LinkCut, Isolation, PairCut, WitnessKill, NodeKill, GatewayKill, Stragglers, Lag];
+        let others = others.into_iter().filter(|_| rng.chance(0.3));
+        let faults = others.chain([StoppedClock, StoppedClock]).collect();
+        Scenario::under(rng, faults)
+    }
+
+    fn rollbacks(rng: &mut Rng) -> Scenario {
+        use Fault::*;
+        let outages =
+            [NodeKill, PowerLoss, Pause, PairCut, WitnessCut, WitnessKill, SiteLoss, Blackout];
+        let mut faults: Vec<_> = outages.into_iter().filter(|_| rng.chance(0.2)).collect();
+        let harms =
+            [ShortRollback, LastBatchRot, OldNodeDisk, EmptyNodeDisk, OldWitnessDisk, SurvivorLoss];
+        faults.extend([LinkCut, rng.one_of(&harms), rng.one_of(&harms)]);
+        Scenario { recalls: rng.chance(0.8), ..Scenario::under(rng, faults) }
+    }
+
+    fn with_aftershocks(rng: &mut Rng) -> Scenario {
+        let all = Fault::CLEAN.into_iter().chain(Fault::BENIGN).chain(Fault::OTHERS);
+        let faults = all.filter(|_| rng.chance(0.15)).chain([Fault::WitnessCut]).collect();
+        let mut scenario = Scenario::under(rng, faults);
+        scenario.topology.witnesses = rng.one_of(&[1, 2]);
+        Scenario { recalls: rng.chance(0.5), aftershocks: 8, ..scenario }
+    }
+
+    /// One group of any shape, under these faults.
+    fn under(rng: &mut Rng, faults: Vec<Fault>) -> Scenario {
+        let (shards, copies) = rng.one_of(&[(1, 1), (1, 1), (1, 2), (1, 2), (2, 1)]);
+        let witnesses = rng.one_of(&[1, 1, 1, 2]);
+        let topology = Topology { nodes: 2 * shards * copies, gateways: 2, witnesses };
+        let layout = draw_layout(rng, 0, topology, shards);
+        let (gap, ambush) = (rng.spread(ms(600)..=ms(3000)), rng.one_of(&[0.02, 0.06, 0.15]));
+        let storm = ms(3000)..rng.within(ms(12_000)..=ms(22_000));
+        Scenario::of_one_group(topology, layout, Weather::Stormy { faults, gap, ambush }, storm)
     }
 
     /// With two nodes a site, each can tell that the other site is still there.
@@ -334,6 +404,8 @@ impl Scenario {
             layouts: vec![layout],
             moves: false,
             fenced_volume: false,
+            recalls: false,
+            aftershocks: 0,
             weather,
             storm,
             load: Load::Small,

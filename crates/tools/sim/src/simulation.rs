@@ -12,6 +12,7 @@ use twinsite_protocol::witness::PromotionRefused;
 
 use crate::actors::{Clients, Hosts, Manager};
 use crate::agenda::{Time, ms};
+use crate::check::p9_aftershocks::{self, Situation};
 use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
 use crate::coverage::{self, Mark};
 use crate::evidence::{Evidence, Verb};
@@ -29,6 +30,9 @@ const CONVERGENCE_TIME: Duration = ms(30_000);
 /// How long after the storm a group that needs no operator must serve again: the promised ten seconds,
 /// and the one in which the last processes start.
 const RETURN_TIME: Duration = ms(11_000);
+
+/// How long after each aftershock the groups are judged.
+const AFTERSHOCK_TIME: Duration = ms(9800);
 
 /// How long it must stay well, since trouble from before the calm may still be on its way.
 const SETTLING_TIME: Duration = ms(2000);
@@ -51,11 +55,12 @@ pub(crate) struct Simulation {
 }
 
 impl Simulation {
-    pub(crate) fn new(seed: u64, family: Family, trace: Trace) -> Simulation {
+    pub(crate) fn new(seed: u64, family: Family, is_strict: bool, trace: Trace) -> Simulation {
         let mut rng = Rng::new(seed);
         let scenario = family.draw(&mut rng);
         let mut world =
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
+        world.witnesses_await_recall = scenario.recalls;
         trace!(world, "seed", "{seed} {scenario:?}");
         Simulation {
             referee: Referee::default(),
@@ -63,7 +68,7 @@ impl Simulation {
             hosts: Hosts::new(&scenario),
             manager: Manager::new(&scenario),
             nemesis: Nemesis::new(&mut world, &scenario),
-            evidence: Evidence::new(scenario),
+            evidence: Evidence::new(scenario, is_strict),
             events: 0,
             world,
         }
@@ -73,6 +78,9 @@ impl Simulation {
         self.world.topology.peers().for_each(|peer| self.world.start(peer));
         self.run_until(self.evidence.scenario.storm.end)?;
         trace!(self.world, "phase", "the storm is over");
+        if self.evidence.scenario.aftershocks > 0 {
+            self.run_aftershocks()?;
+        }
         self.converge()?;
         trace!(self.world, "phase", "converged");
         Hosts::probe(&mut self.world, &mut self.evidence);
@@ -107,6 +115,36 @@ impl Simulation {
                 p9_recovery::is_readable(world, evidence, node)
             })?;
         require!(repaired, "P9 a lost data file was not repaired", "{}", Name::from(node));
+        Ok(())
+    }
+
+    /// The first may strike as soon as an operator would be told that all is well.
+    fn run_aftershocks(&mut self) -> Verdict {
+        if self.world.rng.chance(0.5) {
+            self.converge()?;
+        }
+        let is_well =
+            self.wait_for(CONVERGENCE_TIME, |Simulation { evidence, nemesis, .. }| {
+                nemesis.is_done()
+                    && p9_recovery::has_converged(evidence)
+                    && p9_recovery::has_ready_witnesses(evidence)
+            })?;
+        require!(is_well, "P9 no convergence", "{}", p9_recovery::describe(&self.evidence));
+        trace!(self.world, "phase", "aftershocks");
+        let count = self.evidence.scenario.aftershocks;
+        self.clients.reopen(self.world.now, self.world.now + count * AFTERSHOCK_TIME);
+        let mut before = Situation::of(&self.world, &self.evidence, None);
+        for _ in 0..count {
+            let Simulation { world, evidence, nemesis, referee, .. } = self;
+            nemesis.aftershock(world, evidence);
+            referee.after_fault(world, evidence);
+            self.wait_for(AFTERSHOCK_TIME, |_| false)?;
+            let now = Situation::of(&self.world, &self.evidence, Some(&before));
+            p9_aftershocks::check(&self.evidence, &before, &now)?;
+            before = now;
+        }
+        self.nemesis.end_aftershocks(&mut self.world, &mut self.evidence);
+        self.referee.after_fault(&mut self.world, &mut self.evidence);
         Ok(())
     }
 

@@ -123,6 +123,60 @@ fn crossed_shards_never_give_a_wrong_answer() {
     }
 }
 
+#[test]
+fn a_stopped_clock_gives_no_stale_answer() {
+    let summary = sweep(0..SEEDS / 6, only(Family::StoppedClocks), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    assert!(summary.reach.seeds("fault StoppedClock") > 0, "{}", summary.reach);
+}
+
+#[test]
+fn a_disk_that_goes_back_is_noticed_even_if_the_witness_has_forgotten() {
+    let summary = sweep(0..SEEDS / 3, only(Family::Rollbacks), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in [
+        "fault ShortRollback",
+        "fault LastBatchRot",
+        "fault SurvivorRotten",
+        "fault NodeAndWitnessDisks",
+        "fault SurvivorAndWitnessDisks",
+        "disk Diverged",
+    ] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
+fn a_storm_leaves_nothing_behind_that_makes_a_later_fault_worse() {
+    let summary = sweep(0..SEEDS / 15, only(Family::Aftershocks), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+}
+
+/// Panics with the kind of failure if a seed has it once the known issues are not excused.
+fn expect_no_failure(family: Family, kind: &str) {
+    const BATCH: u64 = 50;
+    for first in (0..SEEDS).step_by(BATCH as usize) {
+        let options = Options { strict: true, ..only(family) };
+        let summary = sweep(first..first + BATCH, options, cores(), u64::MAX);
+        assert!(!summary.failures.contains_key(kind), "{summary}");
+    }
+}
+
+#[test]
+#[should_panic = "P4 a copy is out of order"]
+fn known_issue_a_removed_node_whose_clock_stood_still_logs_a_write_out_of_order() {
+    expect_no_failure(Family::StoppedClocks, "P4 a copy is out of order");
+}
+
+#[test]
+#[should_panic = "yet the group is down"]
+fn known_issue_a_survivor_that_restarts_waits_for_every_recorder() {
+    expect_no_failure(
+        Family::Aftershocks,
+        "P9 a witness hears every member, yet the group is down",
+    );
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn every_deliberate_bug_is_caught() {
@@ -157,6 +211,12 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::WriteCrossedOnLease
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             Mutant::IgnoreDeficit => Family::Slowness,
+            Mutant::DiscardDiverged
+            | Mutant::ForgetDeposed
+            | Mutant::IgnoreRecall
+            | Mutant::SkipRecallWait
+            | Mutant::IgnoreJournalEnd => Family::Rollbacks,
+            Mutant::StayDeposed => Family::Availability,
             _ => Family::Mixed,
         });
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);

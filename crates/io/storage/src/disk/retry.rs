@@ -8,6 +8,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use twinsite_protocol::mutants::{self, Mutant};
+
 use super::{DIRECT_ALIGN, DiskError, FileId, FileKind, ReadDisk};
 
 /// The pause before the first retry. Each later pause is twice as long as the one before.
@@ -69,6 +71,9 @@ pub(super) fn retry<D: ReadDisk>(
     patience: Patience,
     mut round: impl FnMut(&mut D) -> Result<BTreeSet<FileId>, DiskError>,
 ) -> Result<(), DiskError> {
+    if mutants::active(Mutant::GiveUpReadAtOnce) {
+        return round(disk).map(drop);
+    }
     let (mut retries, mut outage_pauses) = (0, 0);
     loop {
         let files = round(disk)?;

@@ -95,7 +95,7 @@ impl Replay {
         let ring_end = SUPERBLOCK_LEN + self.incarnation.geometry.journal_bytes;
         let spill_len = disk.size(FileId::Spill)?.unwrap_or(0);
         Ok(self.unreadable
-            || end::read(disk, &self.incarnation)?.is_some_and(|end| self.last < end)
+            || end::read(disk, &self.incarnation)?.is_some_and(|end| self.last < end && !mutants::active(Mutant::IgnoreJournalEnd))
             || disk.size(FileId::Ring)?.unwrap_or(0) < ring_end
             || self.cursor.spill < superblock.spilled(&self.incarnation)
             // A misplaced write may have left its header in the superblock.

@@ -31,6 +31,7 @@ mod term;
 
 pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Announcement, Fitness, HealthCheck, Report};
+use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, ConfigId, LogPoint, Term};
 use crate::types::ids::{Incarnation, NodeId, WitnessId};
 use crate::types::status::Rule;
@@ -151,7 +152,8 @@ impl Proposer {
     /// reported the same promise here has turned from that witness, and will not report it again.
     pub fn learn_promise(&mut self, node: NodeId, promised: Option<Term>) {
         let (Some(ours), Some(theirs)) = (self.term, promised) else { return };
-        let has_turned_here = self.live(node).is_some_and(|it| it.promised == promised);
+        let has_turned_here = self.live(node).is_some_and(|it| it.promised == promised)
+            && !mutants::active(Mutant::StayDeposed);
         if theirs > ours && theirs.witness != ours.witness && !has_turned_here {
             self.lose(node);
             self.deposed = true;

@@ -14,6 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::unread_extents;
 use crate::membership::Image;
+use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
@@ -113,7 +114,8 @@ impl DivergedExport {
         // a member which a promotion left out, at either site.
         let deposed = config.removed_replica(cx.shared.id).is_some_and(|it| it.deposed)
             || (cx.durable.deposed && config.fallback.contains(&cx.shared.id));
-        let ahead = deposed || has_unique_writes(cx);
+        let deposed = deposed && !mutants::active(Mutant::ForgetDeposed);
+        let ahead = (deposed || has_unique_writes(cx)) && !mutants::active(Mutant::DiscardDiverged);
         (superseded && ahead && acceptor.image != Image::Blank).then(DivergedExport::default)
     }
 

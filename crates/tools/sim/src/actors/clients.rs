@@ -52,6 +52,12 @@ impl Clients {
         self.agenda.next_at()
     }
 
+    /// The hosts go back to work from `now` until `closing_time`.
+    pub(crate) fn reopen(&mut self, now: Time, closing_time: Time) {
+        (self.agenda, self.closing_time) = (Agenda::default(), closing_time);
+        self.agenda.add(now, Urge::Idle);
+    }
+
     pub(crate) fn step(&mut self, world: &mut World, evidence: &mut Evidence) {
         let urge = self.agenda.pop().filter(|_| world.now < self.closing_time);
         match urge {

@@ -31,6 +31,8 @@ enum Task {
     Brief(NodeId),
     /// Tell a witness to forget a group, as often as it turns out to know it.
     Bury(WitnessId, GroupId),
+    /// Tell a witness that has started of the newest configurations.
+    Recall(WitnessId),
     /// Let the hosts of a site that lost use the group again.
     Acknowledge(GroupId),
     /// Create, grow or delete a volume, or have a group verified or deleted.
@@ -84,6 +86,15 @@ impl Manager {
                 let order = WitnessInput::DeleteGroup(group);
                 world.tell(Peer::Witness(witness), Input::Witness(order));
             }
+            Some(Task::Recall(witness)) => {
+                let founded = evidence.layouts.iter().filter(|layout| layout.founded);
+                let configs = founded
+                    .map(|it| (it.group, it.key, evidence.membership(it.group).newest().clone()));
+                world.tell(
+                    Peer::Witness(witness),
+                    Input::Witness(WitnessInput::Recall(configs.collect())),
+                );
+            }
             Some(Task::Acknowledge(group)) if !evidence.is_deleted(group) => {
                 let losses = evidence.membership(group).newest().losses;
                 let resume = &mut evidence.layouts[group.0 as usize].resume;
@@ -106,6 +117,10 @@ impl Manager {
         match peer {
             Peer::Node(node) => self.brief_soon(world, evidence, node),
             Peer::Gateway(gateway) => direct(world, evidence, gateway),
+            Peer::Witness(witness) if evidence.scenario.recalls => {
+                self.agenda
+                    .add(world.now + world.rng.spread(ms(1)..=ms(400)), Task::Recall(witness));
+            }
             Peer::Witness(_) => {}
         }
     }

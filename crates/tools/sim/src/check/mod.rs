@@ -13,6 +13,7 @@ pub(crate) mod p5_one_winner;
 pub(crate) mod p6_short_stall;
 pub(crate) mod p7_isolation;
 pub(crate) mod p8_humble_resync;
+pub(crate) mod p9_aftershocks;
 pub(crate) mod p9_recovery;
 
 /// A broken promise.

@@ -45,10 +45,11 @@ impl DivergedData {
         let (history, membership) = (&evidence.history, evidence.membership(group));
         let nodes = membership.newest().placements().map(|placement| placement.node);
         for node in nodes.filter(|it| !promoted.has(*it) && is_sound(evidence, group, *it)) {
+            let left = membership.absent_since(node).unwrap_or(NEVER);
             for held in writes_in(&evidence.image(world, group, node)) {
                 let write = history.request(held.write);
                 let register = &history.volume(held.volume).registers[held.sector];
-                if write.acknowledged_before(NEVER)
+                if write.acknowledged_before(left)
                     && write.issued > membership.timeline_began()
                     && register.is_current(Value::Written(held.write), NEVER).is_ok()
                 {

@@ -33,7 +33,7 @@ pub(crate) fn on_recovery(
 ) -> Verdict {
     let (node, kept) = (Name::from(node), Lsn(last.0 - u64::from(damaged)));
     require!(
-        damaged || kept >= before.durable,
+        damaged || kept >= before.owed(),
         "P9 recovery lost records in silence",
         "{node} has {kept:?} of {before:?}"
     );
@@ -211,6 +211,17 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
                     .iter()
                     .all(|placement| evidence.copy(layout.group, placement.node).is_some_and(obeys))
         })
+}
+
+/// Whether each group has a witness that says that it could decide.
+pub(crate) fn has_ready_witnesses(evidence: &Evidence) -> bool {
+    evidence.groups().all(|group| {
+        evidence.verdicts.iter().flatten().any(|status| {
+            status.group == group
+                && status.waiting_for.is_empty()
+                && status.config == *evidence.membership(group).newest()
+        })
+    })
 }
 
 /// Whether every shard of the group has a member that serves.

@@ -1,15 +1,23 @@
 //! Every request that a client made, and what came of it.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{BLOCK, Extent};
-use twinsite_protocol::types::ids::{GatewayId, GroupId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::time::{LEASE, with_drift};
 
 use super::register::Register;
 use super::sector::{Value, sectors};
-use crate::agenda::Time;
+use crate::agenda::{Time, ms};
 use crate::topology::{Name, site_of_gateway};
+
+/// How long a write that has been sent may be accepted, on a clock that runs.
+const WRITE_LIFE: Duration = ms(1550);
 
 #[derive(Clone, Default)]
 pub(crate) struct History {
@@ -19,6 +27,23 @@ pub(crate) struct History {
     pub(crate) volumes: Vec<Volume>,
     /// The requests that a living gateway has yet to answer, oldest first.
     pub(crate) open: Vec<Tag>,
+    /// Until when a write may be accepted, if its gateway has died or its expiry has been put off.
+    unexpired: BTreeMap<Tag, Time>,
+    clock_stops: Vec<ClockStop>,
+}
+
+/// A time in which the clock of a copy's node stands still.
+#[derive(Clone)]
+pub(crate) struct ClockStop {
+    pub(crate) group: GroupId,
+    pub(crate) placement: Placement,
+    pub(crate) during: Range<Time>,
+}
+
+impl ClockStop {
+    fn concerns(&self, request: &Request) -> bool {
+        (request.address.group, request.address.shard) == (self.group, self.placement.shard)
+    }
 }
 
 #[derive(Clone)]
@@ -126,6 +151,41 @@ impl History {
         for register in self.written_by(request) {
             register.issue(request.tag, value, request.gateway, request.issued);
         }
+        let stops = self.clock_stops.iter().filter(|it| it.concerns(&request));
+        if let Some(until) = stops.map(|it| it.during.end).filter(|end| request.issued < *end).max()
+        {
+            self.prolong(request, until);
+        }
+    }
+
+    /// A write that is on its way to a node whose clock stands still does not expire in time, which is
+    /// the known issue L13.
+    pub(crate) fn on_clock_stop(&mut self, stop: ClockStop) {
+        let now = stop.during.start;
+        let unanswered = self.open.iter().copied();
+        let unexpired = self.unexpired.iter().filter(|(_, until)| now < **until).map(|it| *it.0);
+        for tag in Vec::from_iter(unanswered.chain(unexpired)) {
+            let request = *self.request(tag);
+            if stop.concerns(&request) {
+                self.prolong(request, stop.during.end);
+            }
+        }
+        self.clock_stops.push(stop);
+    }
+
+    fn prolong(&mut self, request: Request, clock_resumes: Time) {
+        let until = self.unexpired.entry(request.tag).or_default();
+        *until = (clock_resumes + WRITE_LIFE).max(*until);
+        for register in self.written_by(request) {
+            register.prolong(request.tag, clock_resumes + WRITE_LIFE);
+        }
+    }
+
+    /// Whether the node may have put the write into its log on a lease that had run out, because its
+    /// clock had stood still. That is part of L13 too.
+    pub(crate) fn may_rest_on_old_lease(&self, write: &Request, node: NodeId) -> bool {
+        let mut stops = self.clock_stops.iter().filter(|it| it.placement.node == node);
+        stops.any(|it| (it.during.start..it.during.end + with_drift(LEASE)).contains(&write.issued))
     }
 
     /// Notes an answer. The acknowledgement of a write that spans a promotion proves nothing.
@@ -160,6 +220,8 @@ impl History {
             let request = *self.request(tag);
             if request.gateway == gateway {
                 self.written_by(request).iter_mut().for_each(|register| register.orphan(tag, now));
+                let until = self.unexpired.entry(tag).or_default();
+                *until = (now + WRITE_LIFE).max(*until);
             } else {
                 self.open.push(tag);
             }

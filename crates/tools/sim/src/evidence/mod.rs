@@ -23,7 +23,7 @@ use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus}
 pub(crate) use self::connections::{Cause, Connection, Connections, Fence};
 use self::departures::Departures;
 use self::fullness::Fullness;
-pub(crate) use self::history::{History, Request, Verb, Volume};
+pub(crate) use self::history::{ClockStop, History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
 pub(crate) use self::inquest::Inquest;
 pub(crate) use self::membership::{Membership, Reign};
@@ -36,6 +36,8 @@ use crate::world::World;
 
 pub(crate) struct Evidence {
     pub(crate) scenario: Scenario,
+    /// Whether the checkers excuse no known issue.
+    pub(crate) is_strict: bool,
     pub(crate) history: History,
     pub(crate) connections: Connections,
     /// What the manager wants now, indexed by group. Only the last group is ever deleted.
@@ -76,8 +78,9 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
-    pub(crate) fn new(scenario: Scenario) -> Evidence {
+    pub(crate) fn new(scenario: Scenario, is_strict: bool) -> Evidence {
         Evidence {
+            is_strict,
             history: History::default(),
             connections: Connections::default(),
             layouts: scenario.layouts.clone(),

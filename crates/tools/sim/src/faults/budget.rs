@@ -3,14 +3,16 @@
 //! Cuts, pauses, crashes, sick disks and a bad copy of a redundant file destroy nothing, and are
 //! unlimited. The rest are limited to what any system could survive, or at least detect:
 //!
-//! 1. One [`Harm`] is outstanding at a time, until the system has repaired it.
+//! 1. One [`Harm`] is outstanding at a time, until the system has repaired it. But a disk may be
+//!    replaced again, and where the manager tells a witness what it has forgotten, that witness's disk
+//!    and a node's may be harmed together.
 //! 2. A listed standby may take over at any moment. One that nobody could reach is a witness with an
 //!    old disk, so nodes are harmed only while every witness has been in touch with the members.
 //! 3. A node's disk is harmed only while every group has another current copy of its shard.
 //! 4. The exception is the lone survivor, whose disks may be emptied or rolled back. Until the
-//!    operator promotes the other site it must give errors, never wrong data. A rollback cannot be
-//!    seen if the witness was never told of anything newer, so it must go back further than that.
-//!    Nor can rot in the last journal batch be told from a torn write, so a survivor does not rot.
+//!    operator promotes the other site it must give errors, never wrong data. It may go back by
+//!    as little as one batch, or that batch may rot. The witness's disk may be harmed too if the survivor
+//!    forgets the whole split and the manager tells of it; the rest is the known issue L24.
 //!    Or else the other site's disks are rolled back, which the operator must be told of.
 //! 5. The operator promotes only while the survivor is off, and it stays off until that is active
 //!    and every witness could have been told.
@@ -41,13 +43,22 @@ pub(super) enum Harm {
 
 #[derive(Default)]
 pub(super) struct Budget {
-    outstanding: Option<Harm>,
+    outstanding: Vec<Harm>,
 }
 
 impl Budget {
     pub(super) fn is_free(&mut self, world: &mut World, evidence: &Evidence) -> bool {
-        self.outstanding = self.outstanding.filter(|harm| !is_repaired(*harm, world, evidence));
-        self.outstanding.is_none()
+        self.outstanding.retain(|harm| !is_repaired(*harm, world, evidence));
+        self.outstanding.is_empty()
+    }
+
+    /// The node whose disk was harmed together with a witness's, if neither has been seen repaired.
+    pub(super) fn harmed_with_witness(&self) -> Option<NodeId> {
+        let has_witness = self.outstanding.iter().any(|it| matches!(it, Harm::WitnessDisk(_)));
+        self.outstanding.iter().filter(|_| has_witness).find_map(|harm| match harm {
+            Harm::NodeDisk(node) | Harm::Rot(node) => Some(*node),
+            _ => None,
+        })
     }
 
     /// Takes the budget for `harm`, if the rules allow.
@@ -65,9 +76,18 @@ impl Budget {
             }
         };
         let founded = evidence.layouts.iter().all(|layout| layout.founded);
-        let spent = allowed && founded && self.is_free(world, evidence);
+        let goes_with = |other: &Harm| match (harm, *other) {
+            (Harm::NodeDisk(one), Harm::NodeDisk(other)) => one == other,
+            (Harm::WitnessDisk(one), Harm::WitnessDisk(other)) => one == other,
+            (Harm::WitnessDisk(_), Harm::NodeDisk(_) | Harm::Rot(_))
+            | (Harm::NodeDisk(_) | Harm::Rot(_), Harm::WitnessDisk(_)) => evidence.scenario.recalls,
+            _ => false,
+        };
+        let spent = allowed
+            && founded
+            && (self.is_free(world, evidence) || self.outstanding.iter().all(goes_with));
         if spent {
-            self.outstanding = Some(harm);
+            self.outstanding.push(harm);
         }
         spent
     }

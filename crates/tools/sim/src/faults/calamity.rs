@@ -97,8 +97,20 @@ impl Nemesis {
             timeline.promotions > 0
                 && proposed.copied().unwrap_or(membership.timeline_began()) > last_harm
         };
-        let ruined =
-            evidence.groups().filter(|it| !promoted(*it) && is_ruined(world, evidence, *it));
+        // A witness that has forgotten cannot rule out that a node with an empty disk went on alone.
+        let is_in_doubt = |group| {
+            self.budget.harmed_with_witness().is_some_and(|node| {
+                let mut verdicts =
+                    world.topology.witnesses().filter_map(|it| evidence.verdict(group, it));
+                evidence.copy(group, node).is_some_and(|it| it.state == ReplicaState::Out)
+                    && evidence.harmed.contains(&(node, group))
+                    && verdicts.all(|it| it.waiting_for.contains(&node))
+            })
+        };
+        let in_doubt: Vec<_> = evidence.groups().filter(|it| is_in_doubt(*it)).collect();
+        let ruined = evidence.groups().filter(|it| {
+            !promoted(*it) && (in_doubt.contains(it) || is_ruined(world, evidence, *it))
+        });
         let ruined: Vec<_> = ruined.collect();
         for group in &ruined {
             self.promotions.order(world, evidence, *group, site);

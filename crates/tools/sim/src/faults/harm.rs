@@ -3,9 +3,10 @@
 use twinsite_protocol::types::ids::{NodeId, Peer, WitnessId};
 use twinsite_storage::{FileKind, SimDisk};
 
-use super::budget::Harm;
+use super::budget::{Harm, may_destroy_site};
 use super::{Blow, Nemesis, Step};
 use crate::agenda::{Time, ms};
+use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::scenario::{Fault, Weather};
 use crate::topology::Name;
@@ -21,6 +22,20 @@ pub(super) struct Snapshot {
     pub(super) taken: Time,
     pub(super) nodes: Vec<SimDisk>,
     witnesses: Vec<GroupRecords>,
+    /// Whether every copy served, so that no disk knew of a split that was to come.
+    pub(super) was_in_sync: bool,
+}
+
+impl Snapshot {
+    fn of(world: &mut World, evidence: &Evidence) -> Snapshot {
+        let topology = world.topology;
+        Snapshot {
+            was_in_sync: evidence.is_all_in_sync(),
+            taken: world.now,
+            nodes: topology.nodes().map(|node| world.copy_disk(node)).collect(),
+            witnesses: topology.witnesses().map(|id| world.group_records(id).clone()).collect(),
+        }
+    }
 }
 
 impl Nemesis {
@@ -39,9 +54,79 @@ impl Nemesis {
         }
         let next = self.within_storm(world.now + world.rng.within(ms(500)..=ms(6000)));
         self.agenda.add(next, Step::Snapshot);
-        // Going back to a disk that was harmed at the time would be two harms.
+        // Only a node that has a spare may go back to a disk that was harmed at the time.
         if self.budget.is_free(world, evidence) {
-            self.take_snapshot(world);
+            self.take_snapshot(world, evidence);
+        } else {
+            self.during_repair = Some(Snapshot::of(world, evidence));
+        }
+    }
+
+    /// Copies the disks, so that what is written next can be harmed. Says whether it did.
+    pub(super) fn prepare_undoing(
+        &mut self,
+        world: &mut World,
+        evidence: &Evidence,
+        blow: Blow,
+    ) -> bool {
+        if !self.budget.is_free(world, evidence) {
+            return false;
+        }
+        let longest = if blow.fault == Fault::LastBatchRot { ms(100) } else { ms(1000) };
+        let at = world.now + world.rng.spread(ms(1)..=longest);
+        self.agenda
+            .add(at, Step::Undo(Blow { until: blow.until.max(at), ..blow }, self.snapshots.len()));
+        self.take_snapshot(world, evidence);
+        true
+    }
+
+    pub(super) fn undo(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        blow: Blow,
+        snapshot: usize,
+    ) {
+        if may_destroy_site(evidence) && world.rng.chance(0.8) {
+            self.lay_siege(world, evidence, blow, Some(snapshot));
+            return;
+        }
+        let node = blow.node(world);
+        let harm =
+            if blow.fault == Fault::LastBatchRot { Harm::Rot(node) } else { Harm::NodeDisk(node) };
+        if self.budget.spend(harm, world, evidence) {
+            let death = world.rng.one_of(&[Death::Kill, Death::PowerLoss]);
+            self.fell(world, [Peer::Node(node)], death, blow.until);
+            self.undo_at(world, evidence, blow.fault, node, snapshot);
+            self.harm_witness_too(world, evidence, blow);
+        }
+    }
+
+    /// Harms what a stopped node has written since the snapshot.
+    pub(super) fn undo_at(
+        &self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        fault: Fault,
+        node: NodeId,
+        snapshot: usize,
+    ) {
+        let snapshot = &self.snapshots[snapshot];
+        if fault != Fault::LastBatchRot {
+            swap_disk(world, evidence, node, Some(snapshot));
+        } else if world.rot_newest_batches(node, &snapshot.nodes[node.0 as usize]) {
+            evidence.rot.push((world.now, node));
+            evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
+        }
+    }
+
+    fn harm_witness_too(&mut self, world: &mut World, evidence: &mut Evidence, blow: Blow) {
+        if self.scenario.recalls && world.rng.chance(0.4) {
+            let fault = world.rng.one_of(&[Fault::OldWitnessDisk, Fault::EmptyWitnessDisk]);
+            let until = self.within_storm(world.now + world.rng.spread(ms(5)..=ms(3000)));
+            if self.harm(world, evidence, Blow { fault, until, ..blow }) {
+                world.coverage.count(Mark::new("fault", "NodeAndWitnessDisks"));
+            }
         }
     }
 
@@ -55,13 +140,8 @@ impl Nemesis {
         true
     }
 
-    pub(super) fn take_snapshot(&mut self, world: &mut World) {
-        let topology = world.topology;
-        self.snapshots.push(Snapshot {
-            taken: world.now,
-            nodes: topology.nodes().map(|node| world.copy_disk(node)).collect(),
-            witnesses: topology.witnesses().map(|id| world.group_records(id).clone()).collect(),
-        });
+    pub(super) fn take_snapshot(&mut self, world: &mut World, evidence: &Evidence) {
+        self.snapshots.push(Snapshot::of(world, evidence));
     }
 
     /// Gives a stopped witness its disk from a snapshot, or an empty one.
@@ -102,8 +182,14 @@ impl Nemesis {
             Harm::Rot(_) => self.rot(world, evidence, node, blow.until),
             Harm::NodeDisk(_) => {
                 self.fell(world, [Peer::Node(node)], Death::Kill, blow.until);
-                let disk = snapshot.map(|index| &self.snapshots[index]);
+                let during_repair =
+                    self.during_repair.as_ref().filter(|_| old && world.rng.chance(0.4));
+                if during_repair.is_some() && evidence.has_rotted(node) {
+                    evidence.rot.push((world.now, node));
+                }
+                let disk = during_repair.or(snapshot.map(|index| &self.snapshots[index]));
                 swap_disk(world, evidence, node, disk);
+                self.harm_witness_too(world, evidence, blow);
             }
             Harm::WitnessDisk(_) | Harm::Promotion | Harm::Calamity => {
                 self.fell(world, [Peer::Witness(witness)], Death::Kill, blow.until);

@@ -1,5 +1,6 @@
 //! The nemesis, who decides what goes wrong and when.
 
+mod aftershocks;
 mod budget;
 mod calamity;
 mod files;
@@ -15,12 +16,12 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 
 use self::budget::Budget;
-use self::harm::Snapshots;
+use self::harm::{Snapshot, Snapshots};
 use self::promotion::Promotions;
 use self::siege::Siege;
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::coverage::Mark;
-use crate::evidence::Evidence;
+use crate::evidence::{ClockStop, Evidence};
 use crate::scenario::{Fault, Scenario, Weather};
 use crate::script::{Action, Outage};
 use crate::topology::{Name, site_of};
@@ -35,11 +36,15 @@ pub(crate) struct Nemesis {
     scenario: Scenario,
     budget: Budget,
     snapshots: Snapshots,
+    /// The latest one that was taken while some harm was being repaired.
+    during_repair: Option<Snapshot>,
     siege: Option<Siege>,
     pub(crate) promotions: Promotions,
     ambushes: u32,
     /// The outages of a script that have begun and not ended.
     outages: Vec<Outage>,
+    /// Likewise for each aftershock.
+    aftershocks: Vec<Vec<Outage>>,
 }
 
 enum Step {
@@ -57,8 +62,12 @@ enum Step {
     Resume(Peer),
     Cure(Peer),
     Snapshot,
+    /// Harms what has been written since the snapshot with this index.
+    Undo(Blow, usize),
     Besiege,
     Rescue(Site),
+    /// The operator looks whether the disks of a node and a witness have both been harmed.
+    Review,
     Scripted(Action),
 }
 
@@ -79,6 +88,9 @@ impl Nemesis {
             let site = world.rng.one_of(&Site::BOTH);
             agenda.add(scenario.storm.end + calamity::PATIENCE, Step::Rescue(site));
         }
+        if scenario.recalls && scenario.is_stormy() {
+            agenda.add(scenario.storm.end, Step::Review);
+        }
         agenda.add(scenario.storm.start + world.rng.within(ms(0)..=ms(500)), Step::Plot);
         agenda.add(world.rng.within(ms(0)..=ms(4000)), Step::Snapshot);
         Nemesis {
@@ -86,10 +98,12 @@ impl Nemesis {
             scenario: scenario.clone(),
             budget: Budget::default(),
             snapshots: Snapshots::default(),
+            during_repair: None,
             siege: None,
             promotions: Promotions::default(),
             ambushes: 0,
             outages: Vec::new(),
+            aftershocks: Vec::new(),
         }
     }
 
@@ -140,11 +154,21 @@ impl Nemesis {
                 world.set_disk_health(peer, DiskHealth::Good);
             }
             Some(Step::Snapshot) if stormy => self.snapshot(world, evidence),
+            Some(Step::Undo(blow, snapshot)) if stormy => {
+                self.undo(world, evidence, blow, snapshot)
+            }
             Some(Step::Scripted(action)) => {
                 self.act(world, evidence, action);
                 return world.rng.chance(0.5);
             }
             Some(Step::Besiege) => self.besiege(world, evidence),
+            Some(Step::Review) => {
+                if let Some(site) =
+                    self.budget.harmed_with_witness().and_then(|it| site_of(Peer::Node(it)))
+                {
+                    self.agenda.add(world.now + calamity::PATIENCE, Step::Rescue(site.other()));
+                }
+            }
             Some(Step::Rescue(site)) => self.rescue(world, evidence, site),
             _ => {}
         }
@@ -217,10 +241,17 @@ impl Nemesis {
             | Fault::EmptyNodeDisk
             | Fault::OldWitnessDisk
             | Fault::EmptyWitnessDisk => self.harm(world, evidence, blow),
+            Fault::ShortRollback | Fault::LastBatchRot => {
+                self.prepare_undoing(world, evidence, blow)
+            }
+            Fault::StoppedClock => {
+                self.stop_clock(world, evidence, blow);
+                true
+            }
             Fault::BadFile => self.damage_file(world, evidence, blow),
             Fault::BadRedundantFile => self.damage_redundant_file(world, blow),
             Fault::Calamity => self.bring_calamity(world, evidence, blow),
-            Fault::SurvivorLoss => self.lay_siege(world, evidence, blow),
+            Fault::SurvivorLoss => self.lay_siege(world, evidence, blow, None),
             Fault::Departure => {
                 let node = blow.node(world);
                 trace!(world, "fault", "{} departs", Name::from(node));
@@ -287,6 +318,19 @@ impl Nemesis {
         }
     }
 
+    fn stop_clock(&mut self, world: &mut World, evidence: &mut Evidence, blow: Blow) {
+        let victim = blow.victim(world, |_| true);
+        // Now and then the whole site stands still, as when its machines share a host.
+        let victims: Vec<_> = match world.rng.chance(0.3) {
+            true => world.topology.peers_at(site_of(victim)).collect(),
+            false => vec![victim],
+        };
+        for peer in victims {
+            freeze(world, evidence, peer, blow.until);
+            self.agenda.add(blow.until, Step::Resume(peer));
+        }
+    }
+
     fn fell_one(&mut self, world: &mut World, blow: Blow, death: Death, fits: fn(Peer) -> bool) {
         let victim = blow.victim(world, fits);
         self.fell(world, [victim], death, blow.until);
@@ -328,6 +372,21 @@ impl Nemesis {
 
     fn within_storm(&self, time: Time) -> Time {
         time.min(self.scenario.storm.end)
+    }
+}
+
+/// Pauses a process and its clock. The caller resumes it by `until`.
+fn freeze(world: &mut World, evidence: &mut Evidence, peer: Peer, until: Time) {
+    let before_poll = world.rng.chance(0.5);
+    trace!(world, "fault", "{} and its clock stop, before a poll: {before_poll}", Name(peer));
+    world.freeze(peer, before_poll);
+    if let Peer::Node(node) = peer
+        && !evidence.is_strict
+    {
+        for group in evidence.groups() {
+            let (placement, during) = (evidence.placement(group, node), world.now..until);
+            evidence.history.on_clock_stop(ClockStop { group, placement, during });
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::layout::{Placement, ResyncLimit};
 
 use super::harm::swap_disk;
-use super::{Nemesis, Step, network};
+use super::{Nemesis, Step, freeze, network};
 use crate::agenda::ms;
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
@@ -24,7 +24,7 @@ impl Nemesis {
             Action::Reset(from, to) => {
                 world.reset(Route { from: Peer::Node(from), to: Peer::Node(to) });
             }
-            Action::Snapshot => self.take_snapshot(world),
+            Action::Snapshot => self.take_snapshot(world, evidence),
             Action::ReplaceSpareDisk(node, disk) => {
                 if evidence.groups().all(|group| is_spare(world, evidence, group, node)) {
                     world.coverage.count(Mark::new("script", "NodeDiskReplaced"));
@@ -71,6 +71,7 @@ impl Nemesis {
                 let before_poll = world.rng.chance(0.5);
                 world.pause(peer, before_poll);
             }
+            Outage::ClockStopped(peer, length) => freeze(world, evidence, peer, world.now + length),
             Outage::BadDisk(peer, health) => world.set_disk_health(peer, health),
             _ => network::obstruct(world, &routes_cut_by(world.topology, outage), obstacle(outage)),
         }
@@ -82,7 +83,7 @@ impl Nemesis {
         match outage {
             Outage::Stopped(peer, _) => self.agenda.add(world.now, Step::Start(peer)),
             Outage::Departed(node) => self.agenda.add(world.now, Step::Start(Peer::Node(node))),
-            Outage::Paused(peer) => world.resume(peer),
+            Outage::Paused(peer) | Outage::ClockStopped(peer, _) => world.resume(peer),
             Outage::BadDisk(peer, _) => world.set_disk_health(peer, DiskHealth::Good),
             _ => network::clear(world, &routes_cut_by(world.topology, outage), obstacle(outage)),
         }
@@ -116,9 +117,11 @@ fn routes_cut_by(topology: Topology, outage: Outage) -> Vec<Route> {
             network::between(topology, Some(Site::A), Some(Site::B))
         }
         Outage::WitnessCut(site) => network::between(topology, Some(site), None),
-        Outage::Stopped(..) | Outage::Departed(_) | Outage::Paused(_) | Outage::BadDisk(..) => {
-            Vec::new()
-        }
+        Outage::Stopped(..)
+        | Outage::Departed(_)
+        | Outage::Paused(_)
+        | Outage::ClockStopped(..)
+        | Outage::BadDisk(..) => Vec::new(),
     })
 }
 

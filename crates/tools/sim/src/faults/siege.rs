@@ -5,9 +5,7 @@ use std::time::Duration;
 use twinsite_protocol::types::ids::{Peer, Site, WitnessId};
 use twinsite_protocol::types::layout::Placement;
 
-use super::budget::{
-    Harm, REPORTING_TIME, could_inform_standbys, may_destroy_site, rollback_shows,
-};
+use super::budget::{Harm, REPORTING_TIME, could_inform_standbys, may_destroy_site};
 use super::harm::swap_disk;
 use super::{Blow, Nemesis, Step};
 use crate::agenda::{Time, ms};
@@ -28,16 +26,20 @@ pub(super) struct Siege {
 }
 
 impl Nemesis {
-    /// Says whether there was a survivor, and the budget allowed it.
+    /// Says whether there was a survivor, and the budget allowed it. If a `recent` snapshot is given,
+    /// what the survivor has written since then is harmed.
     pub(super) fn lay_siege(
         &mut self,
         world: &mut World,
         evidence: &mut Evidence,
         blow: Blow,
+        recent: Option<usize>,
     ) -> bool {
         let survivors =
             evidence.groups().filter_map(|group| evidence.membership(group).newest().sole_site());
-        let Some(site) = world.rng.pick(survivors) else {
+        // Now and then a site is lost for good although it is no survivor.
+        let any_site = world.rng.chance(0.15).then_some(blow.site);
+        let Some(site) = world.rng.pick(survivors).or(any_site) else {
             if blow.aim.is_none() && world.topology.nodes > 2 && world.rng.chance(0.5) {
                 // Let one copy leave before the rest of its site.
                 let until = self.within_storm(world.now + ms(3000));
@@ -58,19 +60,31 @@ impl Nemesis {
         if self.siege.is_some() || !self.budget.spend(Harm::Promotion, world, evidence) {
             return false;
         }
-        let shows = |index: &usize| rollback_shows(world, evidence, site, &self.snapshots[*index]);
-        let snapshot = (0..self.snapshots.len()).rfind(shows);
+        let snapshot = recent
+            .or_else(|| world.rng.pick(0..self.snapshots.len()).filter(|_| world.rng.chance(0.8)));
         self.switch_off(world, site);
         let mut next = world.rng.spread(ms(50)..=ms(3000));
-        if may_destroy_site(evidence)
-            && world.rng.chance(if snapshot.is_some() { 0.8 } else { 0.3 })
-        {
-            let ruin = if snapshot.is_some() { "SurvivorRolledBack" } else { "SurvivorWiped" };
+        if may_destroy_site(evidence) && (recent.is_some() || world.rng.chance(0.6)) {
+            let ruin = match snapshot {
+                _ if blow.fault == Fault::LastBatchRot => "SurvivorRotten",
+                Some(_) => "SurvivorRolledBack",
+                None => "SurvivorWiped",
+            };
             world.coverage.count(Mark::new("fault", ruin));
             for node in world.topology.nodes_at(site) {
-                swap_disk(world, evidence, node, snapshot.map(|index| &self.snapshots[index]));
+                match snapshot {
+                    Some(snapshot) => self.undo_at(world, evidence, blow.fault, node, snapshot),
+                    None => swap_disk(world, evidence, node, None),
+                }
             }
-            if snapshot.is_some() {
+            let forgets_split =
+                recent.is_none() && snapshot.is_none_or(|it| self.snapshots[it].was_in_sync);
+            if forgets_split && self.scenario.recalls && world.rng.chance(0.6) {
+                world.coverage.count(Mark::new("fault", "SurvivorAndWitnessDisks"));
+                self.fell(world, [Peer::Witness(WitnessId(0))], Death::PowerLoss, world.now);
+                let old = world.rng.pick(0..self.snapshots.len()).filter(|_| world.rng.chance(0.7));
+                self.swap_witness_disk(world, evidence, WitnessId(0), old);
+            } else if snapshot.is_some() {
                 self.jog_witness(world);
             }
             self.siege = Some(Siege { site, off_since: None });

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::types::ids::{NodeId, Peer, Site};
+use twinsite_protocol::types::ids::{NodeId, Peer, Site, WitnessId};
 
 use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
@@ -14,7 +14,7 @@ use crate::scenario::Scenario;
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 14] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 15] = [
         witness_then_nodes,
         witness_then_node_loses_the_link,
         node_then_witness,
@@ -26,6 +26,7 @@ pub(crate) fn draw(rng: &mut Rng) -> Scenario {
         witness_loses_a_site_then_node_is_cut_off,
         witness_returns_to_one_site,
         witness_flaps_then_site,
+        witness_returns_after_its_standby_has_failed,
         three_of_four_in_turn,
         shards_cross_at_once,
         shards_cross_during_rebuild,
@@ -230,6 +231,23 @@ fn witness_flaps_then_site(rng: &mut Rng) -> Scenario {
     script.wait(0..=2000);
     script.end_each(cuts);
     script.demand_service_after(3000);
+    script.finish()
+}
+
+/// A standby takes over and then fails. The first witness comes back within reach, and a site is lost.
+fn witness_returns_after_its_standby_has_failed(rng: &mut Rng) -> Scenario {
+    let copies = rng.one_of(&[1, 2]);
+    let mut script = Writer::new(rng, 1, copies);
+    script.topology.witnesses = 2;
+    let outage = script.begin(Outage::Isolated(WITNESS));
+    script.wait(3000..=4000);
+    script.lose(Peer::Witness(WitnessId(1)));
+    script.wait(0..=5000);
+    script.end(outage);
+    script.wait(3000..=3000);
+    let site = script.any_site();
+    script.cut_power(site);
+    script.demand_a_winner();
     script.finish()
 }
 

@@ -74,6 +74,8 @@ pub(crate) enum Outage {
     /// The node was shut down cleanly.
     Departed(NodeId),
     Paused(Peer),
+    /// It is paused for this long, and its clock does not count that.
+    ClockStopped(Peer, Duration),
     /// The process reaches no other.
     Isolated(Peer),
     PairCut(Peer, Peer),

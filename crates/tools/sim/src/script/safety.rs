@@ -338,6 +338,80 @@ fn one_site_returns_without_its_last_writes(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
+/// A node's clock stands still for seconds. Either no witness can remove it, or it is removed and does
+/// not hear of that.
+pub(crate) fn stopped_clock(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 1);
+    let site = script.any_site();
+    let node = Peer::Node(script.nodes_of(0, site)[0]);
+    let is_removed = script.rng.chance(0.5);
+    if !is_removed {
+        script.lose(WITNESS);
+    }
+    let length = script.rng.within(ms(2000)..=ms(5000));
+    let outage = script.begin(Outage::ClockStopped(node, length));
+    if is_removed {
+        script.begin(Outage::LinkCut);
+        script.begin(Outage::WitnessCut(site));
+    }
+    script.now += length;
+    script.end(outage);
+    script.wait(1000..=2000);
+    script.stop(node);
+    script.finish()
+}
+
+/// The scripts in which disks go back together.
+pub(crate) fn rollback(rng: &mut Rng) -> Scenario {
+    let scripts: [fn(&mut Rng) -> Scenario; 2] =
+        [survivor_and_witness_forget_a_split, site_is_promoted_without_its_last_writes];
+    rng.one_of(&scripts)(rng)
+}
+
+/// The losing site never hears of the split, so only the manager still knows of it.
+fn survivor_and_witness_forget_a_split(rng: &mut Rng) -> Scenario {
+    let copies = rng.one_of(&[1, 1, 2]);
+    let mut script = Writer::new(rng, 1, copies);
+    let loser = script.any_site();
+    script.act(Action::Snapshot);
+    script.wait(1..=500);
+    let mut outages = vec![script.begin(Outage::LinkCut), script.begin(Outage::WitnessCut(loser))];
+    script.wait(2500..=4000);
+    outages.extend(script.cut_power(loser.other()));
+    for node in script.nodes_of(0, loser.other()) {
+        let action = script.rng.one_of(&[Action::RollBack, Action::RollBack, Action::Wipe]);
+        script.act(action(node));
+    }
+    let disk = script.rng.one_of(&[Disk::Old, Disk::Empty]);
+    outages.push(script.stop(WITNESS));
+    script.act(Action::ReplaceWitnessDisk(disk));
+    while !outages.is_empty() {
+        let outage = outages.swap_remove(script.rng.within(0..=outages.len() - 1));
+        script.end(outage);
+        script.wait(0..=300);
+    }
+    script.wait(4000..=5000);
+    Scenario { recalls: true, ..script.finish() }
+}
+
+/// Both sites lose power, and the one that is promoted has lost its last moments. The other has them.
+fn site_is_promoted_without_its_last_writes(rng: &mut Rng) -> Scenario {
+    let copies = rng.one_of(&[1, 2]);
+    let mut script = Writer::new(rng, 1, copies);
+    let site = script.any_site();
+    script.act(Action::Snapshot);
+    script.now += script.rng.spread(ms(20)..=ms(3000));
+    let outages = script.cut_power(site);
+    script.cut_power(site.other());
+    script.nodes_of(0, site).into_iter().for_each(|node| script.act(Action::RollBack(node)));
+    script.wait(10..=1000);
+    script.end_each(outages);
+    script.wait(2000..=3000);
+    script.act(Action::Promote(site));
+    script.wait(2000..=3000);
+    script.finish()
+}
+
 /// With two copies a site, the witness comes and goes among other faults, and one disk is replaced.
 pub(crate) fn witness_outages(rng: &mut Rng) -> Scenario {
     let mut script = Writer::with_two_copies(rng);

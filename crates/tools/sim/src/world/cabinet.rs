@@ -73,7 +73,9 @@ impl World {
     }
 
     pub(super) fn boot_witness(&mut self, id: WitnessId, seed: u64, now: Instant) -> Witness {
-        Witness::new(id, seed, self.group_records(id).clone().into_iter().collect(), now)
+        let witness =
+            Witness::new(id, seed, self.group_records(id).clone().into_iter().collect(), now);
+        if self.witnesses_await_recall { witness.awaiting_recall(now) } else { witness }
     }
 
     pub(super) fn file(&mut self, witness: WitnessId, output: WitnessOutput) {

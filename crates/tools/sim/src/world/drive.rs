@@ -9,8 +9,8 @@ use twinsite_protocol::types::log::Index;
 use twinsite_protocol::types::store::{Change, ImageId, StoreOp};
 use twinsite_protocol::types::time::{DISK_TIMEOUT, Instant};
 use twinsite_storage::{
-    DiskError, FileFault, FileId, FileKind, Geometry, OpenError, ReadFault, Recovered, SimDisk,
-    recover,
+    DiskError, FileFault, FileId, FileKind, Geometry, OpenError, ReadDisk, ReadFault, Recovered,
+    SimDisk, recover,
 };
 
 use super::engine::{Engine, WORKERS, Worker};
@@ -86,7 +86,9 @@ impl World {
             first_verdict = Some((whole.last, whole.damaged));
             drive.disk.fail_after(rng.within(0..=80));
             drop(recover(&mut drive.disk, drive.geometry, id, rng.seed()));
-            crash(&mut drive.disk, rng.one_of(&[Death::Kill, Death::PowerLoss]), rng);
+            let death = rng.one_of(&[Death::Kill, Death::PowerLoss]);
+            drive.watch.lost_power |= death == Death::PowerLoss;
+            crash(&mut drive.disk, death, rng);
         }
         if rng.chance(0.2) {
             drive.disk.fail_reads_after(rng.within(0..=30), draw_read_fault(rng));
@@ -217,6 +219,7 @@ impl World {
                 self.coverage.count(Mark::new("disk", "CrashInsideStep"));
             }
         }
+        drive.watch.lost_power |= death == Death::PowerLoss;
         crash(&mut drive.disk, death, rng);
     }
 
@@ -231,7 +234,7 @@ impl World {
                 self.coverage.count(Mark::new("disk", "BlocksLost"));
             }
             if let NodeInput::Synced(lsn) = input {
-                self.drives[node.0 as usize].watch.durable = lsn;
+                self.drives[node.0 as usize].watch.on_synced(lsn);
             }
             self.tell(Peer::Node(node), Input::Node(input));
         }
@@ -336,6 +339,26 @@ impl World {
         let random = |bound| rng.below(bound);
         let file = if unreadable { disk.ruin(kind, random) } else { disk.rot(kind, random) };
         trace!(self, "fault", "{} rots in {file:?}, unreadable: {unreadable}", Name::from(node));
+    }
+
+    /// Flips a bit that the journal has been given since the disk was `old`, and often one of the last.
+    /// Says whether there was any.
+    pub(crate) fn rot_newest_batches(&mut self, node: NodeId, old: &SimDisk) -> bool {
+        let Drive { disk, geometry, watch, .. } = &mut self.drives[node.0 as usize];
+        disk.set_full(false);
+        let [old, new] = [&mut old.clone(), &mut *disk].map(|disk| {
+            let mut ring = vec![0; geometry.journal_bytes as usize];
+            disk.read_at(FileId::Ring, 0, &mut ring).expect("no sector of a journal is unreadable");
+            ring
+        });
+        let changed = (0..new.len()).rev().filter(|at| old[*at] != new[*at]);
+        let count = self.rng.one_of(&[200, usize::MAX]);
+        let Some(at) = self.rng.pick(changed.take(count)) else { return false };
+        disk.flip(FileId::Ring, at as u64, self.rng.within(0..=7));
+        watch.on_rot(FileKind::Journal);
+        self.has_harmed_a_disk = true;
+        trace!(self, "fault", "{} rots at byte {at} of its journal", Name::from(node));
+        true
     }
 
     /// Whether a running node could read all of an extent. Recovery can hide rot, by writing again.

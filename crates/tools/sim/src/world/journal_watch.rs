@@ -7,8 +7,13 @@ use crate::agenda::Time;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct JournalWatch {
-    /// Recovery must find the records up to this one, or report damage.
-    pub(crate) durable: Lsn,
+    durable: Lsn,
+    /// The last record before the last batch that is durable.
+    before_last_batch: Lsn,
+    /// How many faults have struck the journal's own files.
+    faults: u32,
+    /// Whether the file that names the last durable record may be behind.
+    pub(super) lost_power: bool,
     /// No record after this one was ever written. It is `None` once another disk has been put in.
     pub(crate) appended: Option<Lsn>,
     /// Whether a fault has struck that recovery may report as damage.
@@ -27,12 +32,29 @@ impl JournalWatch {
         let (checkpointed, checkpoint_began) = (now, now);
         JournalWatch {
             durable: last,
+            before_last_batch: last,
+            faults: 0,
+            lost_power: false,
             appended: Some(last),
             harmed: false,
             old_checkpoint: false,
             checkpointed,
             checkpoint_began,
         }
+    }
+
+    /// Recovery must find the records up to this one, or report damage. After a loss of power, damage
+    /// to the last batches cannot be told from a torn write.
+    pub(crate) fn owed(&self) -> Lsn {
+        match (self.lost_power, self.faults) {
+            (false, _) | (true, 0) => self.durable,
+            (true, 1) => self.durable.min(self.before_last_batch),
+            (true, _) => Lsn(0),
+        }
+    }
+
+    pub(super) fn on_synced(&mut self, lsn: Lsn) {
+        self.before_last_batch = std::mem::replace(&mut self.durable, lsn);
     }
 
     pub(super) fn on_checkpoint_begun(&mut self, now: Time) {
@@ -48,12 +70,9 @@ impl JournalWatch {
         (self.durable, self.appended, self.harmed) = (Lsn(0), None, true);
     }
 
-    /// Rot in the last batch cannot be told from a torn write.
     pub(super) fn on_rot(&mut self, kind: FileKind) {
         self.harmed |= matches!(kind, FileKind::Journal | FileKind::Checkpoint);
-        if kind == FileKind::Journal {
-            self.durable = Lsn(0);
-        }
+        self.faults += u32::from(kind == FileKind::Journal);
     }
 
     /// `taken` is the time of the version that the file, or a part of it, goes back to.
@@ -68,7 +87,8 @@ impl JournalWatch {
             FileFault::Lost | FileFault::Truncated => false,
         };
         if file == FileId::Ring && may_take_only_the_last_batches {
-            self.durable = Lsn(0);
+            self.faults += 1;
+            self.before_last_batch = Lsn(0);
         }
     }
 }

@@ -47,6 +47,7 @@ pub(crate) struct World {
     pub(crate) coverage: Coverage,
     pub(crate) trace: Trace,
     pub(crate) trace_heartbeats: bool,
+    pub(crate) witnesses_await_recall: bool,
     /// What the witnesses' wall clocks showed when the run began, had they always been as now.
     pub(crate) wall_origin: WallTime,
     agenda: Agenda<Happening>,
@@ -137,6 +138,7 @@ impl World {
             coverage: Coverage::default(),
             trace,
             trace_heartbeats: false,
+            witnesses_await_recall: false,
             wall_origin: WallTime(1 << 40),
             agenda: Agenda::default(),
             network: network::Network::new(topology, medium),

@@ -37,6 +37,8 @@ pub(super) struct Process {
     clock: Clock,
     ticks: u32,
     pause: Pause,
+    /// Whether its clock stands still during this pause, as that of a virtual machine can.
+    stops_clock: bool,
     /// What arrived while it was paused.
     inbox: VecDeque<Event<Input>>,
     batch: Batch,
@@ -81,7 +83,7 @@ impl World {
     pub(crate) fn copies(&self, node: NodeId) -> Vec<ReplicaStatus> {
         let process = &self.processes[self.topology.index(Peer::Node(node))];
         match &process.program {
-            Some(Program::Node(node)) => node.status(process.clock.read(self.now)),
+            Some(Program::Node(node)) => node.status(process.clock.read_for_status(self.now)),
             _ => Vec::new(),
         }
     }
@@ -138,10 +140,24 @@ impl World {
         }
     }
 
+    /// Pauses the process together with its clock.
+    pub(crate) fn freeze(&mut self, peer: Peer, before_poll: bool) {
+        self.pause(peer, before_poll);
+        let now = self.now;
+        let process = self.process(peer);
+        process.stops_clock = process.pause != Pause::No;
+        if process.pause == Pause::Yes {
+            process.clock.stop(now);
+        }
+    }
+
     pub(crate) fn resume(&mut self, peer: Peer) {
         if std::mem::take(&mut self.process(peer).pause) == Pause::No {
             return;
         }
+        let now = self.now;
+        self.process(peer).stops_clock = false;
+        self.process(peer).clock.resume(now);
         self.notices.push_back(Notice::Resumed(peer));
         self.unfreeze(peer);
         self.poll(peer);
@@ -189,6 +205,9 @@ impl World {
         }
         if process.pause == Pause::Soon && matches!(event, Event::Message(..)) {
             process.pause = Pause::Yes;
+            if process.stops_clock {
+                process.clock.stop(self.now);
+            }
         }
         process.batch.add(&event);
         program.handle(process.clock.read(self.now), event);
@@ -212,7 +231,9 @@ impl World {
         let effects = program.poll(now);
         if batch.eventful || effects.iter().any(is_eventful) {
             self.notices.extend(match (peer, &*program) {
-                (Peer::Node(id), Program::Node(node)) => Some(Notice::Copies(id, node.status(now))),
+                (Peer::Node(id), Program::Node(node)) => {
+                    Some(Notice::Copies(id, node.status(process.clock.read_for_status(self.now))))
+                }
                 (Peer::Witness(id), Program::Witness(witness)) => {
                     Some(Notice::Groups(id, witness.status()))
                 }

@@ -146,9 +146,16 @@ impl SimDisk {
     /// Recovery survives rot in one checkpoint copy, and renews both.
     pub fn rot(&mut self, kind: FileKind, mut random: impl FnMut(u64) -> u64) -> Option<FileId> {
         let (name, offset) = self.pick_byte(kind, &mut random)?;
-        let page = self.file_mut(name)?.pages.get_mut(&(offset / PAGE as u64))?;
-        Arc::make_mut(page)[offset as usize % PAGE] ^= 1 << random(8);
+        self.flip(name, offset, random(8) as u8);
         Some(name)
+    }
+
+    /// Flips one bit of the byte at `offset`, unless that lies in a hole.
+    pub fn flip(&mut self, name: FileId, offset: u64, bit: u8) {
+        let number = offset / PAGE as u64;
+        if let Some(page) = self.file_mut(name).and_then(|file| file.pages.get_mut(&number)) {
+            Arc::make_mut(page)[offset as usize % PAGE] ^= 1 << bit;
+        }
     }
 
     /// Like [`rot`](SimDisk::rot), but reads of the sector fail.

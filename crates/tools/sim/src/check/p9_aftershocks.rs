@@ -1,0 +1,172 @@
+//! P9: a storm leaves nothing behind that makes a later fault cost more than it should.
+
+use std::collections::BTreeSet;
+
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::status::ReplicaState;
+
+use super::{Verdict, p9_recovery, require};
+use crate::evidence::Evidence;
+use crate::topology::Topology;
+use crate::world::{Route, World};
+
+/// How things stand once the last fault or repair has had its time.
+pub(crate) struct Situation {
+    topology: Topology,
+    running: BTreeSet<NodeId>,
+    /// For a node that has stopped, the processes that it has not reached since: the witnesses, and the
+    /// nodes that it did reach before.
+    unmet: BTreeSet<(NodeId, Peer)>,
+    reached: BTreeSet<(NodeId, Peer)>,
+    is_link_up: bool,
+    /// For each group, its configuration and whether every member serves.
+    groups: Vec<(Config, bool)>,
+}
+
+impl Situation {
+    pub(crate) fn of(world: &World, evidence: &Evidence, before: Option<&Situation>) -> Situation {
+        let topology = world.topology;
+        let running: BTreeSet<_> =
+            topology.nodes().filter(|it| world.is_up(Peer::Node(*it))).collect();
+        let reaches = |(node, to): &(NodeId, Peer)| {
+            world.is_up(*to) && !world.is_cut(Route { from: Peer::Node(*node), to: *to })
+        };
+        let pairs = running.iter().flat_map(|node| topology.peers().map(|to| (*node, to)));
+        let reached: BTreeSet<_> = pairs.filter(reaches).collect();
+        let mut unmet = before.map(|it| it.unmet.clone()).unwrap_or_default();
+        for node in topology.nodes().filter(|it| !running.contains(it)) {
+            unmet.extend(topology.witnesses().map(|id| (node, Peer::Witness(id))));
+            unmet.extend(before.iter().flat_map(|it| &it.reached).filter(|it| it.0 == node));
+        }
+        let link = Route { from: Peer::Node(NodeId(0)), to: Peer::Node(NodeId(1)) };
+        let standing = |group| {
+            let config = evidence.membership(group).newest();
+            let serves = |node| {
+                evidence.copy(group, node).is_some_and(|it| it.state == ReplicaState::Serving)
+            };
+            (config.clone(), config.members.iter().all(|it| serves(it.node)))
+        };
+        Situation {
+            topology,
+            unmet: &unmet - &reached,
+            reached,
+            running,
+            is_link_up: !world.is_cut(link),
+            groups: evidence.groups().map(standing).collect(),
+        }
+    }
+
+    /// The witnesses that hear every member.
+    fn informed(&self, config: &Config) -> impl Iterator<Item = WitnessId> {
+        let hears_all =
+            move |id: &WitnessId| config.members.iter().all(|it| self.hears(*id, it.node));
+        self.topology.witnesses().filter(hears_all)
+    }
+
+    fn hears(&self, witness: WitnessId, node: NodeId) -> bool {
+        self.reached.contains(&(node, Peer::Witness(witness)))
+    }
+
+    /// Whether members have restarted, and wait for a process that may know of later writes. These are
+    /// the known issues L12, for a survivor, and S8, for a site.
+    fn awaits_a_recorder(&self, config: &Config) -> bool {
+        let misses = |node, peer| self.unmet.contains(&(node, peer));
+        let misses_a_witness =
+            |it: Placement| self.topology.witnesses().any(|id| misses(it.node, Peer::Witness(id)));
+        config.members.iter().any(|member| match config.exposure_of(member.shard) {
+            Some(_) => {
+                let mut stale = config.absent.iter().filter(|it| it.shard == member.shard);
+                misses_a_witness(*member)
+                    || stale.any(|it| misses(member.node, Peer::Node(it.node)))
+            }
+            None => config
+                .members_of(member.shard)
+                .filter(|it| it.site == member.site)
+                .all(misses_a_witness),
+        })
+    }
+
+    /// Whether the witness hears enough members at `site` to go on with that site alone.
+    fn could_choose(&self, witness: WitnessId, config: &Config, site: Site) -> bool {
+        config.members.iter().all(|member| {
+            let members = config.members_of(member.shard);
+            let heard = members.filter(|it| it.site == site && self.hears(witness, it.node));
+            heard.count() > usize::from(config.has_two_a_site(member.shard))
+        })
+    }
+}
+
+/// One fault has begun or ended between the two situations.
+pub(crate) fn check(evidence: &Evidence, before: &Situation, now: &Situation) -> Verdict {
+    evidence.groups().try_for_each(|group| check_group(evidence, group, before, now))
+}
+
+fn check_group(
+    evidence: &Evidence,
+    group: GroupId,
+    before: &Situation,
+    now: &Situation,
+) -> Verdict {
+    let ((old, all_served), (config, _)) =
+        (&before.groups[group.0 as usize], &now.groups[group.0 as usize]);
+    let (is_served, describe) =
+        (p9_recovery::is_served(evidence, group), || p9_recovery::describe(evidence));
+
+    let decides = |witness| {
+        let status = evidence.verdict(group, witness);
+        status.is_some_and(|it| it.config.id == config.id && it.waiting_for.is_empty())
+    };
+    let is_held_by_a_rival = now.topology.witnesses().any(|id| {
+        decides(id)
+            && now.informed(config).all(|it| it != id)
+            && config.members.iter().any(|it| now.hears(id, it.node))
+    });
+    if now.informed(config).next().is_some() && (!is_held_by_a_rival || evidence.is_strict) {
+        require!(
+            now.informed(config).any(decides),
+            "P9 a witness hears every member, yet none decides",
+            "{group:?} {}",
+            describe()
+        );
+        require!(
+            is_served
+                || (now.awaits_a_recorder(config) && !evidence.is_strict)
+                || !(now.is_link_up || config.sole_site().is_some()),
+            "P9 a witness hears every member, yet the group is down",
+            "{group:?} {}",
+            describe()
+        );
+    }
+
+    let is_whole = now.is_link_up
+        && now.topology.nodes().all(|node| now.topology.witnesses().all(|id| now.hears(id, node)));
+    require!(
+        !is_whole || evidence.is_in_sync(group),
+        "P9 everything has healed, yet a copy is out",
+        "{group:?} {}",
+        describe()
+    );
+
+    // Any witness that heard every member may have been the one to decide, so each must still be able to.
+    // One that heard only some members may have taken the group from it.
+    let hears_some = |id| old.members.iter().any(|it| before.hears(id, it.node));
+    let informed: Vec<_> = before.informed(old).collect();
+    let is_clear = now.topology.witnesses().all(|id| informed.contains(&id) || !hears_some(id));
+    let could_win = |site| informed.iter().all(|id| now.could_choose(*id, old, site));
+    let has_a_winner = is_clear && !informed.is_empty() && Site::BOTH.into_iter().any(could_win);
+
+    // With two copies a site, three members need no witness.
+    let down = old.members.iter().filter(|it| !now.running.contains(&it.node));
+    let has_three = now.is_link_up
+        && down.count() <= 1
+        && old.members.iter().all(|it| old.has_two_a_site(it.shard));
+    require!(
+        is_served || !(*all_served && (has_a_winner || has_three)),
+        "P9 a single fault stopped the group",
+        "{group:?} {}",
+        describe()
+    );
+    Ok(())
+}
