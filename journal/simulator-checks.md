@@ -32,7 +32,7 @@ manager gets, and what real recovery makes of a clone of a disk after a power lo
 A promotion forks history, so plain linearizability fails by design. Ending the checks there would
 leave the return of the old survivor untested. Instead the promoted images are checked first (P2,
 P4). Then each write since the split becomes optional, but may not appear later if it is gone.
-Requests under way at that moment prove nothing and are not held against either history.
+A request that may have been served in part before that moment is not held against either history.
 
 ## Which faults, and when
 With every kind of fault on in every seed, a group is seldom well enough to resync. So each seed
@@ -59,8 +59,8 @@ seats. Unlike the rest of this entry, what follows was run. Each widening found 
 After a calamity nobody can say what a harmed disk should hold, so a promotion of one makes every
 earlier write optional. What it serves must then stay, and the copies must end up alike.
 
-Still out of reach: more than two groups, so the bound on groups per poll; throughput that would fill
-a shard's window; and harm to a witness's disk and a node's at the same time.
+Still out of reach: more than two groups, so the bound on groups per poll, and throughput that would fill
+a shard's window.
 
 ## A million seeds
 Seeds 0 to 999,999 are 16.5 billion events and 6,900 simulated hours, and take about 7 core-hours. The first such run
@@ -160,3 +160,27 @@ An independent reading of the checkers left these gaps open.
 - Consent to an older image covers the whole group, and not only the copies that the refusal named.
 - Any log that allows omission excuses the warning that a copy may lack writes, even where its peers rule that out.
 - P5 accepts any crossed configuration without asking whether a whole site could have been kept.
+
+## Excuses that were removed
+Each of these could hide lost data, and the first had hidden [L14](bugs/L14-resyncing-copy-promoted.md).
+
+| The checkers used to | Now |
+|---|---|
+| Judge what a promotion keeps only if the operator promoted | Every preview is held against the disks. An image that is called current may lack only the last 1.5 s, unless the witness's disk was replaced, as the advice says. |
+| Throw diverged data away | Saving it takes time. Every sound copy that is left out must save each acknowledged write of its own that the promotion gave up. |
+| Let any rot, however long ago, excuse any lost sector | A sector may be lost only if no sound member could read its block at some moment since it was last written. |
+| Make every write optional if a harmed disk was promoted | Without the operator's consent, only the writes after the last that a witness had the time to save are. |
+| Ignore every request that was open at a promotion | Only one whose gateway had been sent a success of the old timeline since it was issued. |
+| Stop checking the count of writes at risk while any disk was harmed | Only while a member's is. |
+| Allow 30 s until service returns | A group that needs no promotion serves within 10 s of the last start. |
+| Let any damage to the end of a journal go unreported | Only after a loss of power, and for one flipped bit only in the last batch. |
+
+The new faults are in the mixed seeds too, apart from the aftershocks, and each has a scenario of its own.
+
+| Scenario | Faults | What is still excused or avoided |
+|---|---|---|
+| `stopped-clocks` | A process or a whole site is paused together with its clocks. | The two remainders of [L13](bugs/L13-paused-machine-reads-stale.md), for the writes that met such a node. For one lease, such a node's status is not believed. |
+| `rollbacks` | A node or a survivor goes back by as little as 1 ms, or its last batch rots. A disk is replaced again during its rebuild, or with one from then. A witness's disk is harmed with a node's. A site that is no survivor is lost for good. | Both sites never lose their last second together ([L12](bugs/L12-survivor-loses-newest-writes.md)). A witness and a node are harmed together only where the manager answers, and a survivor then forgets its whole split ([L24](bugs/L24-survivor-and-witness-both-old.md)). |
+| `aftershocks` | Once all is well after a storm, eight lasting faults and repairs follow, 10 s apart. | Members that have restarted may wait for a process that could know of later writes (L12 and [S8](bugs/S8-site-returns-while-witness-is-down.md)). |
+
+`--strict` turns off the excuses of the first and the last, which is how their known issues are tested. The simulator's hosts still use no stamps.

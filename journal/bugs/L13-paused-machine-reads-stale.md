@@ -9,7 +9,7 @@ serves the reads of every group. Writes need none, since they commit only with e
 
 We did not take the cheaper rule, which asks for one check for each new connection of a gateway. It fails when the gateway is paused along with the node.
 
-**Test.** The simulator's P5 now requires that a shard which needs both sites answers nothing that is issued after a cut, and catches the planted bug `ReadOnLease`. It does not stop a clock. That check is stricter, since it allows no use of an old lease at all.
+**Test.** The simulator's P5 now requires that a shard which needs both sites answers nothing that is issued after a cut, and catches the planted bug `ReadOnLease`. That allows no use of an old lease at all. Its scenario `stopped-clocks` also stops the clocks of nodes, gateways and witnesses, and found [a refusal that rested on a lease](new-out-of-range-on-an-old-lease.md).
 
 **Cost.** Every read takes one or two round trips over the link longer, 1.5 to 3 ms at 40 km. At a survivor those are round trips to the witness, unless the stale copy is nearer. Heartbeats have two more fields.
 [Measured](../../docs/performance.md#what-the-fixes-of-03-cost), a lone read went from 0.16 to 1.8 ms, and to 10.6 ms at a survivor.
@@ -23,6 +23,9 @@ So the later write has to come from a running connection of another gateway. We 
 | Report the error only when the log has recorded that the write is void | The error is needed exactly when the log cannot be reached, and is promised within 10 s. |
 | Ask the gateway, before each write is admitted, whether it still wants it | The clock can stop just after the answer, while the write waits in a queue or is on its way to the sequencer. |
 | Notice the pause from the peers, which will have closed their connections | A pause of less than a lease closes none, and is enough for a write that was already late. Peers can also be paused together. |
+
+A node that was removed while its clock stood still also puts writes into its log until its lease has run out by that clock. They never commit. But a promotion applies the log's tail, so that image has them without the
+writes that the survivor had acknowledged before they were issued, which breaks P4. `known_issue_a_removed_node_whose_clock_stood_still_logs_a_write_out_of_order` shows it.
 
 **Review.** An independent review read the lease checks for echoes that are early, deferred or from an old connection, and reran the script. It found nothing. The checks had left the wait for an omitted member's leases with no test, so it added `three_members_wait_out_the_leases_that_they_gave_to_the_fourth`.
 Without that wait the omitted member answers no read, since its checks fail, but it still says that it serves. The simulator's P5 now forbids that, as it does for a removed copy, and catches the planted bug `OmitWithoutLeaseWait` again.

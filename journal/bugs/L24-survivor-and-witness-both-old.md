@@ -9,7 +9,7 @@
   forgotten a configuration, and the group waits for a promotion.
 - A member that has restarted, and that no trusted member vouches for, waits for the witness that it had promised last. A survivor waits for [every listed witness](L12-survivor-loses-newest-writes.md). A standby that was out of touch [decides nothing on its own](new-standby-forgets-a-split.md).
 
-**Test.** `the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten` and `a_split_that_only_the_standby_knows_of_is_not_forgotten`. The simulator's manager does not send the list, so the first part has no planted bug.
+**Test.** `the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten` and `a_split_that_only_the_standby_knows_of_is_not_forgotten`. The simulator's scenario `rollbacks` harms both disks together, and catches the planted bugs `IgnoreRecall` and `SkipRecallWait`.
 
 **Cost.** While the manager is down, a witness's start takes up to 3 s longer. If every copy restarts while the witness that they last used stays away, a standby is no longer enough.
 
