@@ -172,6 +172,7 @@ Each of these could hide lost data, and the first had hidden [L14](bugs/L14-resy
 | Make every write optional if a harmed disk was promoted | Without the operator's consent, only the writes after the last that a witness had the time to save are. |
 | Ignore every request that was open at a promotion | Only one whose gateway had been sent a success of the old timeline since it was issued. |
 | Stop checking the count of writes at risk while any disk was harmed | Only while a member's is. |
+| Let an isolated site take writes for 1 s | It takes none that is issued once it is alone. |
 | Allow 30 s until service returns | A group that needs no promotion serves within 10 s of the last start. |
 | Let any damage to the end of a journal go unreported | Only after a loss of power, and for one flipped bit only in the last batch. |
 

@@ -1,17 +1,14 @@
 //! P7: a site that reaches neither its peer nor the witness refuses writes.
-
-use std::time::Duration;
+//!
+//! No lease excuses one, since every write has to reach a process outside the site before it commits.
 
 use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::{Verdict, require};
-use crate::agenda::{Time, ms};
+use crate::agenda::Time;
 use crate::evidence::Request;
 use crate::topology::site_of;
 use crate::world::{Route, World};
-
-/// No site can know at once that it is alone.
-const GRACE: Duration = ms(1000);
 
 /// Since when each site has been mute, and since when deaf. A site that is each in turn can still
 /// pass messages along, so the two are timed apart.
@@ -40,7 +37,7 @@ impl Isolation {
             deaf.map(|since| ways_out(world, write.site()).map(heard).fold(since, Time::max));
         let since = mute.into_iter().chain(deaf).min();
         require!(
-            since.is_none_or(|since| write.issued < since + GRACE),
+            since.is_none_or(|since| write.issued < since),
             "P7 an isolated site took a write",
             "{write}, alone since {since:.6?}"
         );
