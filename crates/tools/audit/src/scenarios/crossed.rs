@@ -80,8 +80,9 @@ pub(super) fn crossed_shards_link_cut(stage: &mut Stage) -> Result<()> {
     let cut = stage.inject(LINK)?;
     stage.hold(LAST_LEASE + PAST_ANY_LEASE);
     stage.await_status("the outage", |group| group.state == State::Unavailable)?;
+    // The link has confirmed the cut by then, and each later request needs a round trip over it.
     for site in Site::BOTH {
-        stage.owed(Rule::Fenced(site), cut.after + LAST_LEASE);
+        stage.owed(Rule::Fenced(site), cut.after);
     }
     stage.rides_out(stage.undo(LINK)?, At::BothSites)?;
     restart(stage, &nodes)
