@@ -271,6 +271,7 @@ fn a_late_or_missing_answer() {
     story().write(A, data(1), 1..2).ending(dropped).breaks(&[EveryRequestAnswered]);
     story().write(A, data(1), 1..12).outage(B, 2..9).breaks(&[EveryRequestAnswered]);
     story().write(A, data(1), 1..12).outage(A, 2..9).passes();
+    story().write(A, data(1), 1..15).outage(A, 2..4).breaks(&[EveryRequestAnswered]);
 }
 
 #[test]

@@ -8,13 +8,15 @@ use crate::history::{Op, Outcome, Rule, Site, Time};
 
 /// A gateway that is running answers in time and keeps its connections open.
 pub(super) fn check_answers(record: &GroupRecord) -> Option<Violation> {
-    let was_down = |op: &Op, since: Time| {
-        let mut outages = record.history.outages.iter().filter(|outage| outage.site == op.site);
-        outages.any(|outage| outage.during.start < op.end && since < outage.during.end)
+    // When the last outage of the request's gateway ended, of those between `since` and its answer.
+    let last_down = |op: &Op, since: Time| {
+        let outages = record.history.outages.iter().filter(|outage| outage.site == op.site);
+        let during = outages.map(|outage| &outage.during);
+        during.filter(|it| it.start < op.end && since < it.end).map(|it| it.end).max()
     };
     let neglected = record.ops.iter().find(|op| match op.outcome {
-        Outcome::Disconnected(opened) => !was_down(op, opened),
-        _ => op.end - op.start > PROMISED_STALL && !was_down(op, op.start),
+        Outcome::Disconnected(opened) => last_down(op, opened).is_none(),
+        _ => op.end.saturating_sub(last_down(op, op.start).unwrap_or(op.start)) > PROMISED_STALL,
     })?;
     Some(Violation::of(Promise::EveryRequestAnswered, neglected.to_string()))
 }
