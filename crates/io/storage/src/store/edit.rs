@@ -14,6 +14,7 @@ use super::layer::{Edits, Layer, Level};
 use super::leaf::{Block, Entry, Leaf};
 use super::leak_search::Leaks;
 use super::lookup::Lookup;
+use super::overlay::{Overlays, Room};
 use super::patches::Patches;
 use super::snapshot::{Layers, Snapshot};
 use super::stacks::LayerId;
@@ -27,7 +28,7 @@ pub(crate) struct NewSnapshot {
     pub(crate) snapshot: Arc<Snapshot>,
     pub(super) folded_away: Vec<(ImageId, LayerId)>,
     pub(super) to_punch: SegmentsToPunch,
-    /// The groups in which it has recorded blocks as lost, because it found them damaged.
+    /// The groups in which it has found blocks damaged.
     pub(crate) losses: BTreeSet<GroupId>,
 }
 
@@ -39,6 +40,7 @@ pub(super) struct CheckpointContext<'a, D> {
     pub(super) to_free: Vec<Leaf>,
     /// Whether the volume that is being written has lost blocks to damage that was found just now.
     pub(super) found_loss: bool,
+    pub(super) overlay_room: Room,
     leaks: Leaks,
 }
 
@@ -56,17 +58,19 @@ impl NewSnapshot {
             index,
             to_free: old.to_free.clone(),
             found_loss: false,
+            overlay_room: Room::default(),
             leaks: Leaks::after(old),
         };
         let (mut layers, mut losses) = (old.layers.clone(), BTreeSet::new());
 
         let named: BTreeSet<LayerId> = stacks.layers().collect();
         for (_, dropped) in layers.extract_if(.., |id, _| !named.contains(id)) {
-            context.to_free.extend(&dropped.leaves);
+            context.to_free.extend(dropped.all_leaves());
         }
         // The budget grows with the writes to upper layers, so that folding always outpaces them.
         let mut fold_budget = context.shape().fold_entries;
         for (volume, stack) in stacks.images() {
+            context.begin_volume(stack, &layers);
             for depth in 1..=stack.len() {
                 let level = if depth > 1 { Level::Upper } else { Level::Bottom };
                 let written = context.flush(frozen, &stack[..depth], level, &mut layers)?;
@@ -76,12 +80,14 @@ impl NewSnapshot {
         }
         for (volume, staged) in stacks.all_staged() {
             let stack = [stacks.image(volume), &[staged]].concat();
+            context.begin_volume(&stack, &layers);
             context.flush(frozen, &stack, Level::Upper, &mut layers)?;
             losses.extend(context.take_loss(volume));
         }
 
         let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
         for (volume, stack) in frozen.stacks.images() {
+            context.begin_volume(stack, &layers);
             let folded = context.fold(stack, &mut layers, &mut fold_budget)?;
             losses.extend(context.take_loss(volume));
             for layer in &stack[..folded] {
@@ -93,7 +99,7 @@ impl NewSnapshot {
         context.free_dropped_leaves()?;
 
         let CheckpointContext { disk, mut data, index, to_free, mut leaks, .. } = context;
-        let leaves = layers.values().flat_map(|layer| &layer.leaves).chain(&to_free);
+        let leaves = layers.values().flat_map(|layer| layer.all_leaves()).chain(&to_free);
         leaks.advance(disk, leaves, &mut data)?;
         let mut to_punch = SegmentsToPunch::new();
         let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
@@ -109,16 +115,20 @@ impl<D: Disk> CheckpointContext<'_, D> {
         self.index.heap.shape
     }
 
-    /// Frees a leaf's page, and returns its entries unless it is damaged.
-    pub(super) fn free_page(
-        &mut self,
-        leaf: &Leaf,
-        cause: Cause,
-    ) -> Result<Option<Vec<Entry>>, DiskError> {
+    /// A leaf's entries, unless its page is damaged.
+    pub(super) fn read_page(&mut self, leaf: &Leaf) -> Result<Option<Vec<Entry>>, DiskError> {
+        leaf.read(self.disk, &self.index.heap, Patience::Normal)
+    }
+
+    /// Frees a leaf's page, given what was [read](CheckpointContext::read_page) from it.
+    pub(super) fn free_page(&mut self, leaf: &Leaf, entries: Option<&[Entry]>, cause: Cause) {
         self.index.free(leaf.page, cause);
-        let entries = leaf.read(self.disk, &self.index.heap, Patience::Normal)?;
-        self.leaks.note_freed(leaf, entries.as_deref());
-        Ok(entries)
+        self.leaks.note_freed(leaf, entries);
+    }
+
+    fn begin_volume(&mut self, stack: &[LayerId], layers: &Layers) {
+        let saved = stack.iter().filter_map(|id| layers.get(id));
+        self.overlay_room = Room::beside(saved.map(|layer| &layer.overlays));
     }
 
     fn take_loss(&mut self, volume: ImageId) -> Option<GroupId> {
@@ -137,13 +147,18 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let Some(patches) = frozen.generation.get(&top) else { return Ok(0) };
         let mut lookup =
             Lookup::new(stack, &[&frozen.generation], &frozen.snapshot, Patience::Normal);
-        let edits = self.write_blocks(patches, &mut lookup)?;
-        self.found_loss |= lookup.has_met_damage();
-        layer_mut(layers, top).edit(self, &edits, Cause::Rewritten, level)?;
+        let layer = layer_mut(layers, top);
+        let edits = self.write_blocks(patches, &mut lookup, &mut layer.overlays)?;
+        layer.edit(self, &edits, Cause::Rewritten, level)?;
         Ok(edits.entries.len() as u64)
     }
 
-    fn write_blocks(&mut self, patches: &Patches, lookup: &mut Lookup) -> Result<Edits, DiskError> {
+    fn write_blocks(
+        &mut self,
+        patches: &Patches,
+        lookup: &mut Lookup,
+        overlays: &mut Overlays,
+    ) -> Result<Edits, DiskError> {
         let mut edits = Edits::default();
         let partial = patches.partial_blocks();
         let mut ahead = partial.chunks(READS_AT_ONCE).peekable();
@@ -156,7 +171,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
                 lookup.prefetch(self.disk, blocks)?;
             }
             if !start.is_multiple_of(BLOCK) && start / BLOCK >= next {
-                self.complete(start / BLOCK, lookup, &mut edits)?;
+                self.complete(start / BLOCK, patches, lookup, overlays, &mut edits)?;
             }
             match content {
                 _ if whole.is_empty() => {}
@@ -170,21 +185,34 @@ impl<D: Disk> CheckpointContext<'_, D> {
                 }
             }
             if !end.is_multiple_of(BLOCK) && whole.end >= whole.start {
-                self.complete(whole.end, lookup, &mut edits)?;
+                self.complete(whole.end, patches, lookup, overlays, &mut edits)?;
             }
             next = end.div_ceil(BLOCK);
         }
         Ok(edits)
     }
 
-    /// Read-modify-write for a block that no single patch covers.
+    /// Read-modify-write for a block that no single patch covers. If the read meets damage, the
+    /// block stays as it is, beneath an overlay of its patches.
     fn complete(
         &mut self,
         block: u64,
+        patches: &Patches,
         lookup: &mut Lookup,
+        overlays: &mut Overlays,
         edits: &mut Edits,
     ) -> Result<(), DiskError> {
-        match lookup.block(self.disk, block)? {
+        lookup.forget_damage();
+        let contents = lookup.block(self.disk, block)?;
+        if lookup.has_met_damage() {
+            let is_known = overlays.has_sectors_of(block);
+            self.found_loss |= !is_known;
+            if is_known || self.overlay_room.take() {
+                overlays.keep_sectors(block, patches);
+                return Ok(());
+            }
+        }
+        match contents {
             Some((bytes, lost)) => edits.entries.push(self.put(block, &bytes, lost)?),
             None => edits.zeros.insert(block..block + 1),
         }
@@ -207,13 +235,15 @@ impl<D: Disk> CheckpointContext<'_, D> {
     ) -> Result<usize, DiskError> {
         let mut bottom = 0;
         while let [lower, upper, ..] = stack[bottom..] {
-            if layers.get(&lower).is_some_and(|it| !it.leaves.is_empty() || !it.lost.is_empty()) {
+            if layers.get(&lower).is_some_and(|it| !it.has_only_zeros()) {
                 self.index.drain(self.disk)?;
                 let edits = layer_mut(layers, upper).take_front(self, budget)?;
                 layer_mut(layers, lower).edit(self, &edits, Cause::Dropped, Level::Bottom)?;
-                if !layers[&upper].is_empty() {
+                if !layers[&upper].has_only_overlays() {
                     break;
                 }
+                let newer = layers[&upper].clone();
+                layer_mut(layers, lower).overlays.put_beneath(&newer.overlays);
                 layers.insert(upper, layers[&lower].clone());
             }
             layers.remove(&lower);
@@ -230,7 +260,9 @@ impl<D: Disk> CheckpointContext<'_, D> {
         self.index.drain(self.disk)?;
         let kept = self.to_free.len().saturating_sub(self.shape().free_leaves);
         for leaf in self.to_free.split_off(kept) {
-            for entry in self.free_page(&leaf, Cause::Dropped)?.unwrap_or_default() {
+            let entries = self.read_page(&leaf)?;
+            self.free_page(&leaf, entries.as_deref(), Cause::Dropped);
+            for entry in entries.unwrap_or_default() {
                 self.data.free(entry.address, Cause::Dropped);
             }
         }

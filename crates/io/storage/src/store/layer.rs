@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::edit::CheckpointContext;
 use super::heap::{Address, Cause, READS_AT_ONCE};
 use super::leaf::{Entry, Leaf};
+use super::overlay::Overlays;
 use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
@@ -19,13 +20,14 @@ const BLOCKS_MAX: u64 = 1 << 50;
 const PAGES_AT_ONCE: usize = 8;
 
 /// A layer as it is saved in a snapshot. A block has an entry in a leaf, or is zero, or is lost. If
-/// it is none of these, its contents come from the layer below.
+/// it is none of these, its contents come from the layer below. The overlays come before all three.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layer {
     /// The leaves in block order. They do not overlap.
     pub(super) leaves: Vec<Leaf>,
     pub(super) zeros: Ranges,
     pub(super) lost: Ranges,
+    pub(super) overlays: Overlays,
 }
 
 /// The changes to make to a layer. A block appears in at most one of the three fields.
@@ -46,7 +48,20 @@ pub(super) enum Level {
 
 impl Layer {
     pub(super) fn is_empty(&self) -> bool {
+        self.has_only_overlays() && self.overlays.is_empty()
+    }
+
+    pub(super) fn has_only_overlays(&self) -> bool {
         self.leaves.is_empty() && self.zeros.is_empty() && self.lost.is_empty()
+    }
+
+    pub(super) fn has_only_zeros(&self) -> bool {
+        self.leaves.is_empty() && self.lost.is_empty() && self.overlays.is_empty()
+    }
+
+    /// Every page that the layer refers to.
+    pub(super) fn all_leaves(&self) -> impl Iterator<Item = &Leaf> {
+        self.leaves.iter().chain(self.overlays.leaves())
     }
 
     /// The first leaf that ends after the start of `block`.
@@ -90,7 +105,7 @@ impl Layer {
             } else {
                 prefetch(context, 1);
                 let held = self.unpack_and_free(context, leaf, Cause::Rewritten)?;
-                damaged.extend(held.is_none().then(|| leaf.blocks()));
+                damaged.extend(held.is_none().then_some(*leaf));
                 let merged = merge(held.unwrap_or_default(), added, &cleared, |gone, replaced| {
                     context.data.free(gone.address, if replaced { cause } else { Cause::Dropped });
                 });
@@ -107,7 +122,10 @@ impl Layer {
         }
         edits.zeros.iter().for_each(|blocks| self.zeros.insert(blocks));
         edits.lost.iter().for_each(|blocks| self.lost.insert(blocks));
-        context.found_loss |= damaged.into_iter().any(|blocks| self.lost.overlaps(blocks));
+        self.overlays.forget(edits, &cleared, &mut context.to_free);
+        context.found_loss |= damaged.iter().any(|leaf| {
+            self.lost.overlaps(leaf.blocks()) || self.overlays.leaves().any(|kept| kept == leaf)
+        });
         Ok(())
     }
 
@@ -145,15 +163,20 @@ impl Layer {
         Ok(edits)
     }
 
-    /// Frees a leaf's page and returns its entries. If the page is damaged, the leaf's whole range
-    /// is marked as lost.
+    /// Frees a leaf's page and returns its entries. A page that is damaged is kept as an overlay
+    /// instead. If there is no room for that, the leaf's whole range is marked as lost.
     fn unpack_and_free<D: Disk>(
         &mut self,
         context: &mut CheckpointContext<D>,
         leaf: &Leaf,
         cause: Cause,
     ) -> Result<Option<Vec<Entry>>, DiskError> {
-        let entries = context.free_page(leaf, cause)?;
+        let entries = context.read_page(leaf)?;
+        if entries.is_none() && context.overlay_room.take() {
+            self.overlays.keep_page(*leaf);
+            return Ok(None);
+        }
+        context.free_page(leaf, entries.as_deref(), cause);
         if entries.is_none() {
             self.zeros.remove(leaf.blocks());
             self.lost.insert(leaf.blocks());
@@ -162,15 +185,17 @@ impl Layer {
     }
 
     pub(super) fn is_valid(&self, shape: Shape) -> bool {
-        let are_runs = |ranges: &Ranges| {
-            let edges = ranges.iter().flat_map(|run| [run.start, run.end]);
-            edges.chain([BLOCKS_MAX]).is_sorted_by(|edge, next| edge < next)
-        };
         are_runs(&self.zeros)
             && are_runs(&self.lost)
+            && self.overlays.are_valid(shape)
             && self.leaves.iter().all(|leaf| is_valid(leaf.blocks(), shape))
             && self.leaves.is_sorted_by(|one, next| one.blocks().end <= next.blocks().start)
     }
+}
+
+pub(super) fn are_runs(blocks: &Ranges) -> bool {
+    let edges = blocks.iter().flat_map(|run| [run.start, run.end]);
+    edges.chain([BLOCKS_MAX]).is_sorted_by(|edge, next| edge < next)
 }
 
 /// Whether a leaf could have these blocks.

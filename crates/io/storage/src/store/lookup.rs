@@ -8,11 +8,13 @@ use twinsite_protocol::types::extent::{BLOCK, Content, Piece, SECTOR};
 use super::Generation;
 use super::layer::Layer;
 use super::leaf::{Block, Entry, Leaf};
+use super::overlay::Overlay;
 use super::patches::Patches;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
 use crate::checksum;
 use crate::disk::{DiskError, Patience, ReadDisk, salvage};
+use crate::ranges::Ranges;
 
 /// A reader of one volume, which caches the last index page of each layer.
 pub(super) struct Lookup<'a> {
@@ -28,6 +30,7 @@ pub(super) struct Lookup<'a> {
 /// The part of one layer that is in a generation or in the snapshot.
 enum LayerSource<'a> {
     Patches(&'a Patches),
+    KeptPage { leaf: &'a Leaf, blocks: &'a Ranges, open: Option<OpenLeaf> },
     Saved { layer: &'a Layer, open: Option<OpenLeaf> },
 }
 
@@ -68,15 +71,24 @@ impl<'a> Lookup<'a> {
         for id in stack.iter().rev() {
             sources
                 .extend(generations.iter().filter_map(|it| it.get(id)).map(LayerSource::Patches));
-            sources.extend(
-                snapshot.layers.get(id).map(|layer| LayerSource::Saved { layer, open: None }),
-            );
+            let Some(layer) = snapshot.layers.get(id) else { continue };
+            sources.extend(layer.overlays.iter().map(|overlay| match overlay {
+                Overlay::Page { leaf, blocks } => {
+                    LayerSource::KeptPage { leaf, blocks, open: None }
+                }
+                Overlay::Sectors { patches, .. } => LayerSource::Patches(patches),
+            }));
+            sources.push(LayerSource::Saved { layer, open: None });
         }
         Lookup { sources, snapshot, patience, met_damage: false }
     }
 
     pub(super) fn has_met_damage(&self) -> bool {
         self.met_damage
+    }
+
+    pub(super) fn forget_damage(&mut self) {
+        self.met_damage = false;
     }
 
     /// Finds the span at the start of `bytes`. It reads index pages, but no data.
@@ -218,20 +230,23 @@ impl LayerSource<'_> {
         patience: Patience,
         bytes: &mut Range<u64>,
     ) -> Result<Option<Found>, DiskError> {
-        let (layer, open) = match self {
+        let first = bytes.start / BLOCK;
+        let (leaf, open) = match self {
             LayerSource::Patches(patches) => return Ok(probe_patches(patches, bytes)),
-            LayerSource::Saved { layer, open } => (*layer, open),
+            LayerSource::KeptPage { leaf, blocks, open } => {
+                (reaches(blocks.run_from(first), bytes).then_some(*leaf), open)
+            }
+            LayerSource::Saved { layer, open } => {
+                if reaches(layer.zeros.run_from(first), bytes) {
+                    return Ok(Some(Found::Content(Content::Zero(bytes.end - bytes.start))));
+                }
+                if reaches(layer.lost.run_from(first), bytes) {
+                    return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
+                }
+                (layer.leaf_from(first).filter(|leaf| reaches(Some(leaf.blocks()), bytes)), open)
+            }
         };
-        if reaches(layer.zeros.run_from(bytes.start / BLOCK), bytes) {
-            return Ok(Some(Found::Content(Content::Zero(bytes.end - bytes.start))));
-        }
-        if reaches(layer.lost.run_from(bytes.start / BLOCK), bytes) {
-            return Ok(Some(Found::Content(Content::Lost(bytes.end - bytes.start))));
-        }
-        let leaf = layer.leaf_from(bytes.start / BLOCK);
-        let Some(leaf) = leaf.filter(|leaf| reaches(Some(leaf.blocks()), bytes)) else {
-            return Ok(None);
-        };
+        let Some(leaf) = leaf else { return Ok(None) };
         let Some(entries) = OpenLeaf::entries(open, disk, snapshot, patience, leaf)? else {
             return Ok(Some(Found::DamagedPage));
         };

@@ -14,7 +14,8 @@
 //! None of these steps moves any data.
 //!
 //! On disk, `heap` allocates blocks, and `leaf` defines the index pages that map a layer's blocks
-//! to addresses. `edit` writes a new snapshot, and `lookup` reads through the layers.
+//! to addresses. `edit` writes a new snapshot, and `lookup` reads through the layers. `overlay` keeps
+//! what a checkpoint could not read.
 
 mod edit;
 mod flushed;
@@ -24,6 +25,7 @@ mod leaf;
 mod leak_search;
 mod lookup;
 mod mask;
+mod overlay;
 mod patches;
 mod query;
 #[cfg(test)]

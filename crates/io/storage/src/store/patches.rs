@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::extent::{BLOCK, Content, Piece, SECTOR};
 
 /// The pending contents of a layer, by byte offset. Each patch consists of whole sectors, and none
 /// overlaps another.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Patches(BTreeMap<u64, Content>);
 
 impl Patches {
@@ -31,6 +33,22 @@ impl Patches {
             self.0.extend(head.into_iter().chain(tail));
         }
         self.0.insert(start, content);
+    }
+
+    /// Inserts `content` with a buffer of its own.
+    pub(super) fn insert_copy(&mut self, offset: u64, mut content: Content) {
+        if let Content::Data(data) = &mut content {
+            *data = Bytes::copy_from_slice(data);
+        }
+        self.insert(Piece { offset, content });
+    }
+
+    /// Whether the patches are whole sectors of `bytes`, and none overlaps another.
+    pub(super) fn are_valid_in(&self, bytes: Range<u64>) -> bool {
+        let edges = || self.iter().flat_map(|(at, content)| [at, at.saturating_add(content.len())]);
+        self.iter().all(|(_, content)| content.len() > 0)
+            && edges().all(|edge| edge.is_multiple_of(SECTOR))
+            && [bytes.start].into_iter().chain(edges()).chain([bytes.end]).is_sorted()
     }
 
     pub(super) fn pop(&mut self) -> Option<Piece> {

@@ -72,7 +72,7 @@ impl Snapshot {
     }
 
     fn leaves(&self) -> impl Iterator<Item = &Leaf> {
-        self.layers.values().flat_map(|layer| &layer.leaves).chain(&self.to_free)
+        self.layers.values().flat_map(|layer| layer.all_leaves()).chain(&self.to_free)
     }
 
     pub(super) fn has_cleanup_work(&self) -> bool {

@@ -10,6 +10,7 @@ use super::heap::{Heap, HeapKind};
 use super::layer::Layer;
 use super::leaf::Leaf;
 use super::mask::Mask;
+use super::overlay::Overlays;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
 use crate::geometry::Shape;
@@ -19,8 +20,9 @@ use crate::ranges::Ranges;
 enum Step {
     /// Does nothing. It is encoded as a zero byte, so zeros can be used as padding.
     Nothing,
-    /// Selects a layer, creating it if necessary, and replaces its zero and lost ranges.
-    Layer(LayerId, Ranges, Ranges),
+    /// Selects a layer, creating it if necessary, and replaces its zero and lost ranges
+    /// and its overlays.
+    Layer(LayerId, Ranges, Ranges, Overlays),
     /// Replaces the selected layer's leaf that has the same first block. A leaf without entries
     /// removes it.
     Leaf(Leaf),
@@ -36,7 +38,8 @@ enum Step {
 impl Snapshot {
     /// Whether the map is small enough to be stored in the checkpoint file instead of a chain.
     pub(crate) fn is_small(&self) -> bool {
-        let leaves: usize = self.layers.values().map(|layer| layer.leaves.len()).sum();
+        let leaves: usize =
+            self.layers.values().map(|it| it.leaves.len() + it.overlays.len()).sum();
         leaves + self.to_free.len() <= 2 * self.index.shape.leaf_entries
     }
 
@@ -63,7 +66,8 @@ impl Snapshot {
         for (id, layer) in &self.layers {
             let before = old.layers.get(id);
             if !before.is_some_and(|before| Arc::ptr_eq(before, layer)) {
-                emit(Step::Layer(*id, layer.zeros.clone(), layer.lost.clone()));
+                let Layer { zeros, lost, overlays, .. } = &**layer;
+                emit(Step::Layer(*id, zeros.clone(), lost.clone(), overlays.clone()));
                 leaf_steps(before.map_or(&[], |it| &it.leaves), &layer.leaves, &mut emit);
             }
         }
@@ -87,9 +91,9 @@ impl Snapshot {
             (step, steps) = postcard::take_from_bytes(steps).ok()?;
             match step {
                 Step::Nothing => {}
-                Step::Layer(id, zeros, lost) => {
+                Step::Layer(id, zeros, lost, overlays) => {
                     let changed = layers.entry(id).or_default();
-                    (changed.zeros, changed.lost) = (zeros, lost);
+                    (changed.zeros, changed.lost, changed.overlays) = (zeros, lost, overlays);
                     layer = Some(changed);
                 }
                 Step::Leaf(leaf) => layer.as_mut()?.leaves.push(leaf),

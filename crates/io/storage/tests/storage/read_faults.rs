@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use twinsite_storage::{Disk, DiskError, FileId, Geometry, OpenError, ReadFault, Shape, SimDisk};
+use twinsite_protocol::types::extent::Extent;
+use twinsite_storage::{
+    Disk, DiskError, FileId, FileKind, Geometry, OpenError, ReadFault, Shape, SimDisk,
+};
 
-use crate::model::{Model, Op, SECTORS, Sector, any_op};
-use crate::rig::Rig;
+use crate::model::{Model, Op, SECTORS, Sector, VOLUMES, any_op, read};
+use crate::rig::{Rig, rng};
 
 const GEOMETRY: Geometry = Geometry { journal_bytes: 1 << 20, ..Geometry::TINY };
 
@@ -167,5 +170,94 @@ proptest! {
         }
         prop_assert_eq!(&rig.ops, &all);
         prop_assert_eq!(rig.image(), Model::of(&all).image);
+    }
+}
+
+/// Makes the blocks of the store that `picks` chooses unreadable, and returns their places.
+fn fail_blocks(rig: &mut Rig, mut picks: impl FnMut(FileId) -> bool) -> Vec<(FileId, u64)> {
+    let kinds = [FileId::Data, FileId::Index, FileId::IndexCopy];
+    let mut places = Vec::new();
+    for file in (0..64).flat_map(|number| kinds.map(|kind| kind(number))) {
+        let len = rig.disk.size(file).unwrap().unwrap_or(0);
+        places.extend((0..len).step_by(4096).filter(|_| picks(file)).map(|offset| (file, offset)));
+    }
+    places.iter().for_each(|(file, offset)| rig.disk.set_unreadable(*file, *offset, true));
+    places
+}
+
+fn mend(rig: &mut Rig, places: Vec<(FileId, u64)>) {
+    places.into_iter().for_each(|(file, offset)| rig.disk.set_unreadable(file, offset, false));
+}
+
+#[test]
+fn what_a_checkpoint_could_not_read_is_served_once_it_can_be_read_again() {
+    for kind in [FileKind::Index, FileKind::Data] {
+        let mut rig = with_unsaved_writes();
+        let places = fail_blocks(&mut rig, |file| file.kind() == kind);
+        rig.checkpoint();
+        assert_eq!(rig.losses.len(), 1);
+        rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
+        let image = rig.image();
+        assert_eq!([image[&(0, 40)], image[&(0, 41)]], [Sector::Lost, Sector::Data(3)]);
+        mend(&mut rig, places);
+        assert_eq!(rig.image(), Model::of(&rig.ops).image, "{kind:?}");
+    }
+}
+
+/// One sector is written to each of `blocks` blocks that cannot be read at the time. Returns how
+/// many of them lack their other sectors afterwards.
+fn blocks_lost_beneath_partial_writes(blocks: u64) -> usize {
+    let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(64 << 20));
+    rig.run([write(0..8 * blocks, 1)]);
+    rig.checkpoint();
+    let places = fail_blocks(&mut rig, |file| file.kind() == FileKind::Data);
+    rig.run((0..blocks).map(|block| write(8 * block..8 * block + 1, 2)));
+    rig.checkpoint();
+    mend(&mut rig, places);
+    let pieces = read(&rig.store, &mut rig.disk, 0, &[Extent::of_blocks(0..blocks)], u64::MAX);
+    pieces.iter().filter(|piece| piece.is_lost()).count()
+}
+
+#[test]
+fn a_volume_has_at_most_1024_overlays() {
+    assert_eq!([1024, 1030].map(blocks_lost_beneath_partial_writes), [0, 6]);
+}
+
+#[test]
+#[should_panic(expected = "a block was given up")]
+fn known_issue_a_volume_with_too_many_unreadable_places_gives_up_the_rest() {
+    assert!(blocks_lost_beneath_partial_writes(1025) == 0, "a block was given up");
+}
+
+proptest! {
+    /// Some blocks fail in each round, through writes, resyncs, checkpoints and restarts.
+    #[test]
+    fn no_read_error_loses_a_block_however_long_it_lasts(
+        rounds in vec((vec(any_op(), 0..8), 0..4u64, any::<bool>(), any::<bool>()), 1..12),
+        seed: u64,
+    ) {
+        let (mut rig, mut random, mut failing) = (Rig::new(GEOMETRY), rng(seed), Vec::new());
+        for (ops, share, restarts, mends) in rounds {
+            failing.extend(fail_blocks(&mut rig, |_| random(3) < share));
+            rig.run(ops);
+            match restarts {
+                true => rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap(),
+                false => rig.checkpoint(),
+            }
+            rig.tidy().unwrap();
+            let (found, expected) = (rig.image(), Model::of(&rig.ops).image);
+            prop_assert!(expected.keys().all(|key| found.contains_key(key)));
+            prop_assert!(found.iter().all(|(key, it)| *it == Sector::Lost || expected.get(key) == Some(it)));
+            if mends {
+                mend(&mut rig, std::mem::take(&mut failing));
+                prop_assert_eq!(rig.image(), expected);
+            }
+        }
+        rig.tidy_up();
+        mend(&mut rig, failing);
+        prop_assert_eq!(rig.image(), Model::of(&rig.ops).image);
+        rig.run((0..VOLUMES).map(|volume| Op::Drop { volume }));
+        rig.tidy_up();
+        prop_assert_eq!(rig.disk.bytes_used(FileKind::Index), 0);
     }
 }

@@ -44,10 +44,10 @@ fn an_invalid_checkpoint_is_refused() {
         ("a leaf reaches beyond its zone", &[41, 1, 1, 8]),
         ("a page is used twice", &[44, 1, 1, 2]),
         ("a page is free", &[44, 1, 1, 100]),
-        ("segments have no blocks", &[76, 1, 1, 0]),
-        ("blocks lie beyond their segment", &[76, 1, 1, 1]),
-        ("files have no segments", &[77, 1, 1, 0]),
-        ("folding would never end", &[93, 1, 1, 0]),
+        ("segments have no blocks", &[78, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[78, 1, 1, 1]),
+        ("files have no segments", &[79, 1, 1, 0]),
+        ("folding would never end", &[95, 1, 1, 0]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");
