@@ -9,6 +9,9 @@
 //! record or reports damage. It also reports a store file that is missing or too short, although it
 //! does not read the store's blocks.
 //!
+//! A batch that cannot be read may yet be intact. It ends the journal only if every shard has another
+//! member, or the operator has said so. Otherwise recovery fails, and the next start tries again.
+//!
 //! The exception is a journal that has lost only its last batches, if a power loss has also taken
 //! the file that says where it ends back to before them. That file is synced whenever the journal
 //! is idle. The folder is then exactly as it was at an earlier moment, so only the witness or
@@ -68,6 +71,11 @@ pub trait Fold: Default + Serialize + DeserializeOwned {
     fn decode(encoded: EncodedState) -> postcard::Result<Self> {
         postcard::from_bytes(&encoded.rest)
     }
+
+    /// Whether the records that follow may hold writes that no other node has.
+    fn has_lone_copy(&self) -> bool {
+        false
+    }
 }
 
 impl Fold for DurableState {
@@ -92,6 +100,10 @@ impl Fold for DurableState {
     fn decode(encoded: EncodedState) -> postcard::Result<DurableState> {
         DurableState::decode(encoded)
     }
+
+    fn has_lone_copy(&self) -> bool {
+        DurableState::has_lone_copy(self)
+    }
 }
 
 /// Why a folder cannot be used.
@@ -111,6 +123,12 @@ pub enum OpenError {
         "its checkpoint cannot be read, and nothing has been changed; if the disk cannot be mended, empty the folder"
     )]
     UnreadableCheckpoint,
+    #[error(
+        "its journal cannot be read after record {}, and may hold writes that no other node has; start the node again once the disk has been mended, or create the file {} in the folder to give those writes up",
+        after.0,
+        FileId::GiveUpJournal
+    )]
+    UnreadableJournal { after: Lsn },
     #[error("its checkpoint passes its checksum but makes no sense")]
     NoCheckpoint,
     #[error("record {} is intact, but this version cannot decode it: {reason}", lsn.0)]
@@ -170,6 +188,13 @@ pub fn recover_as<L: Fold>(
         let record = record.map_err(|reason| OpenError::Undecodable { lsn, reason })?;
         apply(&record, &mut durable_state, &mut store);
     }
+    let may_give_up = disk.size(FileId::GiveUpJournal)?.is_some();
+    if replay.stopped_at_unreadable()
+        && !may_give_up
+        && (durable_state.has_lone_copy() || replay.rest_may_leave_alone(disk)?)
+    {
+        return Err(OpenError::UnreadableJournal { after: replay.last() });
+    }
     let unchecked = [Mutant::IgnoreSuperblock, Mutant::TrustFirstCheckpoint].map(mutants::active);
     let damaged = !(superblock.names(&point) || unchecked.contains(&true))
         || !short_files.is_empty()
@@ -192,6 +217,10 @@ pub fn recover_as<L: Fold>(
     }
     let point = point.next_incarnation(geometry, last, seed);
     let losses = open_incarnation(disk, point, &mut store, &durable_state, losses)?;
+    if may_give_up {
+        // Starting the journal makes this durable.
+        disk.remove(FileId::GiveUpJournal)?;
+    }
     let journal = Journal::start(disk, point)?;
     Ok(Recovered { durable_state, last, damaged, losses, journal, store })
 }

@@ -88,6 +88,12 @@ impl Record {
         }
     }
 
+    /// Whether it accepts or learns a configuration in which `node` is the only member of a shard.
+    pub fn leaves_alone(&self, node: NodeId) -> bool {
+        let Record::Step(_, Step::Acceptor(step)) = self else { return false };
+        matches!(&**step, AcceptorStep::Accept(it) | AcceptorStep::Active(it) if it.is_alone(node))
+    }
+
     /// The bytes of volumes' data that this record holds.
     pub(super) fn payload(&self) -> u64 {
         match self {
@@ -175,6 +181,14 @@ impl DurableState {
                 }
             }
         }
+    }
+
+    /// Whether any copy is the only member of its shard, or has agreed to be.
+    pub fn has_lone_copy(&self) -> bool {
+        self.replicas.values().map(|durable| &durable.acceptor).any(|acceptor| {
+            let mut configs = acceptor.membership().into_iter().chain(&acceptor.accepted);
+            configs.any(|config| config.is_alone(acceptor.node))
+        })
     }
 
     /// The writes that a copy's image has on top of the store: those of its unapplied log.

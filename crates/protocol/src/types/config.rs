@@ -251,6 +251,12 @@ impl Config {
         self.members.iter().copied().filter(move |placement| placement.shard == shard)
     }
 
+    /// Whether `node` is the only member of its shard.
+    pub(crate) fn is_alone(&self, node: NodeId) -> bool {
+        let own = self.members.iter().find(|member| member.node == node);
+        own.is_some_and(|own| self.members_of(own.shard).count() == 1)
+    }
+
     /// The copy that a site's gateways use for a shard, if they can. It has most of the work, so it
     /// is chosen pseudo-randomly, and every node leads about half of the groups in which it has a
     /// sibling.

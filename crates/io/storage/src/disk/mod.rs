@@ -75,6 +75,8 @@ pub enum FileId {
     Spill,
     /// Names the last record that is known to have been durable.
     JournalEnd,
+    /// The operator creates this to let a recovery end the journal at a batch that it cannot read.
+    GiveUpJournal,
     /// One of the files that hold the volumes' blocks.
     Data(u32),
     /// One of the files of index pages, which hold the blocks' addresses and checksums.
@@ -115,7 +117,9 @@ impl FileId {
 
     pub fn kind(self) -> FileKind {
         match self {
-            FileId::Marker | FileId::MarkerDraft | FileId::MarkerCopy => FileKind::Marker,
+            FileId::Marker | FileId::MarkerDraft | FileId::MarkerCopy | FileId::GiveUpJournal => {
+                FileKind::Marker
+            }
             FileId::Ring | FileId::Spill => FileKind::Journal,
             FileId::JournalEnd => FileKind::JournalEnd,
             FileId::Data(_) => FileKind::Data,
@@ -138,6 +142,7 @@ impl fmt::Display for FileId {
             FileId::Ring => f.write_str("journal"),
             FileId::Spill => f.write_str("journal.spill"),
             FileId::JournalEnd => f.write_str("last-durable"),
+            FileId::GiveUpJournal => f.write_str("give-up-journal"),
             FileId::Data(number) => write!(f, "data.{number}"),
             FileId::Index(number) => write!(f, "index.{number}"),
             FileId::IndexCopy(number) => write!(f, "index-copy.{number}"),

@@ -26,6 +26,7 @@ use twinsite_protocol::node::Record;
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::Lsn;
 
+use self::end::End;
 pub(crate) use self::format::ReplayPoint;
 use self::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, LENGTH_LEN};
 pub(crate) use self::replay::Replay;
@@ -61,6 +62,8 @@ pub struct Journal {
     durable: Lsn,
     /// The last record that must be written promptly. Lazy records after it may stay in the queue.
     urgent: Lsn,
+    /// The last record that left a copy as the only member of its shard, or 0.
+    left_alone: Lsn,
     batch_in_flight: bool,
     /// Whether the last batch holds records, so that nothing after it shows that it was durable.
     unsealed: bool,
@@ -96,6 +99,9 @@ pub struct Batch {
     last: Lsn,
     /// Whether the batch holds no record.
     is_seal: bool,
+    left_alone: Lsn,
+    /// Whether that record is in this batch or a later one.
+    leaves_alone: bool,
     replay_cost: u64,
 }
 
@@ -121,6 +127,7 @@ impl Journal {
             appended: point.lsn,
             durable: point.lsn,
             urgent: point.lsn,
+            left_alone: Lsn(0),
             batch_in_flight: false,
             unsealed: false,
             checkpoint: Progress::Idle,
@@ -129,6 +136,9 @@ impl Journal {
     }
 
     pub fn append(&mut self, lsn: Lsn, record: &Record) {
+        if record.leaves_alone(self.point.node) {
+            self.left_alone = lsn;
+        }
         self.append_any(lsn, record, record.write(), record.is_lazy());
     }
 
@@ -187,6 +197,8 @@ impl Journal {
             bytes,
             last,
             is_seal: last == self.durable,
+            left_alone: self.left_alone,
+            leaves_alone: self.left_alone > self.durable,
             replay_cost,
         })
     }
@@ -327,9 +339,13 @@ impl Batch {
     /// Makes the batch durable, and then notes that in the file that holds the journal's end.
     pub fn sync(&self, disk: &mut impl Disk) -> Result<(), DiskError> {
         self.sync_bytes(disk)?;
-        match self.is_seal {
+        if !self.is_seal {
+            let end = End { last: self.last, left_alone: self.left_alone };
+            end::write(disk, &self.incarnation, end)?;
+        }
+        match self.is_seal || self.leaves_alone {
             true => disk.sync(FileId::JournalEnd),
-            false => end::write(disk, &self.incarnation, self.last),
+            false => Ok(()),
         }
     }
 

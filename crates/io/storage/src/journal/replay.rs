@@ -85,6 +85,16 @@ impl Replay {
         (len <= self.body.len()).then(|| self.body.split_to(len))
     }
 
+    /// Whether replay stopped at a sector that cannot be read. Call this after the last record.
+    pub(crate) fn stopped_at_unreadable(&self) -> bool {
+        self.unreadable
+    }
+
+    /// Whether a record that replay has not reached may have left a copy alone.
+    pub(crate) fn rest_may_leave_alone(&self, disk: &mut impl Disk) -> Result<bool, DiskError> {
+        Ok(end::read(disk, &self.incarnation)?.is_none_or(|end| end.left_alone > self.last))
+    }
+
     /// Whether replay stopped at damage, rather than at the journal's true end. Call this after the
     /// last record.
     pub(crate) fn stopped_at_damage(
@@ -95,7 +105,7 @@ impl Replay {
         let ring_end = SUPERBLOCK_LEN + self.incarnation.geometry.journal_bytes;
         let spill_len = disk.size(FileId::Spill)?.unwrap_or(0);
         Ok(self.unreadable
-            || end::read(disk, &self.incarnation)?.is_some_and(|end| self.last < end && !mutants::active(Mutant::IgnoreJournalEnd))
+            || end::read(disk, &self.incarnation)?.is_some_and(|end| self.last < end.last && !mutants::active(Mutant::IgnoreJournalEnd))
             || disk.size(FileId::Ring)?.unwrap_or(0) < ring_end
             || self.cursor.spill < superblock.spilled(&self.incarnation)
             // A misplaced write may have left its header in the superblock.

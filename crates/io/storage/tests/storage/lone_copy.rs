@@ -1,0 +1,109 @@
+//! A journal that cannot be read is not cut while it may hold the only copy of a write.
+
+use twinsite_protocol::membership::AcceptorStep;
+use twinsite_protocol::node::{Record, Step};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site};
+use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
+use twinsite_storage::{Disk, FileId, Geometry, OpenError, Recovered, SimDisk};
+
+use crate::rig::rng;
+
+const GEOMETRY: Geometry = Geometry { journal_bytes: 64 << 10, ..Geometry::TINY };
+const GROUP: GroupId = GroupId(1);
+const ME: Placement = Placement { shard: ShardIndex(0), site: Site::A, node: NodeId(1) };
+const OTHER: Placement = Placement { site: Site::B, node: NodeId(2), ..ME };
+
+fn layout() -> Layout {
+    Layout {
+        group: GROUP,
+        key: Default::default(),
+        revision: 1,
+        prefer: Site::A,
+        when_stale: WhenStale::Forward,
+        resume: Resume::Auto,
+        placements: vec![ME, OTHER],
+        vacating: Vec::new(),
+        founded: false,
+        volumes: Vec::new(),
+        deleted_volumes: Vec::new(),
+        given_up_volumes: Vec::new(),
+        fences: Vec::new(),
+        verify: 0,
+        scrub_period: twinsite_protocol::types::scrub::DEFAULT_PERIOD,
+        resync: Default::default(),
+    }
+}
+
+fn going_on_alone() -> [Record; 2] {
+    let mut alone = Config::first(&layout());
+    alone.id.epoch += 1;
+    alone.members.retain(|member| *member == ME);
+    [AcceptorStep::Accept(alone.clone()), AcceptorStep::Active(alone)]
+        .map(|step| Record::Step(GROUP, Step::Acceptor(Box::new(step))))
+}
+
+fn recover(disk: &mut SimDisk) -> Result<Recovered, OpenError> {
+    let seed = disk.operations();
+    twinsite_storage::recover(disk, GEOMETRY, ME.node, seed)
+}
+
+/// Runs a node that writes each record in a batch of its own, and then loses power.
+fn run(disk: &mut SimDisk, records: impl IntoIterator<Item = Record>) -> Lsn {
+    let Recovered { mut journal, mut last, .. } = recover(disk).unwrap();
+    for record in records {
+        last.0 += 1;
+        journal.append(last, &record);
+        let batch = journal.next_batch().unwrap();
+        batch.write(disk).and_then(|()| batch.sync(disk)).unwrap();
+        journal.synced(batch);
+    }
+    disk.power_loss(rng(last.0));
+    last
+}
+
+fn in_sync() -> SimDisk {
+    let mut disk = SimDisk::new();
+    run(&mut disk, [Record::Layout(ME.node, Box::new(layout()))]);
+    disk
+}
+
+/// The ring follows a superblock of 12 KiB.
+fn set_ring_unreadable(disk: &mut SimDisk, unreadable: bool) {
+    let sectors = (12 << 10..24 << 10).step_by(512);
+    sectors.for_each(|offset| disk.set_unreadable(FileId::Ring, offset, unreadable));
+}
+
+#[test]
+fn a_lone_copy_keeps_a_journal_that_cannot_be_read() {
+    for is_split_in_checkpoint in [true, false] {
+        let (mut disk, mut records) = (in_sync(), going_on_alone().to_vec());
+        if is_split_in_checkpoint {
+            run(&mut disk, std::mem::take(&mut records));
+        }
+        let last = run(&mut disk, records.into_iter().chain([Record::Flush]));
+        set_ring_unreadable(&mut disk, true);
+        assert!(matches!(recover(&mut disk), Err(OpenError::UnreadableJournal { .. })));
+        set_ring_unreadable(&mut disk, false);
+        let recovered = recover(&mut disk).unwrap();
+        assert_eq!((recovered.last, recovered.damaged), (last, false));
+    }
+}
+
+#[test]
+fn a_node_whose_shards_have_other_members_starts_without_it() {
+    let mut disk = in_sync();
+    run(&mut disk, [Record::Flush]);
+    set_ring_unreadable(&mut disk, true);
+    assert!(recover(&mut disk).unwrap().damaged);
+}
+
+#[test]
+fn the_operator_can_give_it_up_for_one_start() {
+    let mut disk = in_sync();
+    run(&mut disk, going_on_alone());
+    set_ring_unreadable(&mut disk, true);
+    disk.write_at(FileId::GiveUpJournal, 0, b"\n").unwrap();
+    assert!(recover(&mut disk).unwrap().damaged);
+    assert_eq!(disk.size(FileId::GiveUpJournal).unwrap(), None);
+}
