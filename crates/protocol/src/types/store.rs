@@ -1,7 +1,7 @@
 //! What a node asks of the store behind its journal.
 //!
 //! The store holds an **image** of each volume, which is all zeros until it is written, and for
-//! each group a **staged** layer that no read sees until it is admitted. Operations take effect
+//! each group a **staged** layer that no host's read sees until it is admitted. Operations take effect
 //! in the order given. They need not be durable until the next checkpoint, because recovery
 //! replays the journal and so repeats every [`Change`] made since the last one.
 
@@ -122,6 +122,8 @@ pub enum Query<Volume = ImageId> {
     /// Reads the image. The answer covers `extents` in order, and stops at a block boundary once
     /// it carries `budget` bytes of data. It may stop sooner, but not within the first `PART_MAX`.
     Read { volume: Volume, extents: Vec<Extent>, budget: u64 },
+    /// The same for the staged layer alone. What the layer does not have reads as zeros.
+    ReadStaged { volume: Volume, extents: Vec<Extent>, budget: u64 },
     /// Finds the holes. The answer covers at least the first sector of `extent`.
     Map { volume: Volume, extent: Extent },
     /// Reads and fingerprints the blocks of the image, from block `from` on, that are not all
@@ -135,6 +137,9 @@ impl Query<VolumeId> {
         match self {
             Query::Read { volume, extents, budget } => {
                 Query::Read { volume: image(volume), extents, budget }
+            }
+            Query::ReadStaged { volume, extents, budget } => {
+                Query::ReadStaged { volume: image(volume), extents, budget }
             }
             Query::Map { volume, extent } => Query::Map { volume: image(volume), extent },
             Query::Digest { volume, from, limit } => {

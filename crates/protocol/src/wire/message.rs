@@ -19,6 +19,7 @@ use crate::types::fence::FencePolicy;
 use crate::types::ids::{GroupId, GroupKey, Incarnation, NodeId, Site, VolumeId, newtype};
 use crate::types::layout::Placement;
 use crate::types::log::{Entry, Index, Position, RequestId, SessionUpdate, Tail, View, Write};
+use crate::types::scrub::LostSectors;
 use crate::types::status::Exposure;
 use crate::types::store::Digests;
 use crate::types::time::Instant;
@@ -422,6 +423,8 @@ pub enum ResyncMessage {
         basis: Option<Basis>,
         /// The volumes that the source's log has, or has deleted.
         volumes: BTreeSet<VolumeId>,
+        /// What the source knows that it cannot read. A layer that is started afresh may have it.
+        lost: LostSectors,
     },
     Survey {
         volume: VolumeId,

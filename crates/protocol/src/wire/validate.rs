@@ -252,7 +252,8 @@ impl Validate for ViewMessage {
 impl Validate for ResyncMessage {
     fn validate(&self) -> Validity {
         match self {
-            ResyncMessage::Begin { config: _, staging: _, staged, basis, volumes } => {
+            ResyncMessage::Begin { config: _, staging: _, staged, basis, volumes, lost } => {
+                lost.validate()?;
                 staged.validate().and(basis.validate()).and(at_most(volumes.len(), VOLUMES_MAX))
             }
             ResyncMessage::Survey { volume: _, from } => block_or_end(*from),

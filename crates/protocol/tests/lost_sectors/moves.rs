@@ -1,5 +1,7 @@
 //! A copy that is replaced takes no last readable sector with it.
 
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::Site;
 
 use crate::cluster::{A, B, Cluster, SPARE_B};
@@ -81,9 +83,8 @@ fn a_replaced_copy_saves_an_acknowledged_write_that_it_has_only_in_its_log() {
     assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, value(sector)))));
 }
 
-#[test]
-#[should_panic(expected = "the last readable copy was dropped")]
-fn known_issue_a_replaced_copy_drops_what_it_has_only_in_its_staged_layer() {
+/// Node b has stopped in a resync, after it had staged the start of a write that a made alone.
+fn staged_in_part() -> Cluster {
     let mut cluster = Cluster::in_sync();
     cluster.stop(B);
     cluster.await_members(&[A]);
@@ -92,7 +93,40 @@ fn known_issue_a_replaced_copy_drops_what_it_has_only_in_its_staged_layer() {
     let copied = |it: &Cluster| it.status(A).unwrap().resyncs[0].copied_bytes;
     cluster.run_until("some chunks are staged", |it| copied(it) > 1 << 20);
     cluster.stop(B);
+    cluster
+}
+
+#[test]
+fn a_replaced_copy_saves_what_it_has_only_in_its_staged_layer() {
+    let mut cluster = staged_in_part();
     cluster.rot(A, 0..8);
     replace_b(&mut cluster);
-    assert!(cluster.diverged(B).contains(&(0, Some(2))), "the last readable copy was dropped");
+    assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
+}
+
+#[test]
+fn a_staged_sector_is_saved_before_it_is_staged_again_as_lost() {
+    let mut cluster = staged_in_part();
+    cluster.write(Site::A, 0..8, 3);
+    cluster.run_for(100);
+    cluster.rot(A, 0..8);
+    cluster.restart(B);
+    cluster.await_whole(&[A, B]);
+    assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
+}
+
+#[test]
+fn a_staged_sector_that_the_source_has_lost_is_saved_before_the_layer_is_begun_anew() {
+    let mut cluster = staged_in_part();
+    cluster.rot(A, 0..8);
+    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)));
+    cluster.run_until("the read has failed", |it| it.outcome(read).is_some());
+    // The members forget their resync of a copy that loses its placement.
+    cluster.stop(SPARE_B);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.run_for(100);
+    cluster.place(&[A, B], &[]);
+    cluster.restart(B);
+    cluster.await_whole(&[A, B]);
+    assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
 }

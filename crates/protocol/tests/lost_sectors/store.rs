@@ -51,6 +51,11 @@ impl Store {
             Query::Read { extents, .. } => {
                 Answer::Read(extents.into_iter().flat_map(|extent| self.read(extent)).collect())
             }
+            Query::ReadStaged { volume, extents, budget } => {
+                let mut layer = Store::default();
+                self.staged.iter().for_each(|piece| write(&mut layer.image, piece));
+                layer.answer(Query::Read { volume, extents, budget })
+            }
             Query::Digest { from, limit, .. } => Answer::Digest(self.digests(from, limit as usize)),
             Query::Map { .. } => unreachable!("no host asks for a map"),
         }

@@ -43,8 +43,10 @@ enum QueryKind {
 
 impl PendingRead {
     pub(super) fn new(store: &Store, query: Query) -> PendingRead {
+        let is_staged = matches!(query, Query::ReadStaged { .. });
         let (volume, mut extents, kind) = match query {
-            Query::Read { volume, extents, budget } => {
+            Query::Read { volume, extents, budget }
+            | Query::ReadStaged { volume, extents, budget } => {
                 (volume, extents, QueryKind::Read { budget })
             }
             Query::Map { volume, extent } => (volume, vec![extent], QueryKind::Map),
@@ -53,7 +55,10 @@ impl PendingRead {
                 (volume, vec![Extent::of_blocks(from.min(end)..end)], QueryKind::Digest { limit })
             }
         };
-        let stack = store.stacks.image(volume).to_vec();
+        let stack = match is_staged {
+            true => Vec::from_iter(store.stacks.staged(volume)),
+            false => store.stacks.image(volume).to_vec(),
+        };
         let gathered = stack.iter().filter_map(|id| store.active.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
         let (frozen, snapshot) = (store.frozen.clone(), store.snapshot.clone());

@@ -414,3 +414,18 @@ fn a_block_that_is_staged_in_part_keeps_the_rest_of_the_image() {
     }
     assert_eq!(rig.image(), Model::of(&rig.ops).image);
 }
+
+#[test]
+fn the_staged_layer_can_be_read_alone() {
+    let (_, mut rig) = after(vec![write(0..24, Sector::Data(1)), stage(8..16, Sector::Data(2))]);
+    for _ in 0..2 {
+        let extents = vec![Extent { offset: 0, len: VOLUME_SIZE_MAX }];
+        let query = Query::ReadStaged { volume: image_id(0), extents, budget: u64::MAX };
+        let Ok(Answer::Read(mut pieces)) = rig.store.read(query).answer(&mut rig.disk) else {
+            panic!()
+        };
+        pieces.retain(|piece| piece.payload() > 0);
+        assert_eq!(pieces, [piece(8..16, Sector::Data(2))]);
+        rig.checkpoint();
+    }
+}

@@ -9,17 +9,19 @@
 //! Nothing shows that this data is current, but it may be the last copy that can be read. So does a
 //! replica that has been replaced, before it is dropped. The writes in the tail of its log may or may
 //! not have been acknowledged, so they are saved as a second image, and the store is left as it is.
+//! A staged layer may have writes that the copy missed, so what it has of lost sectors is saved as a
+//! third image, before they are staged as lost or the layer is discarded.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::unread_extents;
+use super::{Staging, unread_extents};
 use crate::membership::Image;
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
-use crate::types::extent::{Extent, Piece};
+use crate::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
 use crate::types::ids::{GroupId, GroupKey, VolumeId};
 use crate::types::log::{Applied, Index, Log};
 use crate::types::scrub::LostSectors;
@@ -35,7 +37,8 @@ pub struct Diverged {
     /// The timeline that the blocks belong to.
     pub timeline: Timeline,
     /// Set if the blocks are kept because the members cannot read theirs, and not because of a
-    /// promotion. It is the log index of the image that they come from.
+    /// promotion. It is the log index of the image that they come from. A staged layer has none, and
+    /// gets [`STAGED`] plus the number of the attempt that last added to it.
     pub salvaged_at: Option<Index>,
     pub volume: VolumeId,
     pub pieces: Vec<Piece>,
@@ -43,11 +46,16 @@ pub struct Diverged {
 
 const READ_BUDGET: u64 = 1 << 20;
 
+/// It is above every log index.
+const STAGED: u64 = 1 << 63;
+
 /// The old blocks that remain to be saved for a series of chunks, of which `last` is the last.
 struct Batch {
     last: ChunkId,
     volume: VolumeId,
     extents: Vec<Extent>,
+    /// Set if they are in the staged layer, to the attempt that last added to that.
+    staged_by: Option<Attempt>,
 }
 
 /// The queue of old blocks that a joiner has yet to save.
@@ -93,14 +101,33 @@ impl DivergedExport {
 
     /// Exports the data that a replica has of the sectors which the members have `lost`.
     pub(super) fn of_lost(cx: &Cx, lost: &LostSectors) -> DivergedExport {
-        let mut diverged_export = DivergedExport::salvage();
+        let mut diverged_export = DivergedExport::of_staged(cx, lost);
         let LostSectors::Listed(runs) = lost else {
             diverged_export.add_volumes_other_than(cx, &BTreeSet::new());
             return diverged_export;
         };
         diverged_export.batches.extend(runs.chunk_by(|one, next| one.0 == next.0).map(|runs| {
             let extents = runs.iter().map(|(_, run)| *run).collect();
-            Batch { last: ChunkId(0), volume: runs[0].0, extents }
+            Batch { last: ChunkId(0), volume: runs[0].0, extents, staged_by: None }
+        }));
+        diverged_export
+    }
+
+    /// Exports the data that the staged layer has of the `lost` sectors.
+    pub(super) fn of_staged(cx: &Cx, lost: &LostSectors) -> DivergedExport {
+        let mut diverged_export = DivergedExport::salvage();
+        let Some((attempt, volumes)) = cx.durable.staging.as_ref().and_then(Staging::contents)
+        else {
+            return diverged_export;
+        };
+        diverged_export.batches.extend(volumes.iter().map(|&volume| {
+            let extents = match lost {
+                LostSectors::Listed(runs) => {
+                    runs.iter().filter(|(of, _)| *of == volume).map(|(_, run)| *run).collect()
+                }
+                LostSectors::Unlisted => vec![Extent { offset: 0, len: VOLUME_SIZE_MAX }],
+            };
+            Batch { last: ChunkId(0), volume, extents, staged_by: Some(attempt) }
         }));
         diverged_export
     }
@@ -147,6 +174,7 @@ impl DivergedExport {
             last: ChunkId(0),
             volume: *volume,
             extents: vec![Extent { offset: 0, len: *size }],
+            staged_by: None,
         }));
     }
 
@@ -171,7 +199,7 @@ impl DivergedExport {
                 batch.last = id;
                 batch.extents.extend(extents);
             }
-            None => self.batches.push_back(Batch { last: id, volume, extents }),
+            None => self.batches.push_back(Batch { last: id, volume, extents, staged_by: None }),
         }
     }
 
@@ -184,11 +212,14 @@ impl DivergedExport {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.extents.is_empty()) {
             self.saved = batch.last;
         }
-        if let Some(Batch { volume, extents, .. }) = self.batches.front()
+        if let Some(Batch { volume, extents, staged_by, .. }) = self.batches.front()
             && !cx.shared.diverged_saves.has_any_of(cx.group)
         {
-            let read =
-                Query::Read { volume: *volume, extents: extents.clone(), budget: READ_BUDGET };
+            let (volume, extents, budget) = (*volume, extents.clone(), READ_BUDGET);
+            let read = match staged_by {
+                Some(_) => Query::ReadStaged { volume, extents, budget },
+                None => Query::Read { volume, extents, budget },
+            };
             cx.query(read, Purpose::DivergedExport(attempt));
             self.pending = 1;
         }
@@ -199,7 +230,10 @@ impl DivergedExport {
         let Some(batch) = self.batches.front_mut() else { return };
         batch.extents = unread_extents(&batch.extents, &pieces);
         let (volume, log) = (batch.volume, &cx.durable.log);
-        let images = if self.salvages {
+        let images = if let Some(attempt) = batch.staged_by {
+            pieces.retain(|piece| piece.payload() > 0);
+            vec![(Some(Index(STAGED + u64::from(attempt.0))), pieces)]
+        } else if self.salvages {
             let newer = unapplied_writes(log, volume, &pieces);
             pieces.retain(|piece| piece.payload() > 0);
             vec![(Some(log.committed().index), pieces), (Some(log.end().index), newer)]

@@ -10,11 +10,13 @@ use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
+use crate::types::extent::Piece;
 use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::log::Index;
 use crate::types::scrub::LostSectors;
 use crate::types::store::Answer;
 use crate::types::time::Instant;
+use crate::window::cost;
 use crate::wire::message::{
     Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
 };
@@ -25,6 +27,54 @@ const SURVEYS_MAX: usize = 256;
 /// How long an answer may wait for an export before the source is told so.
 const DELAY: Duration = Duration::from_secs(1);
 
+/// The most bytes of chunks that may wait for an export of the staged layer. A source's window is
+/// far smaller. Beyond it they are staged without one.
+const UNSTAGED_MAX: u64 = 64 << 20;
+
+struct Chunk {
+    id: ChunkId,
+    volume: VolumeId,
+    pieces: Vec<Piece>,
+    needs: u64,
+}
+
+impl Chunk {
+    fn bytes(&self) -> u64 {
+        cost(self.pieces.iter().map(|piece| piece.payload() + size_of::<Piece>() as u64).sum())
+    }
+
+    fn lost(&self) -> Option<LostSectors> {
+        let lost = self.pieces.iter().filter(|piece| piece.is_lost());
+        let runs = Vec::from_iter(lost.map(|piece| (self.volume, piece.extent())));
+        (!runs.is_empty()).then_some(LostSectors::Listed(runs))
+    }
+}
+
+/// An export of what this copy has of some sectors that the members have lost, if one has begun.
+#[derive(Default)]
+struct Salvage(Option<(Attempt, LostSectors, DivergedExport)>);
+
+impl Salvage {
+    /// Goes on with the export of `lost`, or else begins it. Returns whether it is finished.
+    fn advance(
+        &mut self,
+        cx: &mut Cx,
+        lost: &LostSectors,
+        begin: fn(&Cx, &LostSectors) -> DivergedExport,
+    ) -> bool {
+        self.0.take_if(|(_, begun_for, _)| begun_for != lost);
+        let (attempt, _, diverged_export) = self.0.get_or_insert_with(|| {
+            (Attempt(cx.shared.rng.next_u32()), lost.clone(), begin(cx, lost))
+        });
+        diverged_export.advance(cx, *attempt);
+        diverged_export.is_finished()
+    }
+
+    fn export(&mut self) -> Option<(Attempt, &mut DivergedExport)> {
+        self.0.as_mut().map(|(attempt, _, diverged_export)| (*attempt, diverged_export))
+    }
+}
+
 /// The joiner's state for the current attempt.
 struct CurrentAttempt {
     source: NodeId,
@@ -33,6 +83,11 @@ struct CurrentAttempt {
     /// their number.
     answers: VecDeque<(Lsn, ResyncMessage)>,
     diverged_export: DivergedExport,
+    /// The chunks that have arrived and are not in the journal yet, and their size. The first has
+    /// lost sectors, and waits until what the layer has of those is saved.
+    unstaged: VecDeque<Chunk>,
+    unstaged_bytes: u64,
+    staged_salvage: Salvage,
     /// Since when the first answer has waited for the export.
     waiting_since: Option<Instant>,
     has_told_of_delay: bool,
@@ -48,7 +103,11 @@ pub(in crate::node) struct Joiner {
     whole_export: Option<(Attempt, DivergedExport)>,
     /// An export of what the image has of the sectors that the members have lost, before the replica
     /// is dropped.
-    salvage: Option<(Attempt, LostSectors, DivergedExport)>,
+    salvage: Salvage,
+    /// An export of what the staged layer has of the sectors that a source has lost, and that
+    /// source's `Begin` message, which will discard the layer.
+    staged_salvage: Salvage,
+    discarding: Option<(NodeId, Attempt, ResyncMessage)>,
     /// A source's `Begin` message, which waits until an image of lost volumes has been exported.
     postponed: Option<(NodeId, Attempt, ResyncMessage)>,
     /// The timeline of the last image of lost volumes that this process has exported.
@@ -63,7 +122,8 @@ fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
 
 impl Joiner {
     pub(in crate::node) fn stop(&mut self) {
-        (self.current, self.postponed, self.salvage) = (None, None, None);
+        (self.current, self.postponed, self.discarding) = (None, None, None);
+        (self.salvage, self.staged_salvage) = Default::default();
     }
 
     pub(in crate::node) fn is_current_attempt(&self, source: NodeId, attempt: Attempt) -> bool {
@@ -80,23 +140,18 @@ impl Joiner {
         diverged_export.is_finished()
     }
 
-    /// Exports what the image has of the `lost` sectors. Returns whether that is finished.
+    /// Exports what the copy has of the `lost` sectors. Returns whether that is finished.
     pub(in crate::node) fn salvage(&mut self, cx: &mut Cx, lost: &LostSectors) -> bool {
-        self.salvage.take_if(|(_, begun_for, _)| begun_for != lost);
-        let (attempt, _, diverged_export) = self.salvage.get_or_insert_with(|| {
-            (Attempt(cx.shared.rng.next_u32()), lost.clone(), DivergedExport::of_lost(cx, lost))
-        });
-        diverged_export.advance(cx, *attempt);
-        diverged_export.is_finished()
+        self.salvage.advance(cx, lost, DivergedExport::of_lost)
     }
 
     fn diverged_export(&mut self, attempt: Attempt) -> Option<&mut DivergedExport> {
-        match (&mut self.whole_export, &mut self.salvage, &mut self.current) {
-            (Some((ours, diverged_export)), ..) if *ours == attempt => Some(diverged_export),
-            (_, Some((ours, _, diverged_export)), _) if *ours == attempt => Some(diverged_export),
-            (.., Some(current)) if current.attempt == attempt => Some(&mut current.diverged_export),
-            _ => None,
-        }
+        let whole = self.whole_export.as_mut().map(|(ours, it)| (*ours, it));
+        let current = self.current.iter_mut().flat_map(|it| {
+            [Some((it.attempt, &mut it.diverged_export)), it.staged_salvage.export()]
+        });
+        let all = [whole, self.salvage.export(), self.staged_salvage.export()].into_iter();
+        all.chain(current).flatten().find(|(ours, _)| *ours == attempt).map(|(_, it)| it)
     }
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
@@ -105,13 +160,21 @@ impl Joiner {
             let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
             self.handle_message(cx, source, attempt, begin);
         }
+        if let Some((source, attempt, begin)) = self.discarding.take() {
+            self.handle_message(cx, source, attempt, begin);
+        }
+        if let Some(current) = &mut self.current {
+            current.stage_chunks(cx);
+        }
         let Some(CurrentAttempt {
             source,
             attempt,
             answers,
             diverged_export,
+            unstaged,
             waiting_since,
             has_told_of_delay,
+            ..
         }) = &mut self.current
         else {
             return;
@@ -128,7 +191,8 @@ impl Joiner {
             send(cx, *source, *attempt, it);
             (*waiting_since, *has_told_of_delay) = (None, false);
         }
-        if answers.front().is_some_and(|(_, it)| !is_exported(it)) && !*has_told_of_delay {
+        let waits = answers.front().map_or(!unstaged.is_empty(), |(_, it)| !is_exported(it));
+        if waits && !*has_told_of_delay {
             let since = *waiting_since.get_or_insert(cx.now);
             *has_told_of_delay = cx.has_passed(since + DELAY);
             if *has_told_of_delay {
@@ -144,7 +208,9 @@ impl Joiner {
         attempt: Attempt,
         message: ResyncMessage,
     ) {
-        if let ResyncMessage::Begin { config, staging, staged, basis, ref volumes } = message {
+        if let ResyncMessage::Begin { config, staging, staged, basis, ref volumes, ref lost } =
+            message
+        {
             // A joiner that knows the source's configuration also knows whether its last seal was
             // admitted, so only then may it change its layer.
             let known =
@@ -156,7 +222,15 @@ impl Joiner {
                 self.whole_export.take_if(|(_, diverged_export)| diverged_export.is_finished());
                 self.postponed = Some((from, attempt, message));
             } else if known && cx.membership().is_none() {
-                self.whole_export = None;
+                (self.whole_export, self.current, self.discarding) = (None, None, None);
+                let layer = cx.durable.staging.as_ref();
+                if layer.is_some_and(|it| !it.can_resume(from, staging, staged))
+                    && !self.staged_salvage.advance(cx, lost, DivergedExport::of_staged)
+                {
+                    self.discarding = Some((from, attempt, message));
+                    return;
+                }
+                self.staged_salvage = Salvage::default();
                 self.current =
                     CurrentAttempt::begin(cx, from, attempt, staging, staged, basis, volumes);
                 if self.current.is_none() {
@@ -192,17 +266,15 @@ impl Joiner {
                 return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
             }
             ResyncMessage::Chunk { id, volume, pieces, needs } => {
-                current.diverged_export.add(id, volume, &pieces);
-                cx.shared.space.staging.reserve(cx.now, from, needs);
-                let room = cx.shared.space.staging.available_to(cx.now, from);
-                let at = ResumePoint { attempt, chunk: id };
-                let step = StagingStep::Chunk { source: from, at, volume, pieces };
-                (step, ResyncMessage::Staged { id, room })
+                let chunk = Chunk { id, volume, pieces, needs };
+                current.unstaged_bytes += chunk.bytes();
+                current.unstaged.push_back(chunk);
+                return current.stage_chunks(cx);
             }
             ResyncMessage::MapPart(part) => {
                 (StagingStep::MapPart(part), ResyncMessage::MapPartStored)
             }
-            ResyncMessage::Seal(seal, snapshot) => {
+            ResyncMessage::Seal(seal, snapshot) if current.unstaged.is_empty() => {
                 (StagingStep::Seal(seal, snapshot), ResyncMessage::Sealed(seal))
             }
             _ => return,
@@ -235,6 +307,28 @@ impl Joiner {
 }
 
 impl CurrentAttempt {
+    /// Stages the chunks that have arrived, as far as one that would replace staged data with lost
+    /// sectors before that has been saved.
+    fn stage_chunks(&mut self, cx: &mut Cx) {
+        while let Some(chunk) = self.unstaged.front() {
+            if let Some(lost) = chunk.lost().filter(|_| self.unstaged_bytes <= UNSTAGED_MAX)
+                && !self.staged_salvage.advance(cx, &lost, DivergedExport::of_staged)
+            {
+                return;
+            }
+            self.staged_salvage = Salvage::default();
+            self.unstaged_bytes -= chunk.bytes();
+            let Chunk { id, volume, pieces, needs } =
+                self.unstaged.pop_front().expect("it was just seen");
+            let (source, at) = (self.source, ResumePoint { attempt: self.attempt, chunk: id });
+            self.diverged_export.add(id, volume, &pieces);
+            cx.shared.space.staging.reserve(cx.now, source, needs);
+            let room = cx.shared.space.staging.available_to(cx.now, source);
+            let step = Step::Staging(StagingStep::Chunk { source, at, volume, pieces });
+            self.answers.push_back((cx.record_and_wait(step), ResyncMessage::Staged { id, room }));
+        }
+    }
+
     /// Resumes the staged layer, or starts a new one. Returns `None` if the source's dirty log is
     /// relative neither to that layer nor to this replica's image.
     fn begin(
@@ -276,6 +370,9 @@ impl CurrentAttempt {
             attempt,
             answers,
             diverged_export,
+            unstaged: VecDeque::new(),
+            unstaged_bytes: 0,
+            staged_salvage: Salvage::default(),
             waiting_since: None,
             has_told_of_delay: false,
         })

@@ -262,7 +262,8 @@ impl Source {
         if let (Some(config), Some(staging)) = (cx.membership(), staging) {
             let (config, log) = (config.id, &cx.durable.log);
             let volumes = log.volumes().keys().chain(log.deleted()).copied().collect();
-            self.send(cx, ResyncMessage::Begin { config, staging, staged, basis, volumes });
+            let lost = cx.durable.lacking.all();
+            self.send(cx, ResyncMessage::Begin { config, staging, staged, basis, volumes, lost });
         }
     }
 

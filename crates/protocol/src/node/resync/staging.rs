@@ -23,7 +23,7 @@ use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Index, Log};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, ImageId};
-use crate::wire::message::{ChunkId, ResumePoint, StagingId};
+use crate::wire::message::{Attempt, ChunkId, ResumePoint, StagingId};
 use crate::wire::validate::{Validate, Validity, per_copy};
 
 /// A journalled change to the staged layer.
@@ -94,6 +94,11 @@ impl Staging {
             && passed
             && (self.resume_points.back() == staged.as_ref()
                 || self.lost_from.iter().all(|it| *it == source))
+    }
+
+    /// The attempt that staged the last chunk, and the volumes that the layer has chunks of.
+    pub(super) fn contents(&self) -> Option<(Attempt, &BTreeSet<VolumeId>)> {
+        Some((self.resume_points.back()?.attempt, &self.volumes))
     }
 
     pub(super) fn reached(&self) -> ChunkId {

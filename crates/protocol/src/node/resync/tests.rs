@@ -12,6 +12,7 @@ use crate::types::extent::{BLOCK, Content};
 use crate::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
 use crate::types::layout::{Layout, Placement, Resume, WhenStale};
 use crate::types::log::{Entry, Index};
+use crate::types::scrub::LostSectors;
 use crate::types::store::Answer;
 use crate::types::time::Instant;
 use crate::wire::message::{
@@ -127,7 +128,8 @@ fn a_second_export_ignores_what_was_read_for_the_first() {
         let mut joiner = Joiner::default();
         assert!(!joiner.export_whole_image(cx));
         let (basis, volumes) = (Some(Basis::Store), [VOLUME].into());
-        let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes };
+        let lost = LostSectors::Listed(Vec::new());
+        let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes, lost };
         joiner.handle_message(cx, OTHER, Attempt(1), begin);
         assert!(!joiner.export_whole_image(cx));
         for (_, (_, purpose)) in std::mem::take(&mut cx.shared.queries.pending) {
@@ -232,7 +234,8 @@ fn send_as_lost(cx: &mut Cx, joiner: &mut Joiner, alone: &Config, attempt: Attem
     let (config, staging, staged) = (without.id, StagingId(1), None);
     cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(without))));
     let (basis, volumes) = (Some(Basis::Store), [VOLUME].into());
-    let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes };
+    let lost = LostSectors::Listed(Vec::new());
+    let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes, lost };
     let pieces = vec![Piece { offset: 0, content: Content::Lost(BLOCK) }];
     let chunk = ResyncMessage::Chunk { id: ChunkId(1), volume: VOLUME, pieces, needs: 0 };
     [begin, chunk].into_iter().for_each(|it| joiner.handle_message(cx, OTHER, attempt, it));
@@ -256,9 +259,14 @@ fn new_attempts_add_nothing_to_a_save_that_is_stuck() {
             answer_with_data(cx, &mut joiner);
         }
         assert_eq!(cx.shared.diverged_saves.pending.len(), 1);
-        cx.shared.diverged_saves.pending.clear();
-        joiner.advance(cx);
-        answer_with_data(cx, &mut joiner);
+        // The last attempt saves what is staged, and then what the image has.
+        for _ in 0..2 {
+            let (.., saved) = cx.shared.diverged_saves.pending[0];
+            cx.shared.diverged_saves.pending.clear();
+            joiner.handle_diverged_saved(saved);
+            joiner.advance(cx);
+            answer_with_data(cx, &mut joiner);
+        }
         assert_eq!(cx.shared.diverged_saves.pending[0].2, Attempt(9));
     });
 }

@@ -48,6 +48,7 @@ fn resync(cluster: &mut Cluster, messages: &[ResyncMessage]) -> Vec<ResyncMessag
         staged: None,
         basis: Some(Basis::Store),
         volumes: Default::default(),
+        lost: Default::default(),
     };
     for victim in VICTIMS {
         for message in [&begin].into_iter().chain(messages) {
