@@ -18,4 +18,8 @@ The reproduction of the runbook's fault has the old check written into it, so un
 Or the catalog was empty, and the manager had heard nobody who could say what the node holds. Both are now refused, and are tested by `an_absent_copy_is_kept_while_the_members_have_lost_blocks` and
 `a_manager_that_cannot_know_what_a_node_holds_does_not_let_it_go`. As a cost, a shard with blocks that are lost at every copy fails the check until they have been written again.
 
-**What remains.** A manager knows of a node's diverged data, and of a copy that has been replaced, only if it has heard that node since it started.
+A manager that had not heard a node since it started knew neither of its diverged data nor of a copy that had been replaced, and let it go. The catalog now records which nodes keep diverged data, and `group diverged` does not call
+the set complete without them. A node that has not been heard is also kept while any group has lost blocks, whether or not it ever had a copy. The tests are `a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard` and
+`a_node_that_a_new_manager_has_not_heard_is_kept_while_any_members_have_lost_blocks`.
+
+**What remains.** If the catalog is also older than a node's diverged data, nothing that the manager can reach knows of that data until the node is heard.

@@ -198,6 +198,11 @@ pub(crate) enum Error {
          more; repeat this once `twinsite group diverged {group}` no longer says so"
     )]
     StillSavingImage { group: Name, node: String },
+    #[error(
+        "nothing was discarded: group {0} has blocks that no member can read, and this may be their \
+         last copy; export it, and write or trim those blocks first"
+    )]
+    DivergedMayHaveLostBlocks(Name),
 
     #[error(
         "nothing was created: a new group needs all its nodes and a witness, and is waiting for \

@@ -27,6 +27,10 @@ pub(crate) struct LastKnown {
     /// history.
     #[serde(default)]
     pub omitted: BTreeSet<NodeId>,
+    /// The nodes that kept diverged data when they last reported. A manager that has not heard one
+    /// of them since it started has no other way to know.
+    #[serde(default)]
+    pub keep_diverged: BTreeSet<NodeId>,
 }
 
 /// A problem that one copy has reported.
@@ -80,6 +84,7 @@ impl LastKnown {
             at_risk_by_site: Default::default(),
             findings: BTreeSet::new(),
             omitted: BTreeSet::new(),
+            keep_diverged: BTreeSet::new(),
         }
     }
 

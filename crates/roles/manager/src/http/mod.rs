@@ -116,6 +116,7 @@ fn status_of(error: &Error) -> StatusCode {
         | PromotionUnderWay(_)
         | StillSavingDiverged(_)
         | StillSavingImage { .. }
+        | DivergedMayHaveLostBlocks(_)
         | OlderImageNotAccepted { .. }
         | LostVolumesNotGivenUp { .. }
         | PromotionNeedsLink { .. }

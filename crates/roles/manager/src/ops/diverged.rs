@@ -4,7 +4,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{Diverged, DivergedSetHandle, ReadDiverged};
-use twinsite_api::sync::{ExportChunk, NodeOrder, OrderId};
+use twinsite_api::sync::{DivergedStatus, ExportChunk, NodeOrder, OrderId};
 use twinsite_protocol::types::ids::NodeId;
 
 use super::record;
@@ -20,7 +20,9 @@ pub(crate) fn list(state: &State, name: &Name) -> Result<Diverged, Error> {
     let health = GroupHealth::of(state, group);
     Ok(Diverged {
         bytes: health.diverged_bytes(),
-        complete: health.is_fully_in_sync() && still_saving(state, group).next().is_none(),
+        complete: health.is_fully_in_sync()
+            && still_saving(state, group).next().is_none()
+            && diverged::unheard_keepers(state, group).next().is_none(),
         volumes: diverged::volumes(state, group),
     })
 }
@@ -74,6 +76,15 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
         };
         if let Some(node) = still_saving(&state, group).find(|node| !is_stuck(*node)) {
             return Err(Error::StillSavingImage { group: name, node: state.fleet.name(node) });
+        }
+        // What was saved of blocks that the members still lack may be their last readable copy.
+        let has_salvaged = |(node, kept): (NodeId, &DivergedStatus)| {
+            !is_stuck(node) && kept.sets.iter().any(|it| it.set.salvaged_at.is_some())
+        };
+        if state.reports.diverged(group).any(has_salvaged)
+            && group.shards().any(|shard| health.has_lost_blocks(shard))
+        {
+            return Err(Error::DivergedMayHaveLostBlocks(name));
         }
         (group.id, listed, transient_orders)
     };

@@ -52,3 +52,12 @@ fn volume_name(group: &Group, id: VolumeId) -> Name {
         }
     }
 }
+
+/// The nodes that kept diverged data of the group, and that this manager has yet to hear.
+pub(crate) fn unheard_keepers(state: &State, group: &Group) -> impl Iterator<Item = NodeId> {
+    let last_known = state.last_known_states.get(&group.id);
+    let keepers = last_known.into_iter().flat_map(|it| it.keep_diverged.iter().copied());
+    keepers.filter(|node| {
+        !state.reports.has_heard(*node) && state.fleet.present().any(|it| it.id == *node)
+    })
+}

@@ -4,7 +4,7 @@ use twinsite_api::Name;
 use twinsite_protocol::types::ids::NodeId;
 
 use super::health::GroupHealth;
-use super::unlisted;
+use super::{diverged, unlisted};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::state::{Moment, State};
@@ -26,8 +26,9 @@ pub(crate) fn require_spare(
         return Err(Error::HoldingsUnknown(node.clone()));
     }
     let check = |group: &Group, health: GroupHealth| {
-        let mut diverged = state.reports.diverged(group);
-        if diverged.any(|(at, kept)| at == id && !kept.sets.is_empty()) {
+        if state.reports.diverged(group).any(|(at, kept)| at == id && !kept.sets.is_empty())
+            || diverged::unheard_keepers(state, group).any(|keeper| keeper == id)
+        {
             return Err(Error::NodeKeepsDiverged { node: node.clone(), group: group.name.clone() });
         }
         if !health.does_without(id) {
@@ -39,7 +40,12 @@ pub(crate) fn require_spare(
         // A copy that is absent or has been replaced may have the blocks that the members have lost.
         let reported = state.reports.all_copies(group.id).map(|(_, copy)| &copy.placement);
         let mut copies = group.holders().chain(reported).filter(|copy| copy.node == id);
-        if copies.any(|copy| health.has_lost_blocks(copy.shard)) {
+        // Only the node itself reports a copy that has been replaced.
+        let may_hold_any = !state.reports.has_heard(id) && {
+            let latest = GroupHealth::of(state, group);
+            group.shards().any(|shard| latest.has_lost_blocks(shard))
+        };
+        if copies.any(|copy| health.has_lost_blocks(copy.shard)) || may_hold_any {
             return Err(Error::NodeMayHaveLostBlocks {
                 node: node.clone(),
                 group: group.name.clone(),

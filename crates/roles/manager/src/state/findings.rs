@@ -26,6 +26,11 @@ impl State {
             }))
             .collect();
 
+        match found.iter().any(|it| matches!(it, Finding::Diverged(_) | Finding::Salvaged(..))) {
+            true => last_known.keep_diverged.insert(node),
+            false => last_known.keep_diverged.remove(&node),
+        };
+
         // Other findings can clear and recur, but a timeline diverges only once, so that finding is
         // kept.
         last_known.findings.retain(|(at, finding)| {

@@ -9,6 +9,7 @@ use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::ids::{NodeId, Site, VolumeId};
 use twinsite_protocol::types::layout::ResyncPolicy;
+use twinsite_protocol::types::log::Index;
 use twinsite_protocol::types::status::{
     ReplicaState, ResyncState, ResyncStatus, Rule, VerifyStatus,
 };
@@ -147,4 +148,69 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     assert_refused(lab.client.discard_diverged(&name("g")), "still holds a former copy");
     holds_copy.store(false, SeqCst);
     eventually(true, || listed().complete);
+}
+
+/// Makes a node without a placement report a set of diverged data, and returns that node.
+fn keep_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let member = lab.world().only_group().config.members[0];
+    let keeper = NodeId(member.node.0 ^ 2);
+    let copy = lab.world().node_status(member.node).remove(0);
+    let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
+    let set = DivergedSetId { group, timeline, salvaged_at, volume };
+    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let diverged = vec![DivergedStatus { group, key: copy.key, sets, trouble: None }];
+    let status = move || {
+        Some(NodeStatus { copies: Vec::new().into(), diverged: diverged.clone(), disk: None })
+    };
+    lab.nodes.remove(&keeper);
+    let contact = lab.contact(Role::Node(member.site, keeper));
+    lab.nodes.insert(keeper, sync::node(&contact, keeper, status, drop));
+    eventually(true, || {
+        lab.client.diverged(&name("g")).is_ok_and(|it| it.bytes == 4096 && it.complete)
+    });
+    keeper
+}
+
+fn name_of(lab: &Deployment, id: NodeId) -> twinsite_api::Name {
+    name(&lab.client.nodes().unwrap().nodes.into_iter().find(|node| node.id == id).unwrap().name)
+}
+
+#[test]
+fn a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard() {
+    let mut lab = Deployment::new(2);
+    let keeper = keep_diverged(&mut lab, None);
+    lab.nodes.remove(&keeper);
+    let saved = format!(r#""keep_diverged":[{}]"#, keeper.0);
+    eventually(true, || {
+        lab.client.back_up_catalog().is_ok_and(|it| {
+            String::from_utf8_lossy(&it).replace(char::is_whitespace, "").contains(&saved)
+        })
+    });
+    lab.restart_manager(SHORT);
+    eventually(GroupState::InSync, || lab.group().state);
+    assert!(!lab.client.diverged(&name("g")).unwrap().complete);
+    assert_refused(lab.client.check_node(&name_of(&lab, keeper)), "keeps extents");
+}
+
+#[test]
+fn a_node_that_a_new_manager_has_not_heard_is_kept_while_any_members_have_lost_blocks() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let unplaced = NodeId(lab.world().only_group().config.members[0].node.0 ^ 2);
+    lab.world().scrub = Some(VerifyStatus { blocks_lost: 1, ..VerifyStatus::default() });
+    lab.nodes.remove(&unplaced);
+    lab.restart_manager(SHORT);
+    eventually(false, || lab.group().warnings.is_empty());
+    assert_refused(lab.client.check_node(&name_of(&lab, unplaced)), "may have the only");
+}
+
+#[test]
+fn what_was_saved_of_lost_blocks_is_not_discarded_while_they_are_lost() {
+    let mut lab = Deployment::new(2);
+    keep_diverged(&mut lab, Some(Index(7)));
+    let before = lab.group().warnings.len();
+    lab.world().scrub = Some(VerifyStatus { blocks_lost: 1, ..VerifyStatus::default() });
+    eventually(true, || lab.group().warnings.len() > before);
+    assert_refused(lab.client.discard_diverged(&name("g")), "may be their last copy");
 }
