@@ -7,11 +7,12 @@ While it could not save, a group between two healthy nodes stayed queued for goo
 
 **Fix.** The saver measures the free space before each save, and leaves the same reserves as staging. A joiner whose answer has waited a second for the saver tells its source,
 which gives those chunks' share of the window back, and reads no more for that attempt until they are answered.
+A group whose diverged data cannot be saved does not hold up the saves of the node's other groups.
 
-**Test.** `room_is_measured_when_it_is_asked_for` and `a_joiner_that_cannot_save_diverged_data_gives_the_window_back`.
+**Test.** `room_is_measured_when_it_is_asked_for`, `a_group_that_cannot_save_holds_up_no_other` and `a_joiner_that_cannot_save_diverged_data_gives_the_window_back`.
 
 **Cost.** One `statvfs` for each save, and one new message.
 
-**What remains.** A node saves diverged data in one queue. While that is stuck, its other groups that have something to save wait too, and a resync that lacks room for diverged data shows as a warning and not as `no-room`.
+**What remains.** A resync that lacks room for diverged data shows as a warning and not as `no-room`.
 
 **Review.** An independent review reran the three reproductions, and saw the test of the free space fail without the fix. It found that [the queue of a stuck saver grew with each attempt](new-stuck-saver-queue-grows.md).

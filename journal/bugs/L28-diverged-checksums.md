@@ -16,7 +16,7 @@ An export goes on with the other volumes after a failure, and also fails if it r
 **Cost.** Each save makes one more sync. A node reads the checksums of its diverged data before it starts to serve. A node's folder has a new format, while an export's is the same.
 
 **What remains.** There is one copy of the data on each node, so damage to it is detected and not repaired. If both copies of the key are damaged, the node logs that and cannot report the set.
-If a resync has more to add to a set whose checksums are damaged, it waits, and so do the node's other resyncs that have diverged data to save, until the operator moves that set's files away and restarts the node.
+If a resync has more to add to a set whose checksums are damaged, it waits until the operator moves that set's files away and restarts the node. `known_issue_a_set_with_damaged_checksums_holds_up_its_resync` shows it.
 
 **Review.** An independent review rolled `V.sums` back alone. The node then cut the list down to match it, so an export would have been short with exit 0.
 That is fixed, and `an_old_file_of_checksums_is_damage_and_the_list_is_kept` tests it.

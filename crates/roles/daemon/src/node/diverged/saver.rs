@@ -21,6 +21,9 @@ pub(super) enum Job {
     Discard(GroupId),
 }
 
+/// The groups of which something could not be saved, with their keys and the reason.
+type Troubles = BTreeMap<GroupId, (GroupKey, io::Error)>;
+
 pub(super) struct Saver {
     pub store: DivergedStore,
     pub jobs: Receiver<Job>,
@@ -32,10 +35,10 @@ pub(super) struct Saver {
 impl Saver {
     /// Runs jobs until the channel closes. A save is acknowledged only once it is durable, so while
     /// the disk fails, resync waits and the old data stays in place. Discards still run meanwhile,
-    /// because they may free the space that is needed.
+    /// because they may free the space that is needed. So do the saves of other groups.
     pub(super) fn run(mut self) {
         let (mut unsaved, mut was_failing) = (Vec::new(), false);
-        self.publish(&[], None);
+        self.publish(&Troubles::new());
         loop {
             let wait = if unsaved.is_empty() { Duration::MAX } else { RETRY };
             let first = match self.jobs.recv_timeout(wait) {
@@ -50,33 +53,35 @@ impl Saver {
                     }),
                 }
             }
-            let trouble = self.save(&unsaved).err();
+            let troubles = self.save(&unsaved);
             // Publish before acknowledging, so that a group is never shown as in sync with only
             // part of its diverged data listed.
-            self.publish(&unsaved, trouble.as_ref());
-            match &trouble {
-                None => unsaved.drain(..).for_each(|(id, _)| (self.saved)(id)),
-                Some(_) if was_failing => {}
-                Some(error) => tracing::warn!(%error, "cannot save diverged extents; resync waits"),
+            self.publish(&troubles);
+            let saved = unsaved.extract_if(.., |(_, it)| !troubles.contains_key(&it.group));
+            saved.for_each(|(id, _)| (self.saved)(id));
+            if let Some((_, error)) = troubles.values().next().filter(|_| !was_failing) {
+                tracing::warn!(%error, "cannot save diverged extents; resync waits");
             }
-            was_failing = trouble.is_some();
+            was_failing = !troubles.is_empty();
         }
     }
 
-    fn save(&mut self, unsaved: &[(GiveUpId, Diverged)]) -> io::Result<()> {
+    fn save(&mut self, unsaved: &[(GiveUpId, Diverged)]) -> Troubles {
         let mut sets = BTreeMap::<DivergedSetId, (GroupKey, Vec<&Piece>)>::new();
         for (_, diverged) in unsaved {
             let Diverged { group, ref key, timeline, salvaged_at, volume, ref pieces } = *diverged;
             let set = DivergedSetId { group, timeline, salvaged_at, volume };
             sets.entry(set).or_insert((*key, Vec::new())).1.extend(pieces);
         }
-        sets.into_iter().try_for_each(|(set, (key, pieces))| {
-            (self.check_room_for)(pieces.iter().map(|piece| piece.payload()).sum())?;
-            self.store.add(set, key, pieces)
-        })
+        let failures = sets.into_iter().filter_map(|(set, (key, pieces))| {
+            let room = (self.check_room_for)(pieces.iter().map(|piece| piece.payload()).sum());
+            let error = room.and_then(|()| self.store.add(set, key, pieces)).err()?;
+            Some((set.group, (key, error)))
+        });
+        failures.collect()
     }
 
-    fn publish(&self, unsaved: &[(GiveUpId, Diverged)], trouble: Option<&io::Error>) {
+    fn publish(&self, troubles: &Troubles) {
         let mut groups = BTreeMap::new();
         let blank = |group, key| DivergedStatus { group, key, sets: Vec::new(), trouble: None };
         for status in self.store.status() {
@@ -84,9 +89,9 @@ impl Saver {
             let Some(key) = self.store.key(group) else { continue };
             groups.entry(group).or_insert_with(|| blank(group, key)).sets.push(status);
         }
-        for (_, Diverged { group, key, .. }) in unsaved {
+        for (group, (key, error)) in troubles {
             let status = groups.entry(*group).or_insert_with(|| blank(*group, *key));
-            status.trouble = trouble.map(io::Error::to_string);
+            status.trouble = Some(error.to_string());
         }
         self.status.send_replace(groups.into_values().collect());
     }
@@ -98,11 +103,13 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
     use std::sync::mpsc::channel;
 
+    use twinsite_extents::{Place, SUMS_SUFFIX};
     use twinsite_protocol::types::config::{Term, Timeline};
     use twinsite_protocol::types::extent::Content;
     use twinsite_protocol::types::ids::VolumeId;
     use twinsite_protocol::types::log::Index;
 
+    use super::super::store::place;
     use super::*;
 
     fn block(offset: u64) -> Diverged {
@@ -134,6 +141,38 @@ mod tests {
             DivergedStore::load(root).unwrap().status().map(|it| (it.set, it.bytes)),
         );
         assert_eq!(kept, sets.map(|set| (set, 4096)));
+    }
+
+    /// Damages the checksums of the set that `block` adds to, and then has one more block saved
+    /// there and one for another group. Returns the saves that are acknowledged.
+    fn saves_beside_damaged_checksums() -> Vec<GiveUpId> {
+        let folder = tempfile::tempdir().unwrap();
+        let root = folder.path().join("diverged");
+        let Diverged { group, key, timeline, salvaged_at, volume, pieces } = block(0);
+        let set = DivergedSetId { group, timeline, salvaged_at, volume };
+        DivergedStore::load(root.clone()).unwrap().add(set, key, &pieces).unwrap();
+        let Place { folder, name } = place(&root, set);
+        std::fs::write(folder.join(name + SUMS_SUFFIX), "rot").unwrap();
+
+        let ((send, jobs), (answer, answers)) = (channel(), channel());
+        send.send(Job::Save(GiveUpId(1), block(8192))).unwrap();
+        send.send(Job::Save(GiveUpId(2), Diverged { group: GroupId(0xac), ..block(0) })).unwrap();
+        drop(send);
+        let (store, status) = (DivergedStore::load(root).unwrap(), watch::channel(Vec::new()).0);
+        let saved = Box::new(move |id| answer.send(id).unwrap());
+        Saver { store, jobs, status, check_room_for: Box::new(|_| Ok(())), saved }.run();
+        answers.into_iter().collect()
+    }
+
+    #[test]
+    fn a_group_that_cannot_save_holds_up_no_other() {
+        assert!(saves_beside_damaged_checksums().contains(&GiveUpId(2)));
+    }
+
+    #[test]
+    #[should_panic(expected = "the resync waits")]
+    fn known_issue_a_set_with_damaged_checksums_holds_up_its_resync() {
+        assert!(saves_beside_damaged_checksums().contains(&GiveUpId(1)), "the resync waits");
     }
 
     #[tokio::test]
