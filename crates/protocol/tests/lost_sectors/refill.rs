@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::scrub::{Completeness, LostSectors};
 
-use crate::cluster::{A, B, Cluster, SPARE_A};
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B};
 
 const DATA: Range<u64> = 0..16_384;
 
@@ -93,4 +94,23 @@ fn a_verification_ends_the_count_of_lost_blocks_that_were_too_many_to_list() {
     cluster.change_layout(|layout| layout.verify += 1);
     cluster.run_until("no block is counted as lost", |it| lost(it) == [0; 2]);
     cluster.await_whole(&[A, B]);
+}
+
+/// A rotten index page of a thin volume makes up to 1 GiB of holes count as lost.
+#[test]
+fn lost_sectors_need_no_room_at_a_joiner() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, DATA, 1);
+    cluster.run_for(100);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.rot(A, 8..DATA.end);
+    cluster.tell(SPARE_B, NodeInput::FreeSpace(1 << 20));
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.run_until("some blocks are staged", |it| {
+        it.status(A).unwrap().resyncs.iter().any(|resync| resync.copied_bytes > 0)
+    });
+    cluster.restart(A);
+    cluster.await_members(&[A, SPARE_B]);
+    assert!(cluster.holds(SPARE_B, 0..8, 1));
 }

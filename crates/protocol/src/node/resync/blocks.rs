@@ -4,6 +4,8 @@
 //! Zeroed blocks take no space at the joiner and almost no bandwidth, so the space that a resync
 //! needs and its progress are measured in data alone. A wrong kind cannot corrupt anything, because
 //! every block is read from the store when it is sent.
+//!
+//! Lost blocks take no space either, and count as zeroed until they are repaired.
 
 use serde::{Deserialize, Serialize};
 

@@ -36,8 +36,9 @@ impl DigestCompare {
         }
         let mut differing: Vec<(BlockKind, Extent)> = Vec::new();
         for (&block, _) in blocks.range(..next) {
-            let is_listed = ours.blocks.binary_search_by_key(&block, |(block, _)| *block).is_ok();
-            let kind = if is_listed { BlockKind::Data } else { BlockKind::Zeros };
+            let listed = ours.blocks.binary_search_by_key(&block, |(block, _)| *block);
+            let has_data = listed.is_ok_and(|at| ours.blocks[at].1.is_some());
+            let kind = if has_data { BlockKind::Data } else { BlockKind::Zeros };
             match differing.last_mut() {
                 Some((of, run)) if *of == kind && run.end() == block * BLOCK => run.len += BLOCK,
                 _ => differing.push((kind, Extent::of_blocks(block..block + 1))),

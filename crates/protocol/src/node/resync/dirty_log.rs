@@ -284,7 +284,7 @@ impl DirtyLog {
                 }
                 for (volume, extents) in std::mem::take(&mut self.bad_sectors).into_extents() {
                     extents.iter().for_each(|extent| self.forget_unwritten(volume, *extent));
-                    self.mark(BlockKind::Data, volume, &extents, log);
+                    self.mark(BlockKind::Zeros, volume, &extents, log);
                 }
             }
             DirtyLogStep::SentLost(volume, extents) => {
