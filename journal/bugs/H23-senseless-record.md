@@ -1,6 +1,6 @@
 # H23: a journal record that passes its checksum but breaks an invariant aborts a node at each start
 
-**How it showed.** It has not been reproduced. [Fuzzing](../fuzzing-the-decoders.md) decoded forged records without applying them, and noted that some steps, such as a commit beyond the log, would abort.
+**How it showed.** No fault has produced it. [Fuzzing](../fuzzing-the-decoders.md) decoded forged records without applying them, and noted that some steps, such as a commit beyond the log, would abort.
 
 **Cause.** Recovery applies each record with the code that asserts the durable state's invariants.
 
@@ -10,3 +10,12 @@ Values from peers that would break the store later, at a checkpoint, are now ref
 **What remains.** Memory that fails between applying a record and computing its batch's checksum can still write such a record, and so could a bug that makes replay differ from the running node.
 The node then aborts at each start, with its journal and checkpoints unchanged, and the other copies go on. Treating the record as damage would let the node start, but would discard every later record for good.
 If the cause were a bug, that would happen at every copy, so recovery does not do it.
+`known_issue_a_record_that_breaks_an_invariant_aborts_each_start` writes such a record directly. The simulator's hostile peers restart every node, with and without a checkpoint, after they have sent it
+forged messages. Six hundred fresh seeds found no record that a peer can make a node journal and that then aborts it.
+
+## The other suspicions under this number
+- **A refill stopped at `no-room` with room to spare.** This was real, and [is fixed](new-lost-blocks-need-room.md).
+- **Small writes outgrow the reserve.** By reading, they cannot. The journal charges a write three blocks for each block that it covers in part, so a generation takes no more space than the journal, and the reserve is twice that.
+- **Trims during a split take gigabytes.** This is real. Each end of a long trim makes 8 KiB of the dirty map dense, up to a bit for each block of the volume, so it takes a volume of tens of TiB.
+  `known_issue_each_long_trim_adds_kilobytes_to_a_dirty_map` shows it.
+- **Leases were lost at 1,034 nodes, and stalls were seen once.** These were not tried. The first needs 100 machines, and the others left no seed or log.

@@ -19,4 +19,4 @@ The new copy was built with the block lost, and the old node then dropped the on
 A copy is not asked for rot that no member has read yet.
 
 **Review.** An independent review reran the reproductions, and saw the manager's test fail without the fix. It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the old node could be cleared for wiping](L17-only-current-copy-removed.md)
-before it had saved anything. A replaced copy's [staged layer](L2-resync-spreads-loss.md) is still dropped unsaved.
+before it had saved anything. It also found that a replaced copy's [staged layer](L2-resync-spreads-loss.md) was dropped unsaved, which is fixed.

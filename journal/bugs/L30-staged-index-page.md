@@ -18,6 +18,6 @@ In the protocol: `blocks_that_are_lost_during_a_pass_are_owed_another_once_it_ha
 **Cost.** While a resync is staged or being folded, its index pages are written twice, which is 0.4% of the data if they are full. One damaged page makes its whole shard be read at every copy.
 The checkpoint's format changes, and the journal has a new record.
 
-**What remains.** If both copies of a staged page are damaged, its whole range is lost on that node until the scrub has fetched it.
+**What remains.** While both copies of a staged page are damaged, reads of its whole range fail on that node until the scrub has fetched it. The page is [kept](L4-passing-read-error.md), and so are the older data between its blocks.
 
 **Review.** An independent review read how a loss gets from the checkpoint to the scrub despite a crash, and ran the two tests on real processes six times on a busy machine. It found no fault.

@@ -9,12 +9,24 @@ If a resync had made it, the joiner was given a block as lost.
 answers for, and three in the same file of the store, which prove less, since the cache or the end of the file may answer for them. A round counts only if those can be read. If they cannot, the disk is tried for three more seconds, and the node then stops, as it does after a failed write.
 A host's read is retried for only a quarter of a second, since it gives nothing up and another copy can answer it. A loss that a checkpoint does record is reported and repaired: see [L30](L30-staged-index-page.md).
 
+No length of retry tells a sector that will work again from one that will not, so a checkpoint also gives up nothing that it cannot read (`store/overlay.rs`). It leaves a damaged index page where it is, with a list of the blocks
+that have not been written since. If it cannot read the rest of a block that was written in part, it keeps the written sectors in the map. A lookup tries these overlays before the layer's leaves, so the blocks give errors only
+while the read fails. An overlay goes when its blocks have been written or repaired.
+
 **Test.** `read_faults.rs` of the storage crate strikes every read of a checkpoint and of a query in turn, with a sector that fails up to nine times, an outage of three seconds, and an outage without end.
 In the simulator, a fifth of the disks now fail reads in passing all the time, which excuses nothing.
+`what_a_checkpoint_could_not_read_is_served_once_it_can_be_read_again` covers a fault that outlasts the retries. The property test `no_read_error_loses_a_block_however_long_it_lasts` fails any share of the store's blocks
+through writes, resyncs, checkpoints and restarts, and finds every sector when they work again.
 
 **Cost.** A sector that really is bad delays a host's read by a quarter of a second, and a checkpoint, a resync or the scrub by two seconds. The bad sectors of one query or checkpoint [share that wait](new-a-wait-for-each-bad-sector.md). A node whose disk fails all reads stops, where it used to serve from other copies.
+The checkpoint's format changes. An overlay keeps up to 256 replaced blocks allocated, or takes up to 3.5 KiB of the map, and every lookup in its volume tries it.
+Each checkpoint that has a write to part of a block that is still unreadable waits two seconds, where only the first one did.
 
-**What remains.** A sector that fails nine rounds of reads over two seconds, while the rest of the disk works, is taken to be bad. Until that moment its history is the same as that of a sector that never returns,
-and a checkpoint that waited without end would let one bad sector stop the node. On a lone survivor its blocks are then lost.
+**What remains.**
+- A volume gets at most 1,024 overlays, which bounds the memory and the time of a lookup. Beyond that, what a checkpoint cannot read for two seconds is saved as lost, as before.
+  `known_issue_a_volume_with_too_many_unreadable_places_gives_up_the_rest` shows it.
+- A copy that saves diverged data goes on without a sector that it cannot read for two seconds, and is then overwritten or dropped. Until then that history is the same as one in which the sector never works again,
+  and waiting would let one bad sector keep a group on one site for good. `known_issue_a_replaced_copy_is_dropped_although_it_could_not_read_what_it_should_save` shows it.
+- A lone survivor goes on reporting a block as lost after it can be read again, until the block is written or another copy is admitted.
 
-**Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.
+**Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block. The overlays came after that review.

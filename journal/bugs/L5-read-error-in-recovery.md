@@ -8,11 +8,18 @@ If they were of the two copies of the checkpoint, the node moved its files to `q
 **Fix.** Recovery reads as described in [L4](L4-passing-read-error.md), so it fails, and gives nothing up, while the disk fails other reads too. A batch of the journal is retried for sixteen seconds.
 An unreadable copy of the checkpoint is given up only for one that the journal shows to be current, and an unreadable copy of the map only for one that passes its checksum. Otherwise the node does not start, and changes nothing.
 
+A batch that is still unreadable after that ends the journal only if every shard of the node has another member. Otherwise the node does not start, changes nothing, and tries again at its next start.
+The record that left a copy alone may itself be unreadable, so `last-durable` names the last such record, and is synced before that record counts as durable. If the disk cannot be mended,
+the operator creates the file `give-up-journal` in the folder, which counts for one start.
+
 **Test.** `read_faults::recovery_loses_nothing_to_failed_reads` strikes each read of a recovery in turn. `an_unreadable_checkpoint_or_map_is_not_called_corrupt_and_is_left_as_it_is` covers the rest.
 A fifth of the simulator's recoveries now meet such a fault.
+`lone_copy.rs` of the storage crate covers a journal that stays unreadable, with the split before the checkpoint and after it.
 
 **Cost.** A bad sector in the journal's live part delays a start by sixteen seconds, and one elsewhere in the journal by two. With bad sectors in both copies of the checkpoint, the operator has to empty the folder.
+A bad sector in the live part of a lone survivor's journal keeps the whole node down, and its other groups go on without it. Its lone copies already had to wait for the operator.
+A change of members that leaves a copy alone takes two more syncs. `last-durable` has a new field.
 
-**What remains.** A block of the journal that stays unreadable for sixteen seconds, on a disk that otherwise works, still ends the journal there. That is reported as damage.
+**What remains.** A node whose shards all have other members still ends its journal at a batch that is unreadable for sixteen seconds, and reports damage. If the other members lose the same writes before it has caught up, they are gone.
 
-**Review.** An independent review followed each read of a recovery to what is done if it fails, and reran the reproduction. It found no fault.
+**Review.** An independent review followed each read of a recovery to what is done if it fails, and reran the reproduction. It found no fault. The rule for a lone copy came after that review.

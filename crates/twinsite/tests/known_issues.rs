@@ -91,7 +91,6 @@ expected_to_fail! {
     resent_write_applied_twice: ByTiming,
     hosts_without_certificates_are_one_writer: Always,
     replaced_client_reconnects: ByTiming,
-    sector_fails_for_seconds_at_a_survivor: ByTiming,
     crossed_breaks_write_order: ByTiming,
     survivor_and_witness_both_go_back: Always,
     split_is_forgotten_without_the_manager: ByTiming,

@@ -130,3 +130,17 @@ fn a_staged_sector_that_the_source_has_lost_is_saved_before_the_layer_is_begun_a
     cluster.await_whole(&[A, B]);
     assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
 }
+
+/// Nothing that the node is told shows whether its own read would work later.
+#[test]
+#[should_panic(expected = "the copy was dropped")]
+fn known_issue_a_replaced_copy_is_dropped_although_it_could_not_read_what_it_should_save() {
+    let mut cluster = rotten_survivor();
+    cluster.rot(B, 8..16);
+    cluster.place(&[A, SPARE_B], &[B]);
+    cluster.await_members(&[A, SPARE_B]);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.restart(B);
+    cluster.run_for(10_000);
+    assert!(cluster.status(B).is_some(), "the copy was dropped");
+}

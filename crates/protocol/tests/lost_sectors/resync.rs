@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use twinsite_protocol::gateway::Command;
+use twinsite_protocol::node::DirtyMap;
 use twinsite_protocol::types::extent::Extent;
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{Site, VolumeId};
 use twinsite_protocol::types::scrub::{Completeness, LostSectors};
 
 use crate::cluster::{A, B, Cluster, SPARE_A};
@@ -125,4 +126,14 @@ fn a_source_that_leaves_out_more_than_it_can_list_scrubs_although_the_resync_is_
     cluster.await_whole(&[A, B]);
     let is_kept = |at| [A, B].iter().all(|node| cluster.holds(*node, at + 1..at + 16, 1));
     assert!((0..end).step_by(16).all(is_kept));
+}
+
+#[test]
+#[should_panic(expected = "the map is large")]
+fn known_issue_each_long_trim_adds_kilobytes_to_a_dirty_map() {
+    let mut map = DirtyMap::default();
+    for start in (0..64).map(|trim| trim << 20) {
+        map.insert(VolumeId(1), Extent::of_blocks(start..start + (1 << 20) - 1));
+    }
+    assert!(map.encoded_len() < 64 << 10, "the map is large");
 }

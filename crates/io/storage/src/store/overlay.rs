@@ -6,8 +6,7 @@
 //! map. Either is an **overlay**: a lookup tries it before the layer's leaves, and goes on to them
 //! for whatever it does not have. The blocks thus give errors only for as long as the reads fail.
 //!
-//! No checkpoint has to read an overlay again. It goes when all its blocks have been written or
-//! repaired.
+//! An overlay is never merged back. It goes when all its blocks have been written or repaired.
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::{BLOCK, Piece};

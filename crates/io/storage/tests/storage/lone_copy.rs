@@ -5,6 +5,7 @@ use twinsite_protocol::node::{Record, Step};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
+use twinsite_protocol::types::log::Index;
 use twinsite_storage::{Disk, FileId, Geometry, OpenError, Recovered, SimDisk};
 
 use crate::rig::rng;
@@ -54,6 +55,7 @@ fn run(disk: &mut SimDisk, records: impl IntoIterator<Item = Record>) -> Lsn {
     for record in records {
         last.0 += 1;
         journal.append(last, &record);
+        journal.seal();
         let batch = journal.next_batch().unwrap();
         batch.write(disk).and_then(|()| batch.sync(disk)).unwrap();
         journal.synced(batch);
@@ -96,6 +98,15 @@ fn a_node_whose_shards_have_other_members_starts_without_it() {
     run(&mut disk, [Record::Flush]);
     set_ring_unreadable(&mut disk, true);
     assert!(recover(&mut disk).unwrap().damaged);
+}
+
+/// A running node applies a record before it journals it, so only faulty memory can write this one.
+#[test]
+#[should_panic(expected = "committed beyond the log")]
+fn known_issue_a_record_that_breaks_an_invariant_aborts_each_start() {
+    let mut disk = in_sync();
+    run(&mut disk, [Record::Step(GROUP, Step::Commit(Index(9)))]);
+    recover(&mut disk).ok();
 }
 
 #[test]
