@@ -16,6 +16,6 @@ forged messages. Six hundred fresh seeds found no record that a peer can make a 
 ## The other suspicions under this number
 - **A refill stopped at `no-room` with room to spare.** This was real, and [is fixed](new-lost-blocks-need-room.md).
 - **Small writes outgrow the reserve.** By reading, they cannot. The journal charges a write three blocks for each block that it covers in part, so a generation takes no more space than the journal, and the reserve is twice that.
-- **Trims during a split take gigabytes.** This is real. Each end of a long trim makes 8 KiB of the dirty map dense, up to a bit for each block of the volume, so it takes a volume of tens of TiB.
-  `known_issue_each_long_trim_adds_kilobytes_to_a_dirty_map` shows it.
+- **Trims during a split take gigabytes.** This was real. Each end of a long trim made 8 KiB of the dirty map dense. The bitmap is now compacted after a range of more than 16 MiB, which costs one pass over at most 512 KiB.
+  `long_trims_keep_a_dirty_map_small` tests it. The run on real processes was not repeated.
 - **Leases were lost at 1,034 nodes, and stalls were seen once.** These were not tried. The first needs 100 machines, and the others left no seed or log.

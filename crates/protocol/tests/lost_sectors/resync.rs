@@ -129,11 +129,10 @@ fn a_source_that_leaves_out_more_than_it_can_list_scrubs_although_the_resync_is_
 }
 
 #[test]
-#[should_panic(expected = "the map is large")]
-fn known_issue_each_long_trim_adds_kilobytes_to_a_dirty_map() {
+fn long_trims_keep_a_dirty_map_small() {
     let mut map = DirtyMap::default();
     for start in (0..64).map(|trim| trim << 20) {
         map.insert(VolumeId(1), Extent::of_blocks(start..start + (1 << 20) - 1));
     }
-    assert!(map.encoded_len() < 64 << 10, "the map is large");
+    assert!(map.encoded_len() < 64 << 10, "{}", map.encoded_len());
 }

@@ -24,6 +24,9 @@ const FLIPPED_MAX: usize = 512;
 /// The most bytes that a block of that list takes when encoded.
 const FLIPPED_BYTES: usize = 3;
 
+/// The most blocks that a Roaring container keeps as a list.
+const SPARSE_MAX: u64 = 4096;
+
 /// A set of block numbers below [`SPAN`]. A block is in it if it is in exactly one of `base` and
 /// `flipped`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -94,7 +97,10 @@ impl Span {
                 // size of one.
                 bitmap.insert(blocks.start);
                 bitmap.insert(blocks.end - 1);
-                bitmap.insert_range(blocks);
+                if bitmap.insert_range(blocks) > SPARSE_MAX {
+                    // The containers at the ends have become 8 KiB of bits, often for one run.
+                    bitmap.optimize();
+                }
             } else {
                 bitmap.remove_range(blocks);
             }
