@@ -7,5 +7,6 @@
 **Fix.** If a member with no witness suspects one that has a witness, and that the others still hear, they omit the first.
 
 **Test.** `a_site_that_fails_in_stages_does_not_stop_the_other`.
+An independent review staged 360 such histories with real nodes: either site failing, each choice of its nodes without the witness, and each set of cut paths. The other site went on unless the failing one had won a split by then, or two members that both had a witness had lost each other while the witness's messages were held up for 2 s. The member that is then omitted may be at the site that survives, and the group waits for a promotion.
 
 **Cost.** None. Any choice of a member to omit is safe.
