@@ -10,3 +10,6 @@
 An independent review staged 360 such histories with real nodes: either site failing, each choice of its nodes without the witness, and each set of cut paths. The other site went on unless the failing one had won a split by then, or two members that both had a witness had lost each other while the witness's messages were held up for 2 s. The member that is then omitted may be at the site that survives, and the group waits for a promotion.
 
 **Cost.** None. Any choice of a member to omit is safe.
+
+**Review.** An independent review found that the fix could stop a group. If only the member with no witness suspected a peer, that peer did not apply the rule to itself, and the others stopped applying it once they had omitted the accuser.
+No three members then agreed on whom to omit. Every member now applies it, before and after the omission. The test is `three_members_go_on_without_one_that_has_no_witness_and_alone_suspects_a_peer`.

@@ -43,3 +43,19 @@ fn a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody() {
     cluster.tell_witness(WITNESS, WitnessInput::Promote(GroupId(0), promotion));
     cluster.run_until("site a serves", |it| it.serving_nodes() == [A0, A1]);
 }
+
+/// b1 restarts, and a0 never hears that it has been confirmed. Nobody suspects a0.
+#[test]
+fn three_members_go_on_without_one_that_has_no_witness_and_alone_suspects_a_peer() {
+    let mut cluster = Cluster::serving(1);
+    cluster.stop(STANDBY);
+    cluster.cut(&[A0], &[WITNESS]);
+    cluster.run_for(3000);
+    cluster.restart(B1, cluster.disk(B1));
+    cluster.hold_notes(B1, A0);
+    cluster.run_for(4000);
+    for _ in 0..100 {
+        cluster.run_for(5);
+        assert_eq!(cluster.serving_nodes(), [A1, B0, B1]);
+    }
+}

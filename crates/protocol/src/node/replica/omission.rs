@@ -132,9 +132,7 @@ impl Replica {
         {
             match self.peers.suspects(cx, &config)[..] {
                 [] => {
-                    member = self
-                        .most_suspected(&config, &cx.durable.omitted)
-                        .filter(|node| *node != cx.shared.id)
+                    member = self.most_suspected(cx, &config).filter(|node| *node != cx.shared.id)
                 }
                 [only] => (suspect, member) = (Some(only), Some(only)),
                 _ => {}
@@ -156,26 +154,28 @@ impl Replica {
             || mutants::active(Mutant::OmitUnheard)
     }
 
-    fn most_suspected(&self, config: &Config, omitted: &[NodeId]) -> Option<NodeId> {
-        let has_witness = |peer: &PeerReplica| {
-            peer.peer_status.as_ref().is_some_and(|it| it.has_witness)
-                && !omitted.contains(&peer.placement.node)
+    fn most_suspected(&self, cx: &Cx, config: &Config) -> Option<NodeId> {
+        let is_omitted = |node| cx.durable.omitted.contains(&node);
+        // A suspect that suspects nobody itself must judge as the others do, or no three would agree.
+        let has_witness = |node| match self.peers.get(node) {
+            Some(peer) => peer.peer_status.as_ref().is_some_and(|it| it.has_witness),
+            None => node == cx.shared.id && self.proposer_client.has_witness(),
         };
         let suspects = || {
-            // Ignore the suspicions of a member that was omitted before. It is behind already, so
-            // it is the cheapest to go on without.
-            let current =
-                self.peers.members(config).filter(|it| !omitted.contains(&it.placement.node));
-            current.filter_map(|peer| match peer.member_state(config)? {
-                // Of two that cannot reach each other, keep the one that has a witness. If the other's
-                // site then fails, the witness can go on with this one's.
-                MemberState::Member { suspect: Some(suspect), .. }
-                    if !has_witness(peer) && self.peers.get(suspect).is_some_and(has_witness) =>
-                {
-                    Some(peer.placement.node)
+            self.peers.members(config).filter_map(|peer| {
+                let MemberState::Member { suspect, .. } = peer.member_state(config)? else {
+                    return None;
+                };
+                let (accuser, suspect) = (peer.placement.node, suspect?);
+                // Of two that cannot work together, keep the one that has a witness. If the other's
+                // site then fails, the witness can go on with this one's. That must hold after the
+                // omission too, since nobody else may suspect the other.
+                if !has_witness(accuser) && has_witness(suspect) && !is_omitted(suspect) {
+                    return Some(accuser);
                 }
-                MemberState::Member { suspect, .. } => suspect,
-                _ => None,
+                // Ignore the suspicions of a member that was omitted before. It is behind already, so
+                // it is the cheapest to go on without.
+                (!is_omitted(accuser)).then_some(suspect)
             })
         };
         suspects().max_by_key(|node| (suspects().filter(|it| it == node).count(), *node))
