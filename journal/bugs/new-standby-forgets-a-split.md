@@ -18,3 +18,10 @@ The model has only the third rule. It therefore allows more than the real code, 
 
 **Cost.** If all of a site's copies of a group restart while the deciding witness is away, and before a standby has taken over, the group waits for that witness or for `group promote`. A witness on an empty folder is enough.
 To everybody within reach, that looks like the second history. A takeover costs each member one more journal record. A report and a node's durable state each have one more field.
+
+**Review.** An independent review found two more histories in which the loser vouched for the winner's old disk. Both are fixed.
+
+3. The loser had just restarted, so it was not trusted, and did not report the witness that it had turned from. The winner still had the status of its last run. If no member is trusted, any member's unheard witness now counts.
+4. The loser had heard its former witness, but before the split. An answer now counts only while its connection lasts, and a member asks again at each health check. A term that may have a rival runs one after it has its promises.
+
+The tests are `a_loser_that_has_just_restarted_does_not_vouch_for_the_winners_old_disk` and `an_answer_from_before_the_split_does_not_clear_a_former_witness`. Both rules only make a witness wait, so the model is unchanged.

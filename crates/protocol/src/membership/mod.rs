@@ -52,8 +52,8 @@ pub struct Report {
     /// Whether the copy's node knows of only one witness, or else has heard a witness decide since
     /// it started and has promised no other witness since.
     pub has_sole_witness: bool,
-    /// Whether the copy is a trusted member that has turned from a listed witness, and has not heard
-    /// from it since. That witness may have let the other members go on alone.
+    /// Whether the copy is a member that has turned from a listed witness, and is out of touch with
+    /// it. That witness may have let the other members go on alone.
     pub has_unheard_witness: bool,
     pub active_config: Option<Config>,
     pub accepted: Option<Config>,

@@ -315,3 +315,62 @@ fn a_member_that_restarts_after_a_takeover_does_not_wait_for_the_first_witness()
         cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
     }
 }
+
+#[track_caller]
+fn assert_nobody_serves(cluster: &mut Cluster) {
+    for _ in 0..1000 {
+        cluster.run_for(5);
+        assert_eq!(cluster.serving_nodes(), []);
+    }
+}
+
+#[test]
+fn a_loser_that_has_just_restarted_does_not_vouch_for_the_winners_old_disk() {
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    let old = cluster.disk(A);
+    cluster.cut(&[A], &[STANDBY]);
+    cluster.cut(&[B], &[WITNESS]);
+    cluster.run_for(2000);
+    cluster.cut(&[A], &[B]);
+    cluster.run_for(3000);
+    commit(&mut cluster);
+    cluster.stop(WITNESS);
+    cluster.restart(A, old);
+    cluster.heal(&[A], &[B, STANDBY]);
+    cluster.run_for(3000);
+    cluster.cut(&[A], &[B]);
+    cluster.restart(B, cluster.disk(B));
+    assert_nobody_serves(&mut cluster);
+}
+
+/// The loser hears its former witness before the split, and may or may not stay connected to it.
+#[test]
+fn an_answer_from_before_the_split_does_not_clear_a_former_witness() {
+    for stays_connected in [false, true] {
+        let mut cluster = Cluster::new(&layout(), 2);
+        cluster.run_for(2000);
+        let old = cluster.disk(A);
+        cluster.cut(&[A, B], &[WITNESS]);
+        cluster.run_for(3000);
+        // Only site b turns to the first witness, which hears both nodes.
+        cluster.hold_notes(WITNESS, A);
+        cluster.heal(&[A, B], &[WITNESS]);
+        cluster.cut(&[B], &[STANDBY]);
+        cluster.run_for(1500);
+        cluster.cut(&[A], &[WITNESS]);
+        cluster.release_notes(WITNESS, A);
+        cluster.heal(&[B], &[STANDBY]);
+        cluster.run_for(100);
+        if !stays_connected {
+            cluster.cut(&[B], &[STANDBY]);
+        }
+        cluster.cut(&[A], &[B]);
+        cluster.run_until("site a has won", |it| it.newest_config().members.len() == 1);
+        commit(&mut cluster);
+        cluster.cut(&[A], &[STANDBY]);
+        cluster.restart(A, old);
+        cluster.heal(&[A], &[B, WITNESS]);
+        assert_nobody_serves(&mut cluster);
+    }
+}

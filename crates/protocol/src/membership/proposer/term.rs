@@ -191,9 +191,12 @@ impl Proposer {
 
     /// Whether the members that have restarted may have gone on alone under a witness that nobody has
     /// heard since. If their disks are old, a loser that is still trusted would vouch for them.
+    /// So would one that has just restarted, since they may still have its last run's status.
     fn may_have_missed_a_split(&self, active_config: &Config) -> bool {
         let is_trusted = |node| self.promise(node).is_some_and(|it| it.fitness == Fitness::Trusted);
-        self.members_promises().any(|report| report.has_unheard_witness)
+        let has_trusted = active_config.members.iter().any(|it| is_trusted(it.node));
+        let knows_best = |report: &&Report| !has_trusted || is_trusted(report.placement.node);
+        self.members_promises().filter(knows_best).any(|report| report.has_unheard_witness)
             && active_config.could_go_on_with(|node| !is_trusted(node))
     }
 

@@ -409,8 +409,12 @@ impl Replica {
                 }
             }
             (Peer::Witness(witness), GroupMessage::Announcement(announcement)) => {
+                let answered = self.proposer_client.answered();
                 if let Some(active_config) = self.proposer_client.hear(cx, witness, *announcement) {
                     self.learn(cx, &active_config);
+                }
+                if self.proposer_client.answered() != answered {
+                    self.ask_former_witnesses_again(cx);
                 }
                 self.request_reconcile();
             }

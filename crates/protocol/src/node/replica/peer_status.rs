@@ -261,7 +261,7 @@ impl Replica {
             incarnation: cx.shared.incarnation,
             promised: acceptor.promised,
             has_sole_witness: self.proposer_client.has_sole_witness(cx),
-            has_unheard_witness: fitness == Fitness::Trusted && self.has_unheard_former_witness(cx),
+            has_unheard_witness: self.has_unheard_former_witness(cx),
             active_config: acceptor.active_config.clone(),
             accepted: acceptor.accepted.clone(),
             reaccepted: acceptor.reaccepted,

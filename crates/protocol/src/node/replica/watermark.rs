@@ -151,11 +151,18 @@ impl Replica {
         witnesses.chain(copies).filter(|peer| !self.recorders.has_heard(*peer)).collect()
     }
 
+    /// An answer counts only while its connection lasts, since that witness may decide at any time.
     pub(super) fn has_unheard_former_witness(&self, cx: &Cx) -> bool {
         let mut listed = cx.durable.former_witnesses.iter();
         listed.any(|it| {
-            cx.shared.witnesses.contains(it) && !self.recorders.has_heard(Peer::Witness(*it))
+            cx.shared.witnesses.contains(it) && !self.recorders.can_use(Peer::Witness(*it))
         })
+    }
+
+    /// Called at each health check. A term that may have a rival runs one once it has its promises, so
+    /// the answers that it relies on are newer than those.
+    pub(super) fn ask_former_witnesses_again(&mut self, cx: &Cx) {
+        cx.durable.former_witnesses.iter().for_each(|it| self.recorders.lose(Peer::Witness(*it)));
     }
 
     /// Discards what a new promise has made too old to rely on, if there is more than one witness.
