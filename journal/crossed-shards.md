@@ -57,8 +57,6 @@ the other site, which is against the runbook but was harmless in 0.2. The copy k
 Suppose that the second disk fails while the first node is still down, and more than a second after it. Its shard's copy at the other site has then left with its site. The operator
 must promote, and loses that shard's writes since the first failure. `status` shows them as at risk all that time. Two copies a site avoid this.
 
-Going on has a price too. If a whole site is then destroyed, the other site's shards stand at different moments even if its lost node returns. Version 0.2 stopped
-instead, and so could promote that site with the order of writes intact. The promotion now says what it would break, and needs `--accept-older-image`.
-
-## An option that was not built
-The group could have refused all requests until one site was whole again. That needs no connections between shards, but a shard of some terabytes takes hours to copy.
+## Writes came to be held
+At first such a group took writes. If a whole site was then destroyed, the other site's shards stood at different moments even if its lost node returned, which breaks P4.
+The group now [takes writes only if neither site has an ordered image left](bugs/L22-crossed-group.md).

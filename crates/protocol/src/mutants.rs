@@ -158,6 +158,8 @@ pub enum Mutant {
     ServeCrossedAfterPromotion,
     /// A shard is admitted ahead of the rest of its site, which spoils that site's ordered image.
     AdmitPartOfSite,
+    /// A group that needs both sites takes writes, which spoils each site's ordered image.
+    WriteWithComplements,
 }
 
 impl Mutant {
@@ -227,6 +229,7 @@ impl Mutant {
         Mutant::ServeCrossedInSplit,
         Mutant::ServeCrossedAfterPromotion,
         Mutant::AdmitPartOfSite,
+        Mutant::WriteWithComplements,
     ];
 }
 

@@ -95,7 +95,9 @@ scenarios! {
     site_destroyed_once_in_sync,
     each_site_loses_a_shard,
     each_site_loses_a_shard_and_goes_on,
+    #[should_panic(expected = "writes stalled, and no other promise was broken")]
     crossed_shards_at_once,
+    crossed_shards_on_empty_disks,
     crossed_shards_apart,
     crossed_shards_link_cut,
     crossed_shards_are_rebuilt,

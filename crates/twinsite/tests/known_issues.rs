@@ -91,7 +91,7 @@ expected_to_fail! {
     resent_write_applied_twice: ByTiming,
     hosts_without_certificates_are_one_writer: Always,
     replaced_client_reconnects: ByTiming,
-    crossed_breaks_write_order: ByTiming,
+    borrowed_image_breaks_write_order: Always,
     survivor_and_witness_both_go_back: Always,
     split_is_forgotten_without_the_manager: ByTiming,
     both_sites_lose_their_last_writes: ByTiming,

@@ -16,7 +16,7 @@ use crate::types::layout::Placement;
 use crate::types::log::{Fingerprint, Origin, RequestId, SessionUpdate, Write};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
-use crate::wire::message::{Absence, GroupMessage, PART_MAX, Reply, Request, Route};
+use crate::wire::message::{Absence, GroupMessage, PART_MAX, Preference, Reply, Request, Route};
 
 /// The latest time after its arrival at which a request is sent. It leaves time for the request to
 /// expire and fail within the promised 10 s.
@@ -150,6 +150,8 @@ pub(super) struct Shard {
     local_replicas: usize,
     /// When a route was last known to be open. [`NO_ROUTE_TIMEOUT`] counts from this time.
     routed_until: Instant,
+    /// Since when the copies have held writes back, if the last route to open did.
+    held_since: Option<Instant>,
     /// The end of the [`CLOSED_GRACE`] period.
     grace_until: Instant,
     /// When a replica was last known to serve this gateway, or to be about to.
@@ -172,6 +174,7 @@ impl Shard {
             routes: Vec::new(),
             local_replicas: 0,
             routed_until: now,
+            held_since: None,
             grace_until: now,
             reached_until: now,
             absence: None,
@@ -250,12 +253,17 @@ impl Shard {
         if self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_)))) {
             (self.routed_until, self.grace_until) = (now, now + CLOSED_GRACE);
         }
-        let is_open = |route| matches!(route, Some(Route::Open(_)));
+        let takes_writes =
+            |route| matches!(route, Some(Route::Open(it)) if it != Preference::HoldsWrites);
         for (_, known) in self.routes.iter_mut().filter(|(replica, _)| *replica == node) {
-            if is_open(route) && !is_open(*known) {
+            if takes_writes(route) && !takes_writes(*known) {
                 self.rerouted_at = now;
             }
             *known = route;
+        }
+        if let Some(Route::Open(preference)) = route {
+            self.held_since =
+                (preference == Preference::HoldsWrites).then(|| self.held_since.unwrap_or(now));
         }
     }
 
@@ -335,12 +343,20 @@ impl Shard {
             }
             return SendOutcome::Done;
         };
+        // Writes that are held wait here, where they keep no other group from the node. They fail at
+        // once if that goes on, as do requests with no route.
+        let is_held = self.routes.contains(&(target, Some(Route::Open(Preference::HoldsWrites))));
+        let has_lasted = self.held_since.is_some_and(|since| now.since(since) > NO_ROUTE_TIMEOUT);
         let mut sent = 0;
-        while let Some(id) = self.next_to_send(now, class, context) {
+        while let Some(id) = self.next_to_send(now, class, is_held && !has_lasted, context) {
             let pending = &self.pending[&id];
+            let is_refused = is_held && matches!(pending.part.command, Command::Write(..));
             let use_reserve =
                 self.unsent.iter().map(BTreeSet::len).sum::<usize>() == self.pending.len();
-            if now.since(pending.arrived) > SEND_DEADLINE || !jobs.is_wanted(pending.part.tag) {
+            if now.since(pending.arrived) > SEND_DEADLINE
+                || !jobs.is_wanted(pending.part.tag)
+                || is_refused
+            {
                 self.fail(now, jobs, id, Failure::Unavailable);
             } else if context.checks_hosts && self.needs_host_check(&pending.part, jobs) {
                 jobs.await_host_check(pending.part.tag, id);
@@ -367,9 +383,18 @@ impl Shard {
             && self.rerouted_at.since(jobs.host_seen(part.tag)) > UNCHECKED_WAIT_MAX
     }
 
-    fn next_to_send(&self, now: Instant, class: Class, context: &Context) -> Option<RequestId> {
-        let is_write = |id| self.pending[id].part.command.is_logged();
-        self.unsent[class].iter().find(|id| now >= context.writes_from || !is_write(id)).copied()
+    fn next_to_send(
+        &self,
+        now: Instant,
+        class: Class,
+        holds_writes: bool,
+        context: &Context,
+    ) -> Option<RequestId> {
+        let must_wait = |command: &Command| {
+            (now < context.writes_from && command.is_logged())
+                || (holds_writes && matches!(command, Command::Write(..)))
+        };
+        self.unsent[class].iter().find(|id| !must_wait(&self.pending[id].part.command)).copied()
     }
 
     fn send(

@@ -40,7 +40,7 @@ impl TargetLayout {
             let mut next = base.keeping(kept);
             next.prefer = self.prefer;
             next.absent.retain(|placement| {
-                self.placements.contains(placement) || base.fallback.contains(&placement.node)
+                self.placements.contains(placement) || base.falls_back_on(placement.node)
             });
             return Some((next, Rule::Rearranged));
         }

@@ -111,6 +111,10 @@ pub struct ConfigInner {
     /// While a site is out, the copies that it had when it dropped out. Only together do their
     /// images keep the order of writes.
     pub fallback: SmallVec<NodeId>,
+    /// The absent copies that make an ordered image of the group together with the members at their
+    /// site, which has only some shards. Any write would spoil that image, so the group takes none
+    /// while this lists a copy.
+    pub complements: SmallVec<NodeId>,
     /// Each copy's latest admission. It is how a copy learns that its staged layer counts.
     pub admissions: SmallVec<(NodeId, Seal)>,
     /// How often each site has dropped out.
@@ -160,6 +164,7 @@ impl Config {
             absent: SmallVec::new(),
             removed_replicas: SmallVec::new(),
             fallback: SmallVec::new(),
+            complements: SmallVec::new(),
             admissions: SmallVec::new(),
             losses: [0; 2],
             last_unclean_exit: [0; 2],
@@ -215,6 +220,48 @@ impl Config {
         self.is_crossed()
             && self.absent.contains(&placement)
             && self.site_leader(placement.shard, placement.site).is_none()
+    }
+
+    /// Whether writes would spoil the ordered image of a site that has only some shards.
+    pub fn holds_writes(&self) -> bool {
+        !self.complements.is_empty()
+    }
+
+    pub(crate) fn complements_at(&self, site: Site) -> impl Iterator<Item = Placement> + '_ {
+        let absent = self.absent.iter().copied();
+        absent.filter(move |it| it.site == site && self.complements.contains(&it.node))
+    }
+
+    /// Whether `site` has some members, and holds up the group's writes.
+    pub(crate) fn has_complements_at(&self, site: Site) -> bool {
+        self.complements_at(site).next().is_some()
+    }
+
+    /// Whether the last members or the [complements](ConfigInner::complements) of some site include
+    /// `node`, so that a promotion of that site would need its image.
+    pub fn falls_back_on(&self, node: NodeId) -> bool {
+        self.fallback.contains(&node) || self.complements.contains(&node)
+    }
+
+    /// Takes in that the images which are `gone` complete no site. A site that then has no image of
+    /// some shard has no order of writes left to keep.
+    pub(crate) fn forget_complements(&mut self, gone: impl Fn(NodeId) -> bool) {
+        let kept_at = |site| {
+            let left: SmallVec<_, 4> =
+                self.complements_at(site).filter(|it| !gone(it.node)).collect();
+            let is_whole =
+                self.is_covered_by(&[&self.members[..], &left].concat(), |it| it.site == site);
+            left.into_iter().filter(move |_| is_whole).map(|it| it.node)
+        };
+        self.complements = Site::BOTH.into_iter().flat_map(kept_at).collect();
+    }
+
+    /// The copies at `site` that hold every acknowledged write of their shards, if there is one for
+    /// each shard.
+    fn ordered_image_at(&self, site: Site) -> impl Iterator<Item = Placement> + '_ {
+        let is_ordered = self.is_whole_at(site) || self.has_complements_at(site);
+        let members = self.members.iter().copied().filter(move |it| is_ordered && it.site == site);
+        members.chain(self.complements_at(site))
     }
 
     pub fn exposure_of(&self, shard: ShardIndex) -> Option<&ExposedShard> {
@@ -336,13 +383,18 @@ impl Config {
             Some(lost) if self.has_site(lost) => {
                 next.losses[lost.index()] += 1;
                 next.mark_unclean_exit(lost);
-                let removed_replicas =
-                    self.members.iter().filter(|placement| placement.site == lost);
-                next.fallback = removed_replicas.map(|placement| placement.node).collect();
+                let members = self.members.iter().copied().filter(|it| it.site == lost);
+                next.fallback =
+                    members.chain(self.complements_at(lost)).map(|it| it.node).collect();
             }
             Some(_) => {}
             None => next.fallback.clear(),
         }
+        let partial = Site::BOTH.into_iter().filter(|site| next.has_site(*site));
+        let complements = partial
+            .flat_map(|site| self.ordered_image_at(site))
+            .filter(|it| next.site_leader(it.shard, it.site).is_none());
+        next.complements = complements.map(|placement| placement.node).collect();
         next
     }
 
@@ -395,6 +447,7 @@ mod tests {
                 absent: SmallVec::new(),
                 removed_replicas: SmallVec::new(),
                 fallback: SmallVec::new(),
+                complements: SmallVec::new(),
                 admissions: SmallVec::new(),
                 losses: [0; 2],
                 last_unclean_exit: Default::default(),

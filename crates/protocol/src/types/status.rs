@@ -258,4 +258,6 @@ pub enum Rule {
     NoWitness,
     /// The operator's word.
     Promotion,
+    /// One site had every shard again, so the other left as a whole to keep the order of its writes.
+    Uncrossed,
 }

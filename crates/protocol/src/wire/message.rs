@@ -162,6 +162,8 @@ pub enum Preference {
     Sibling,
     /// Its disk is nearly full, so it takes reads and trims but refuses data.
     NearlyFull,
+    /// The group takes no writes for now, so they should wait at the gateway.
+    HoldsWrites,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

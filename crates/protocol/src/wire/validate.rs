@@ -437,6 +437,7 @@ impl Validate for Config {
             absent,
             removed_replicas,
             fallback,
+            complements,
             admissions,
             losses,
             last_unclean_exit: _,
@@ -447,7 +448,7 @@ impl Validate for Config {
         per_copy(proposed_to)?;
         per_copy(members).and(per_copy(absent)).and(per_copy(removed_replicas))?;
         per_copy(fallback).and(per_copy(admissions)).and(per_copy(started_empty))?;
-        per_copy(exposed).and(per_copy(restarts))?;
+        per_copy(exposed).and(per_copy(restarts)).and(per_copy(complements))?;
         require(!members.is_empty(), "a configuration has no members")?;
         require(members.is_sorted() && absent.is_sorted(), "a configuration is out of order")?;
         let mut shards = members.chunk_by(|one, next| one.shard == next.shard);

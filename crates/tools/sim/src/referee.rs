@@ -82,6 +82,7 @@ impl Referee {
                 self.reports.writes_in_split.insert(tag);
             }
             self.split.on_acknowledgement(evidence, &request)?;
+            p4_write_order::on_acknowledgement(evidence, &request)?;
             self.isolation.on_acknowledgement(world, &request)?;
             if world.rng.chance(DURABILITY_SAMPLE) {
                 p1_durable::on_acknowledgement(world, evidence, &request)?;

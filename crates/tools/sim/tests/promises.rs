@@ -209,6 +209,7 @@ fn every_deliberate_bug_is_caught() {
             Mutant::ServeCrossedInSplit
             | Mutant::ServeCrossedAfterPromotion
             | Mutant::WriteCrossedOnLease
+            | Mutant::WriteWithComplements
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged

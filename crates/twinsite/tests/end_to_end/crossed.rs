@@ -51,6 +51,25 @@ impl Scene {
         });
     }
 
+    /// Neither site then has an ordered image, so writes go on. The group stays crossed until `resync resume`.
+    fn cross_with_empty_disks(&self) {
+        self.lab.admin("resync pause").succeeds();
+        self.cross();
+        for verb in ["wipe", "start"] {
+            self.control(verb, &[("a", 0), ("b", 1)]);
+        }
+    }
+
+    /// Returns once a write to each volume has been refused.
+    fn expect_writes_to_be_refused(&self) {
+        let hosts = [("b", "v"), ("a", "w")].map(|(site, volume)| self.lab.connect(site, volume));
+        std::thread::scope(|scope| {
+            for mut host in hosts {
+                scope.spawn(move || assert!(host.write(0, &[1; 4096]).is_err()));
+            }
+        });
+    }
+
     fn expect_preview(&self, phrases: &[&str]) {
         eventually(&format!("the preview says {phrases:?}"), || {
             let preview = self.lab.admin("group promote g --site a").output().unwrap();
@@ -81,8 +100,8 @@ fn a_crossed_group_is_shown_as_it_is_and_can_be_administered() {
         lab.admin(&format!("volume create {volume} --group g --size 8MiB")).succeeds();
         Load::start(lab, site, volume)
     });
-    scene.cross();
-    assert_eq!(lab.group("g")["serving_sites"], json!(["a", "b"]));
+    scene.cross_with_empty_disks();
+    eventually("both sites serve", || lab.group("g")["serving_sites"] == json!(["a", "b"]));
     eventually("each site has writes at risk", || {
         let shares = lab.group("g")["at_risk_by_site"].take();
         [0, 1].iter().all(|site| shares[site]["writes"].as_u64() > Some(0))
@@ -99,7 +118,7 @@ fn a_crossed_group_is_shown_as_it_is_and_can_be_administered() {
         lab.admin(&format!("volume {change}")).succeeds();
     }
 
-    scene.control("start", &[("a", 0), ("b", 1)]);
+    lab.admin("resync resume").succeeds();
     lab.wait_in_sync();
     loads.into_iter().for_each(|load| load.finish(lab));
 }
@@ -109,19 +128,40 @@ fn a_crossed_group_with_the_link_cut_is_promoted_only_where_that_helps() {
     let scene = Scene::start("--nodes-per-site 2");
     let lab = &scene.lab;
     scene.cross();
-    let newer = lab.fill("b", "v", 0, MIB);
-    let w = lab.fill("a", "w", 0, MIB);
-    assert!(newer != scene.v);
+    scene.expect_writes_to_be_refused();
+    lab.expect_status_says(&["takes no writes"]);
+    for site in SITES {
+        lab.expect_contents(site, "v", &scene.v);
+        lab.expect_contents(site, "w", &scene.w);
+    }
     lab.control("cut a b").succeeds();
     lab.expect_status_says(&["DOWN", "needs link", "Mend the link, and nothing is lost"]);
     lab.admin(PROMOTE).fails_saying("mend the link");
 
     scene.control("start", &[("a", 0)]);
-    scene.expect_preview(&["volume v goes back", "volume w stays current", "--accept-older-image"]);
-    lab.admin(&format!("{PROMOTE} --accept-older-image")).succeeds();
+    eventually("site a is promoted", || lab.admin(PROMOTE).output().unwrap().status.success());
     lab.expect_contents("a", "v", &scene.v);
-    lab.expect_contents("a", "w", &w);
+    lab.expect_contents("a", "w", &scene.w);
     assert!(lab.connect("b", "v").read(0, 4 * KIB).is_err());
+}
+
+#[test]
+fn a_crossed_group_takes_writes_again_once_the_site_that_is_still_short_has_left() {
+    let scene = Scene::start("--nodes-per-site 2");
+    let lab = &scene.lab;
+    scene.cross();
+    scene.control("start", &[("b", 1)]);
+    eventually("site a has left", || {
+        lab.admin("events").succeeds().contains("site b carries on alone")
+    });
+    lab.fill("b", "v", 0, MIB);
+    lab.fill("b", "w", 0, MIB);
+
+    lab.control("power-loss b").succeeds();
+    scene.control("start", &[("a", 0)]);
+    eventually("site a is promoted", || lab.admin(PROMOTE).output().unwrap().status.success());
+    lab.expect_contents("a", "v", &scene.v);
+    lab.expect_contents("a", "w", &scene.w);
 }
 
 #[test]

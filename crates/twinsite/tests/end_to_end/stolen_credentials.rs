@@ -93,6 +93,7 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         absent: layout.into_iter().collect(),
         removed_replicas: Default::default(),
         fallback: Default::default(),
+        complements: Default::default(),
         admissions: Default::default(),
         losses: [0; 2],
         last_unclean_exit: [0; 2],

@@ -235,8 +235,9 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         ),
         Problem::Crossed => format!(
             "Keep the link up: each site has only some shards of {them}, so a cut stops all \
-             service, and one more lost disk can lose volumes. Start the missing nodes, on empty \
-             folders if need be. Otherwise their copies are rebuilt on spare nodes, if there are any."
+             service, and one more lost disk can lose volumes. Writes are refused while they would \
+             spoil a site's ordered image. Start the missing nodes, on empty folders if need be. \
+             Otherwise their copies are rebuilt on spare nodes, if there are any."
         ),
         Problem::NoCurrentCopy(site) => format!(
             "No copy of {them} is current. Put the right disks back, or see what `twinsite group \

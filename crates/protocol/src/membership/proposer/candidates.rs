@@ -155,7 +155,10 @@ impl Proposer {
             _ if report.fitness == Fitness::Trusted => owed,
             _ => report.log_point,
         };
-        let among_last = !base.has_site(placement.site) && base.fallback.contains(&placement.node);
+        let among_last = match base.has_site(placement.site) {
+            true => base.complements.contains(&placement.node),
+            false => base.fallback.contains(&placement.node),
+        };
         let age = match removed_replica {
             Some(removed_replica)
                 if removed_replica.omitted && !mutants::active(Mutant::PromoteOmitted) =>

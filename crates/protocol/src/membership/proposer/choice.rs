@@ -107,12 +107,14 @@ fn possible_winners(
     sites.into_iter().filter_map(move |winner| {
         let (mut members, dispute) = resolve_disputes(able, winner);
         // A site that loses a shard leaves as a whole, so that its images keep the order of writes.
-        // One that already lacked a shard has no such order to keep, and leaves only at a split.
+        // So does one that has complements. Any other that already lacked a shard has no such order to
+        // keep, and leaves only at a split.
         let is_whole = |site| config.is_covered_by(&members, |placement| placement.site == site);
         let whole = Site::BOTH.map(is_whole);
         let may_stay_partial = |site: Site| {
             whole[site.other().index()]
                 && !config.is_whole_at(site)
+                && !config.has_complements_at(site)
                 && dispute != Some(Rule::Preference)
         };
         members
@@ -125,6 +127,7 @@ fn possible_winners(
         let rule = match dispute {
             Some(_) if winner != config.prefer && lesser_rule == Rule::Reissue => Rule::Unfit,
             Some(rule) if winner == config.prefer => rule,
+            None if lesser_rule == Rule::Reissue && members.len() < able.len() => Rule::Uncrossed,
             _ => lesser_rule,
         };
         Some(Choice { members, rule })

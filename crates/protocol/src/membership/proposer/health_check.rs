@@ -64,6 +64,8 @@ impl Proposer {
             self.is_troubled()
                 && self.is_worth_proposing(choice)
                 && self.promises_cover(&choice.members, answered)
+                // The gateways may not yet have reached the copy that has just made a site whole.
+                && (choice.rule != Rule::Uncrossed || context.timeout != Timeout::None)
         });
         match (choice, &self.active_config) {
             (Some(choice), Some(base)) => {
@@ -76,6 +78,7 @@ impl Proposer {
                     base.has(node) && self.promise(node).is_some_and(|it| knows(it) && it.is_out())
                 };
                 kept.fallback.retain(|node| !(sharded && unfit(*node)));
+                kept.forget_complements(unfit);
                 if kept.sole_site().is_some_and(|site| self.exits_cleanly(base, site.other())) {
                     kept.last_unclean_exit = base.last_unclean_exit;
                 }
@@ -102,7 +105,13 @@ impl Proposer {
         self.members_present().any(|(_, report)| {
             report.active_config_id() == Some(active_config.id)
                 && (report.is_out() || !report.is_fully_connected() || report.accepted.is_some())
-        })
+        }) || self.has_site_to_release(active_config)
+    }
+
+    /// Whether one site has every shard again, so that the other can leave with its ordered image
+    /// and let the writes go on. If that image turns out to be gone, the site stays.
+    fn has_site_to_release(&self, config: &Config) -> bool {
+        config.holds_writes() && !config.is_crossed() && self.without_lost_complements().is_none()
     }
 
     /// Whether `choice` needs a proposal. The same members are proposed again only if one of them

@@ -25,6 +25,9 @@ impl Proposer {
         if let Some(config) = self.hold() {
             return self.propose(config, Rule::Reissue, context);
         }
+        if let Some(config) = self.without_lost_complements() {
+            return self.propose(config, Rule::Unfit, context);
+        }
         let sealed = self.sealing().into_iter().map(|(placement, seal)| Some((placement, seal?)));
         let (Some(base), Some(sealed)) = (&self.active_config, sealed.collect::<Option<Vec<_>>>())
         else {
@@ -43,11 +46,36 @@ impl Proposer {
     /// there to accept it.
     fn hold(&self) -> Option<Config> {
         let base = self.active_config.as_ref()?;
+        let reports = self.reports_if_all_are_sound(base)?;
+        reports.iter().find_map(|report| report.shut_out).map(|site| base.holding(site))
+    }
+
+    /// The same members with fewer complements, if some have come back with empty disks and every
+    /// member is there to accept that.
+    pub(super) fn without_lost_complements(&self) -> Option<Config> {
+        let base = self.active_config.as_ref()?;
+        let is_lost = |node| self.is_known_to_be_empty(base, node);
+        if !base.complements.iter().copied().any(is_lost) {
+            return None;
+        }
+        self.reports_if_all_are_sound(base)?;
+        let mut next = base.keeping(base.members.to_vec());
+        next.forget_complements(is_lost);
+        Some(next)
+    }
+
+    fn reports_if_all_are_sound(&self, base: &Config) -> Option<Vec<&Report>> {
         let is_sound =
             |it: &&Report| it.active_config_id() == Some(base.id) && it.fitness == Fitness::Trusted;
-        let reports = base.members.iter().map(|it| self.present(it.node).filter(is_sound));
-        let reports = reports.collect::<Option<Vec<_>>>()?;
-        reports.iter().find_map(|report| report.shut_out).map(|site| base.holding(site))
+        base.members.iter().map(|it| self.present(it.node).filter(is_sound)).collect()
+    }
+
+    /// A copy that was empty when it joined may not have reported since. So its report shows that
+    /// an image is gone only if it was made under `config`.
+    fn is_known_to_be_empty(&self, config: &Config, node: NodeId) -> bool {
+        self.live(node).is_some_and(|it| {
+            it.active_config_id() == Some(config.id) && it.fitness == Fitness::Blank
+        })
     }
 
     /// The joiners that could be admitted together, with the seals that they have so far.
@@ -77,12 +105,8 @@ impl Proposer {
 
     /// Whether the site that is out may still have an image of every shard from the moment when it
     /// left. Once one of those is known to be gone, the other shards need not wait for it.
-    ///
-    /// A copy that was empty when it joined may not have reported since. So its report shows that
-    /// an image is gone only if it was made under `config`.
     pub(super) fn has_ordered_image(&self, config: &Config) -> bool {
-        let current = |node| self.live(node).filter(|it| it.active_config_id() == Some(config.id));
-        let is_empty = |node| current(node).is_some_and(|it| it.fitness == Fitness::Blank);
+        let is_empty = |node| self.is_known_to_be_empty(config, node);
         let has_image = |placement: Placement| {
             config.fallback.contains(&placement.node) && !is_empty(placement.node)
         };

@@ -149,6 +149,7 @@ impl Replica {
         let backed = self.is_backed(config, shard, up);
         let preference =
             match config.site_leader(shard, cx.durable.placement.site) == Some(cx.shared.id) {
+                _ if holds_writes(cx) => Preference::HoldsWrites,
                 _ if cx.shared.space.nearly_full => Preference::NearlyFull,
                 true => Preference::Leader,
                 false => Preference::Sibling,
@@ -250,6 +251,11 @@ impl Replica {
             _ => Wait::Members(absent),
         })
     }
+}
+
+pub(super) fn holds_writes(cx: &Cx) -> bool {
+    cx.membership().is_some_and(Config::holds_writes)
+        && !mutants::active(Mutant::WriteWithComplements)
 }
 
 /// Whether the group's settings keep the hosts at `site` from using this copy.

@@ -35,7 +35,7 @@ use crate::types::status::Exposure;
 use crate::types::store::Answer;
 use crate::types::time::{Instant, TICK};
 use crate::wire::message::{
-    Absence, Attempt, GroupMessage, MemberState, PeerStatus, Reply, ResyncMessage, Route,
+    Absence, Attempt, GroupMessage, MemberState, PeerStatus, Reply, Request, ResyncMessage, Route,
     ViewMessage, ViewNonce,
 };
 
@@ -340,7 +340,7 @@ impl Replica {
                 .announcement_on(config)
                 .map(|announcement| announcement.proposal.as_ref());
             !config.has(me.node)
-                && !config.fallback.contains(&me.node)
+                && !config.falls_back_on(me.node)
                 && proposal
                     .is_some_and(|proposal| !proposal.is_some_and(|proposal| proposal.has(me.node)))
         };
@@ -402,7 +402,8 @@ impl Replica {
         match (from, message) {
             (Peer::Gateway(gateway), GroupMessage::Request(id, request)) => {
                 let Some(caller) = cx.shared.clients.caller(gateway, id) else { return };
-                let open = matches!(self.routes[caller.site.index()], Route::Open(_));
+                let is_held = matches!(request, Request::Write { .. }) && access::holds_writes(cx);
+                let open = matches!(self.routes[caller.site.index()], Route::Open(_)) && !is_held;
                 match self.view.as_mut().filter(|view| open && view.is_established()) {
                     Some(view) => view.accept(cx, caller, request),
                     None => cx.reply(caller, Reply::Retry),

@@ -77,7 +77,7 @@ fn keep_unplanned_members(placements: &mut [Placement], group: &Group, config: &
 }
 
 fn is_needed(config: &Config, placement: &Placement) -> bool {
-    config.has(placement.node) || config.fallback.contains(&placement.node)
+    config.has(placement.node) || config.falls_back_on(placement.node)
 }
 
 /// The copies that the group still has a use for, though they are not among `placements`. One that was

@@ -130,7 +130,7 @@ pub(super) fn with_layout_of(
 fn newer_layout<'a>(state: &'a State, group: &Group) -> Option<&'a ReplicaStatus> {
     let has_placement = |node| {
         group.holders().any(|placement| placement.node == node)
-            || state.config(group.id).is_some_and(|it| it.has(node) || it.fallback.contains(&node))
+            || state.config(group.id).is_some_and(|it| it.has(node) || it.falls_back_on(node))
     };
     let copies = state.reports.all_copies(group.id);
     let newer =

@@ -328,6 +328,7 @@ fn explain(rule: Rule) -> &'static str {
         Rule::Unfit => "the other copies had an old or empty disk, or nobody could vouch for them",
         Rule::LocalCut => "two copies in one site could not reach each other",
         Rule::Crossed => "each site had lost a different shard, so the group goes on with both",
+        Rule::Uncrossed => "it has every shard again, and the other site must return as a whole",
         Rule::Admission => "copies that had caught up were admitted",
         Rule::Handover => "a node was shutting down, and handed over",
         Rule::Rearranged => "copies that had been replaced were retired, or the preference changed",

@@ -140,6 +140,7 @@ pub const ALL: &[Scenario] = &[
     scenario!(resync::each_site_loses_a_shard).on(resync::TWO_LONE_SHARDS),
     scenario!(resync::each_site_loses_a_shard_and_goes_on).on(resync::TWO_LONE_SHARDS),
     scenario!(crossed::crossed_shards_at_once).on(crossed::TWO_SHARDS).timed(),
+    scenario!(crossed::crossed_shards_on_empty_disks).on(crossed::TWO_SHARDS),
     scenario!(crossed::crossed_shards_apart).on(crossed::TWO_SHARDS).timed(),
     scenario!(crossed::crossed_shards_link_cut).on(crossed::TWO_SHARDS),
     scenario!(crossed::crossed_shards_are_rebuilt).on(crossed::WITH_SPARE_NODES),

@@ -164,13 +164,12 @@ fn lose_a_shard_in_each_site_then_site_a(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-/// The group has gone on with both sites, so site b's shards stand at different moments. It must
-/// not be promoted as if they did not (P4), and nothing is lost once site a is back.
+/// The group has gone on with both sites, but has taken no writes. So site b still has an ordered image
+/// (P4), and its promotion needs no consent to an older one.
 pub(super) fn each_site_loses_a_shard_and_goes_on(stage: &mut Stage) -> Result<()> {
     lose_a_shard_in_each_site_then_site_a(stage)?;
-    let answer = promote_b(stage).map_err(|error| error.to_string());
-    let is_refused = answer.as_ref().is_err_and(|text| text.contains("--accept-older-image"));
-    ensure!(is_refused, "P4: the promotion of images from different moments gave {answer:?}");
+    stage.promote_what_is_unavailable(Site::B)?;
+    stage.recorder.take_images(&[GROUP], &[Site::B])?;
     stage.start_load();
     stage.undo(SURVIVOR_DIES).map(drop)
 }

@@ -220,7 +220,7 @@ impl Stage {
             .context("comparing copies")
     }
 
-    fn owed_service(&self, at: At, since: Time) {
+    pub(crate) fn owed_service(&self, at: At, since: Time) {
         for &group in &self.groups {
             for site in self.sites(group, at) {
                 self.owed_by(group, Rule::Serves(site), since);

@@ -34,7 +34,7 @@ pub(super) fn tidy(layout: &mut Layout, config: &Config) -> bool {
     let before = layout.vacating.len();
     layout.vacating.retain(|placement| {
         config.has(placement.node)
-            || config.fallback.contains(&placement.node)
+            || config.falls_back_on(placement.node)
             || config.may_need_for_promotion(*placement)
     });
     layout.vacating.len() < before

@@ -130,7 +130,14 @@ pub(crate) fn on_candidates(
     let left_early = with_images.clone().any(|placement| {
         let left = membership.absent_since(placement.node);
         let split = membership.out_since(placement.site).filter(|_| !is_mixed);
-        left.is_some_and(|left| split.is_none_or(|split| left < split))
+        // No write was taken while the copy completed its site. The check of P4 does not rely on that.
+        let completes = |config: &Config| config.complements.contains(&placement.node);
+        let missed_writes = |left| {
+            let reigns = membership.reigns.iter().filter(|reign| reign.since >= left);
+            let mut reigns = reigns.take_while(|it| split.is_none_or(|split| it.since < split));
+            is_mixed || reigns.any(|reign| !completes(&reign.config))
+        };
+        left.is_some_and(missed_writes)
     });
     let rolled_back = candidates()
         .any(|it| evidence.old_candidates.contains(&it) && evidence.harmed.contains(&it));

@@ -1,7 +1,36 @@
 //! P4: if B was issued after A was acknowledged, no copy of the group holds B without A.
 
-use super::{Verdict, unless};
-use crate::evidence::{Evidence, History, Image, Inquest};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::ids::Site;
+
+use super::{Verdict, require, unless};
+use crate::evidence::{Evidence, History, Image, Inquest, Request};
+
+/// A site that had every shard, and has come to have only some, still has one image of the group on
+/// its disks. No write may reach a part of it, unless a disk is harmed or the operator has promoted.
+pub(crate) fn on_acknowledgement(evidence: &Evidence, write: &Request) -> Verdict {
+    let group = write.address.group;
+    let membership = evidence.membership(group);
+    let has_image = |config: &Config, site| {
+        let is_partial = |it: &&Config| it.has_site(site) && !it.is_whole_at(site);
+        let configs = membership.reigns.iter().rev().map(|reign| &reign.config);
+        let before = configs.skip_while(|it| it.id > config.id).find(|it| !is_partial(it));
+        is_partial(&config)
+            && before.is_some_and(|old| {
+                let mut copies = old.members.iter().filter(|it| it.site == site);
+                old.id.timeline == config.id.timeline
+                    && old.is_whole_at(site)
+                    && copies.all(|it| !evidence.harmed.contains(&(it.node, group)))
+            })
+    };
+    let is_free = |config| !Site::BOTH.into_iter().any(|site| has_image(config, site));
+    require!(
+        membership.since(write.issued).any(is_free),
+        "P4 a write spoilt a site's image",
+        "{write}"
+    );
+    Ok(())
+}
 
 /// Any copy, member or not, and however its resync was cut short.
 pub(crate) fn on_image(evidence: &Evidence, image: &Image) -> Verdict {

@@ -65,8 +65,14 @@ pub(crate) fn at_end(evidence: &Evidence) -> Verdict {
 
 fn meets(evidence: &Evidence, group: GroupId, demand: &Demand) -> Verdict {
     match demand {
-        Demand::Serves { during, stall } | Demand::SiteServes { during, stall, .. } => {
-            let is_exempt = |it: &Request| matches!(demand, Demand::SiteServes { site, .. } if *site != it.site());
+        Demand::Serves { during, stall }
+        | Demand::ServesReads { during, stall }
+        | Demand::SiteServes { during, stall, .. } => {
+            let is_exempt = |it: &Request| match demand {
+                Demand::SiteServes { site, .. } => *site != it.site(),
+                Demand::ServesReads { .. } => it.is_write(),
+                _ => false,
+            };
             let answers = answers(evidence, group)
                 .filter(|(it, ..)| during.contains(&it.issued) && !is_exempt(it));
             for (request, waited, succeeded) in answers {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::{NodeId, Peer, Site, WitnessId};
 
-use super::{Action, Disk, Outage, WITNESS, Writer};
-use crate::agenda::ms;
+use super::{Action, Demand, Disk, Outage, WITNESS, Writer};
+use crate::agenda::{Time, ms};
 use crate::rng::Rng;
 use crate::scenario::Scenario;
 
@@ -284,9 +284,10 @@ fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
         script.end(outage);
         script.wait(0..=50);
     }
+    let returned = script.now;
     script.wait(6000..=6000);
     script.demand_all_members();
-    script.demand_service(since, STALL);
+    script.demand_writes_only_from(since, returned);
     script.finish()
 }
 
@@ -297,21 +298,33 @@ fn shards_cross_during_rebuild(rng: &mut Rng) -> Scenario {
     let [first, source, second] = [(0, site), (0, site.other()), (1, site.other())]
         .map(|(shard, site)| script.nodes_of(shard, site)[0]);
     script.act(Action::PauseResync(source, true));
+    let (mut lost, mut returned) = (since, since);
     for node in [first, second] {
+        lost = script.now;
         let outage = script.stop(Peer::Node(node));
         script.act(Action::Wipe(node));
         script.wait(1..=4000);
         script.end(outage);
+        returned = script.now;
         script.wait(4000..=5000);
     }
+    script.script.demands.push(Demand::Serves { during: since..lost - STALL, stall: STALL });
     script.act(Action::PauseResync(source, false));
     script.wait(5000..=5000);
     script.demand_all_members();
-    script.demand_service(since, STALL);
+    script.demand_writes_only_from(lost - STALL, returned);
     script.finish()
 }
 
 impl Writer<'_> {
+    /// Reads go on throughout. Writes wait for the nodes that have `returned`, but do not fail.
+    fn demand_writes_only_from(&mut self, since: Time, returned: Time) {
+        let during = since..self.now;
+        self.script.demands.push(Demand::ServesReads { during: during.clone(), stall: STALL });
+        self.script.demands.push(Demand::Serves { during, stall: returned - since + 2 * STALL });
+        self.demand_service(returned + STALL, STALL);
+    }
+
     fn demand_service_after(&mut self, millis: u64) {
         let since = self.now + ms(millis);
         self.now = since + ms(2000);

@@ -104,6 +104,8 @@ pub(crate) enum Demand {
     OneSiteServes(Range<Time>),
     /// Every request that a running gateway takes in this time succeeds within `stall`.
     Serves { during: Range<Time>, stall: Duration },
+    /// The same, for every request that is not a write.
+    ServesReads { during: Range<Time>, stall: Duration },
     /// Every copy is a member at this time.
     AllMembers(Time),
     /// Every request that this site's gateway takes in this time succeeds within `stall`.

@@ -110,6 +110,8 @@ impl Proposer {
         let mut promoted =
             base.keeping(candidates.iter().map(|it| it.placement).chain(empty.clone()).collect());
         promoted.started_empty = empty.iter().map(|placement| placement.node).collect();
+        // The operator has chosen these images over any other.
+        promoted.complements.clear();
         self.note_removed_replicas(&mut promoted, context);
         let ConfigInner { absent, removed_replicas, .. } = &mut *promoted;
         for (placement, removed_replica) in absent.iter().zip(removed_replicas) {

@@ -43,6 +43,7 @@ fn base() -> Config {
         last_unclean_exit: [0; 2],
         exposed: SmallVec::new(),
         started_empty: SmallVec::new(),
+        complements: SmallVec::new(),
         restarts: SmallVec::new(),
         proposed_to: SmallVec::new(),
     })

@@ -334,7 +334,9 @@ impl<'a> GroupHealth<'a> {
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
         let crossed = (self.config().is_some_and(Config::is_crossed))
             .then(|| "each site has only some of its shards".to_owned());
-        let parts = creating.into_iter().chain(self.partial_service()).chain(crossed);
+        let held = (self.config().is_some_and(Config::holds_writes))
+            .then(|| "it takes no writes, which would spoil a site's ordered image".to_owned());
+        let parts = creating.into_iter().chain(self.partial_service()).chain(crossed).chain(held);
         let parts = parts.chain(placements.map(describe_condition)).chain(leaving);
         let plans = self.promotions();
         let older = plans.iter().flat_map(PromotionPlan::older_images).map(ToString::to_string);
