@@ -6,6 +6,7 @@ mod cluster;
 mod common;
 mod distant_witness;
 mod given_up;
+mod hold;
 mod maintenance;
 mod moves;
 mod pacing;

@@ -111,7 +111,10 @@ impl Proposer {
     /// Whether one site has every shard again, so that the other can leave with its ordered image
     /// and let the writes go on. If that image turns out to be gone, the site stays.
     fn has_site_to_release(&self, config: &Config) -> bool {
-        config.holds_writes() && !config.is_crossed() && self.without_lost_complements().is_none()
+        config.holds_writes()
+            && !config.is_crossed()
+            && !self.admissions_held
+            && self.without_lost_complements().is_none()
     }
 
     /// Whether `choice` needs a proposal. The same members are proposed again only if one of them

@@ -64,10 +64,13 @@ impl Proposer {
         Some(next)
     }
 
+    /// The members' reports, if a change that keeps them all may be proposed. They would stop until it
+    /// had been saved, so it may not while the witness's disk is slow.
     fn reports_if_all_are_sound(&self, base: &Config) -> Option<Vec<&Report>> {
         let is_sound =
             |it: &&Report| it.active_config_id() == Some(base.id) && it.fitness == Fitness::Trusted;
-        base.members.iter().map(|it| self.present(it.node).filter(is_sound)).collect()
+        let reports = base.members.iter().map(|it| self.present(it.node).filter(is_sound));
+        reports.collect::<Option<_>>().filter(|_| !self.admissions_held)
     }
 
     /// A copy that was empty when it joined may not have reported since. So its report shows that
