@@ -216,6 +216,8 @@ pub struct Raise {
     pub position: Position,
     /// The stale copies that the member may ask to save later positions.
     pub recorders: SmallVec<NodeId>,
+    /// The revision of the member's layout, which places those copies.
+    pub layout_revision: u64,
 }
 
 /// What a recorder knows of a shard's log, in the timeline of the request.
@@ -232,6 +234,8 @@ pub struct Watermark {
     pub position: Option<Position>,
     /// The stale copies that may have saved a later one.
     pub recorders: SmallVec<NodeId>,
+    /// A layout that is at least this new lacks such a copy only if that has lost its placement.
+    pub layout_revision: u64,
 }
 
 /// A copy's status, as sent to the other copies of its shard.

@@ -198,13 +198,20 @@ impl Validate for GroupMessage {
             GroupMessage::Announcement(announcement) => announcement.validate(),
             GroupMessage::AskWatermark(_, request) => {
                 let WatermarkRequest { id: _, config: _, raise } = &**request;
-                raise.iter().try_for_each(|Raise { position, recorders }| {
+                raise.iter().try_for_each(|Raise { position, recorders, layout_revision: _ }| {
                     position.validate().and(at_most(recorders.len(), SHARD_MEMBERS_MAX))
                 })
             }
             GroupMessage::Watermark(watermark) => {
-                let Watermark { id: _, is_raised: _, newer, index, position, recorders } =
-                    &**watermark;
+                let Watermark {
+                    id: _,
+                    is_raised: _,
+                    newer,
+                    index,
+                    position,
+                    recorders,
+                    layout_revision: _,
+                } = &**watermark;
                 per_copy(recorders).and(newer.validate())?;
                 index.validate().and(position.validate())
             }

@@ -28,6 +28,8 @@ struct ShardProgress {
     position: Option<Position>,
     /// Each stale copy that may have saved a later position, with the member that may have asked it to.
     recorders: SmallVec<(NodeId, NodeId), 1>,
+    /// The newest layout under which a member has listed those.
+    layout_revision: u64,
     at_risk: Exposure,
 }
 
@@ -86,6 +88,7 @@ impl GroupRecord {
             progress.raise(old.committed, at_risk);
             if exposed && progress.position.is_none() {
                 (progress.position, progress.recorders) = (old.position, old.recorders.clone());
+                progress.layout_revision = old.layout_revision;
             }
         }
     }
@@ -115,7 +118,8 @@ impl GroupRecord {
         let progress = self.shards.get_or_insert_with(shard, Default::default);
         let raise = raise.filter(|_| active_config.id == config && active_config.has(node));
         let is_raised = raise.is_some();
-        if let Some(Raise { position, recorders }) = raise {
+        if let Some(Raise { position, recorders, layout_revision }) = raise {
+            progress.layout_revision = progress.layout_revision.max(layout_revision);
             progress.raise(Some(position.index), Exposure::default());
             progress.position =
                 progress.position.into_iter().chain([position]).max_by_key(|it| it.index);
@@ -126,8 +130,8 @@ impl GroupRecord {
         let mut recorders: SmallVec<_> = progress.recorders.iter().map(|(copy, _)| *copy).collect();
         recorders.sort();
         recorders.dedup();
-        let ShardProgress { committed: index, position, .. } = *progress;
-        Watermark { id, is_raised, newer: None, index, position, recorders }
+        let ShardProgress { committed: index, position, layout_revision, .. } = *progress;
+        Watermark { id, is_raised, newer: None, index, position, recorders, layout_revision }
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.

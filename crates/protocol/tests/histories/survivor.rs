@@ -2,7 +2,7 @@
 
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, VolumeId};
-use twinsite_protocol::types::layout::{Layout, ResyncLimit, VolumeSpec};
+use twinsite_protocol::types::layout::{Layout, Placement, ResyncLimit, VolumeSpec};
 use twinsite_protocol::types::status::{ReplicaState, Wait};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
 
@@ -373,4 +373,41 @@ fn an_answer_from_before_the_split_does_not_clear_a_former_witness() {
         cluster.heal(&[A], &[B, WITNESS]);
         assert_nobody_serves(&mut cluster);
     }
+}
+
+/// Site a's old disk is from before the stale copy was placed, and no manager tells it of that copy.
+#[test]
+fn a_listed_recorder_that_its_old_layout_lacks_is_waited_for() {
+    const C: Peer = Peer::Node(NodeId(2));
+    let new = Placement { shard: ShardIndex(0), site: Site::B, node: NodeId(2) };
+    let placements = vec![layout().placements[0], new];
+    let mut cluster = Cluster::new(
+        &Layout { placements: [&layout().placements[..], &[new]].concat(), ..layout() },
+        1,
+    );
+    for node in [A, B, C] {
+        cluster.restart(node, Vec::new());
+    }
+    [A, B].into_iter().for_each(|node| cluster.tell_node(node, NodeInput::Layout(layout())));
+    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+    cluster
+        .tell_node(A, NodeInput::ResyncLimit(ResyncLimit { paused: true, bytes_per_second: None }));
+    cluster.stop(B);
+    cluster.run_for(3000);
+    let old = cluster.disk(A);
+
+    let replaced = Layout { revision: 2, founded: true, placements, ..layout() };
+    [A, C]
+        .into_iter()
+        .for_each(|node| cluster.tell_node(node, NodeInput::Layout(replaced.clone())));
+    cluster.run_for(2000);
+    cluster.stop(WITNESS);
+    cluster.run_for(2000);
+    let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
+    cluster.tell_node(A, NodeInput::Layout(Layout { revision: 3, volumes, ..replaced }));
+    cluster.run_until("the entry has committed", |it| it.status(A).unwrap().volumes.len() == 1);
+
+    cluster.restart(A, old);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    assert_ne!(state_after_a_while(&mut cluster), ReplicaState::Serving);
 }

@@ -144,10 +144,16 @@ impl Replica {
             false => shared.witnesses.len() > 1 && was_promised(witness),
         };
         let witnesses = shared.witnesses.iter().filter(is_needed).map(|id| Peer::Witness(*id));
-        let listed = self.recorders.answers().flat_map(|answer| &answer.recorders);
-        // A copy that has lost its placement will never answer.
-        let copies = listed.filter_map(|node| Some(self.peers.get(*node)?.id()));
-        let copies = copies.filter(|_| is_exposed(durable));
+        // A copy that has lost its placement will never answer. An old disk's layout also lacks a copy
+        // that was placed later, and the manager will tell of that one.
+        let listed = self.recorders.answers().flat_map(|answer| {
+            let is_ours_older = durable.layout.revision < answer.layout_revision;
+            answer
+                .recorders
+                .iter()
+                .filter(move |it| is_ours_older || self.peers.get(**it).is_some())
+        });
+        let copies = listed.map(|node| Peer::Node(*node)).filter(|_| is_exposed(durable));
         witnesses.chain(copies).filter(|peer| !self.recorders.has_heard(*peer)).collect()
     }
 
@@ -215,7 +221,12 @@ impl Replica {
             .collect();
         for peer in reachable {
             let target = target.filter(|_| self.recorders.is_allowed(peer));
-            let raise = target.map(|position| Raise { position, recorders: copies.clone() });
+            let layout_revision = cx.durable.layout.revision;
+            let raise = target.map(|position| Raise {
+                position,
+                recorders: copies.clone(),
+                layout_revision,
+            });
             self.recorders.ask(cx, peer, raise);
         }
     }
