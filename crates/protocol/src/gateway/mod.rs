@@ -319,7 +319,7 @@ impl Gateway {
                 let shard = self.shards.get_or_insert_with(id, || {
                     let placements =
                         self.placements.get(&address.group).map_or(&[][..], Vec::as_slice);
-                    let mut shard = Shard::new(now, address.group);
+                    let mut shard = Shard::new(now, (address.group, address.shard));
                     shard.set_placements(
                         now,
                         &mut self.context,

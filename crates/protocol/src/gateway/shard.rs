@@ -7,11 +7,14 @@ use std::time::Duration;
 use twox_hash::XxHash3_64;
 
 use super::job::{Jobs, Part};
-use super::{Command, Failure};
+use super::{Command, Failure, Outcome, ShardId};
 use crate::connections::Connections;
 use crate::types::class::Class;
+use crate::types::config::LogPoint;
 use crate::types::extent::Content;
-use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, Site, VolumeId};
+use crate::types::ids::{
+    GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
+};
 use crate::types::layout::Placement;
 use crate::types::log::{Fingerprint, Origin, RequestId, SessionUpdate, Write};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
@@ -143,6 +146,10 @@ fn fingerprint(volume: VolumeId, command: &Command, clock: Instant) -> Fingerpri
 /// The routes to one shard's replicas, and the requests that are outstanding for the shard.
 pub(super) struct Shard {
     group: GroupId,
+    index: ShardIndex,
+    /// The furthest write that has been acknowledged. It shows a member that its disk has gone back, even
+    /// if every other disk has too.
+    acknowledged: Option<LogPoint>,
     /// The route that each replica last reported on its current connection. Replicas in the
     /// gateway's own site come first.
     routes: Vec<(NodeId, Option<Route>)>,
@@ -168,9 +175,11 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub(super) fn new(now: Instant, group: GroupId) -> Shard {
+    pub(super) fn new(now: Instant, (group, index): ShardId) -> Shard {
         Shard {
             group,
+            index,
+            acknowledged: None,
             routes: Vec::new(),
             local_replicas: 0,
             routed_until: now,
@@ -228,6 +237,10 @@ impl Shard {
     /// The replica may have seen no cut, because it has restarted or the connection was reset.
     pub(super) fn watch(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         if self.has_replica_on(node) {
+            if let Some(point) = self.acknowledged {
+                let message = GroupMessage::Acknowledged(self.index, point);
+                context.connections.send(Peer::Node(node), self.group, message);
+            }
             self.was_cut_off |= !self.is_reached() && now.since(self.reached_until) > LEASE;
             let cut_off_in = self.absence.filter(|_| self.was_cut_off);
             context.connections.send(
@@ -457,7 +470,12 @@ impl Shard {
             reply => reply,
         };
         let Some(pending) = self.pending.get_mut(&id) else { return };
-        if let Reply::Done(outcome) = &reply
+        let outcome = match &reply {
+            Reply::Done(outcome) => Some(outcome),
+            Reply::Committed(_) => Some(&Outcome::Written),
+            Reply::Failed(_) | Reply::Retry => None,
+        };
+        if let Some(outcome) = outcome
             && pending.in_flight.is_some_and(|(to, _)| to == from)
             && let Err(invalid) = pending.part.command.validate_outcome(outcome)
         {
@@ -471,6 +489,11 @@ impl Shard {
         match reply {
             Reply::Done(outcome) => {
                 jobs.finish_part(pending.part.tag, Ok(outcome));
+                self.pending.remove(&id);
+            }
+            Reply::Committed(point) => {
+                self.acknowledged = self.acknowledged.max(Some(point));
+                jobs.finish_part(pending.part.tag, Ok(Outcome::Written));
                 self.pending.remove(&id);
             }
             // The log refuses every duplicate of this write too, so there is no need to wait for

@@ -13,10 +13,12 @@ use crate::connections::Heartbeat;
 use crate::gateway::{Failure, Outcome};
 use crate::membership::{Announcement, Report};
 use crate::node::{MapPart, ReplicaSnapshot};
-use crate::types::config::{Config, ConfigId, Seal, Term, Timeline};
+use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term, Timeline};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::FencePolicy;
-use crate::types::ids::{GroupId, GroupKey, Incarnation, NodeId, Site, VolumeId, newtype};
+use crate::types::ids::{
+    GroupId, GroupKey, Incarnation, NodeId, ShardIndex, Site, VolumeId, newtype,
+};
 use crate::types::layout::Placement;
 use crate::types::log::{Entry, Index, Position, RequestId, SessionUpdate, Tail, View, Write};
 use crate::types::scrub::LostSectors;
@@ -68,6 +70,8 @@ pub enum GroupMessage {
         /// Set if the gateway was cut off from the shard in this absence, and has had no open route since.
         cut_off_in: Option<Absence>,
     },
+    /// The furthest write of a shard that the gateway has had acknowledged. It goes before the `Watch`.
+    Acknowledged(ShardIndex, LogPoint),
     /// The absence is given if the gateway's site has no member, and the group resumes only by hand.
     Route(Route, Option<Absence>),
     Request(RequestId, Request),
@@ -186,6 +190,8 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done(Outcome),
+    /// A write or a session's change has committed at this point of the log.
+    Committed(LogPoint),
     Failed(Failure),
     /// Send it again. A write may or may not be in the log.
     Retry,

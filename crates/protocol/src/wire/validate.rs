@@ -141,7 +141,9 @@ impl GroupMessage {
     pub fn validate_from(&self, sender: Peer) -> Validity {
         let is_node = |node: NodeId| sender == Peer::Node(node);
         let may_send = match self {
-            GroupMessage::Watch { .. } => matches!(sender, Peer::Gateway(_)),
+            GroupMessage::Watch { .. } | GroupMessage::Acknowledged(..) => {
+                matches!(sender, Peer::Gateway(_))
+            }
             GroupMessage::Request(_, request) => match request {
                 Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
                     matches!(sender, Peer::Gateway(_))
@@ -202,6 +204,7 @@ impl Validate for GroupMessage {
                     position.validate().and(at_most(recorders.len(), SHARD_MEMBERS_MAX))
                 })
             }
+            GroupMessage::Acknowledged(shard, point) => shard.validate().and(point.validate()),
             GroupMessage::Watermark(watermark) => {
                 let Watermark {
                     id: _,
@@ -230,6 +233,7 @@ impl Validate for Reply {
             Reply::Done(Outcome::Read(read)) => pieces(read, PART_MAX),
             Reply::Done(Outcome::Map(runs)) => at_most(runs.len(), ITEMS_MAX),
             Reply::Done(Outcome::Described(description)) => volume_size(description.size),
+            Reply::Committed(point) => point.validate(),
             Reply::Done(Outcome::Written) | Reply::Failed(_) | Reply::Retry => Ok(()),
         }
     }

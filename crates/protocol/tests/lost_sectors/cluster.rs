@@ -228,10 +228,30 @@ impl Cluster {
     pub(crate) fn lose_lazy_records(&mut self, node: NodeId) {
         let host = &mut self.hosts[node.0 as usize];
         while host.journal.pop_if(|record| record.is_lazy()).is_some() {}
+        self.roll_back(node, self.journal_len(node));
+    }
+
+    pub(crate) fn journal_len(&self, node: NodeId) -> usize {
+        self.hosts[node.0 as usize].journal.len()
+    }
+
+    /// Takes a stopped node's disk back to when its journal had so many records.
+    pub(crate) fn roll_back(&mut self, node: NodeId, journal_len: usize) {
+        let host = &mut self.hosts[node.0 as usize];
+        host.journal.truncate(journal_len);
         let (mut durable_state, mut changes) = (DurableState::default(), Vec::new());
         host.journal.iter().for_each(|record| durable_state.apply(record, &mut changes));
         host.store = Store::default();
         changes.into_iter().for_each(|change| host.store.apply(change));
+    }
+
+    pub(crate) fn restart_witness_on_an_empty_disk(&mut self) {
+        self.in_flight.retain(|(from, to), _| ![*from, *to].contains(&WITNESS));
+        self.witness = Witness::new(WitnessId(0), self.now.0, Vec::new(), self.now);
+    }
+
+    pub(crate) fn tell_witness(&mut self, input: WitnessInput) {
+        self.witness.handle(self.now, Event::Local(input));
     }
 
     /// Restarts a node that has lost its data file, and whose recovery has noticed.

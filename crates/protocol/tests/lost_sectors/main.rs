@@ -5,6 +5,7 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod distant_witness;
+mod gateways_remember;
 mod given_up;
 mod hold;
 mod maintenance;

@@ -27,7 +27,7 @@ use super::view::{Damage, OpenView, ViewQuery};
 use crate::connections::Change;
 use crate::membership::Fitness;
 use crate::types::class::Class;
-use crate::types::config::{Config, ConfigId};
+use crate::types::config::{Config, ConfigId, LogPoint};
 use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId};
 use crate::types::log::View;
 use crate::types::scrub::{Completeness, Rescrub};
@@ -64,6 +64,8 @@ pub(super) struct Replica {
     proposer_client: ProposerClient,
     recorders: Recorders,
     watermark_answers: Answers,
+    /// The furthest write that any gateway has said was acknowledged.
+    acknowledged: Option<LogPoint>,
     omission: Omission,
     /// As a member: [`Fitness::Unvouched`], [`Fitness::Doubtful`] or [`Fitness::Trusted`].
     trust: Fitness,
@@ -112,6 +114,7 @@ impl Replica {
             proposer_client: ProposerClient::new(),
             recorders: Recorders::default(),
             watermark_answers: Answers::default(),
+            acknowledged: None,
             omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
@@ -408,6 +411,12 @@ impl Replica {
                     Some(view) => view.accept(cx, caller, request),
                     None => cx.reply(caller, Reply::Retry),
                 }
+            }
+            (Peer::Gateway(_), GroupMessage::Acknowledged(shard, point))
+                if shard == cx.durable.placement.shard =>
+            {
+                self.acknowledged = self.acknowledged.max(Some(point));
+                self.needs_reconcile |= self.lacks_an_acknowledged_write(cx);
             }
             (Peer::Witness(witness), GroupMessage::Announcement(announcement)) => {
                 let answered = self.proposer_client.answered();

@@ -27,6 +27,9 @@
 //! A log that has once been short of the watermark counts as damaged from then on. A view may make
 //! it long enough, but it is then only as good as the log that the entries came from.
 //!
+//! A gateway says how far it has had writes acknowledged whenever it connects. Nobody waits for that, but
+//! a member whose log is shorter is not trusted, or no longer.
+//!
 //! An unvouched member waits for the others, and a doubtful one for the operator.
 
 use super::Replica;
@@ -69,13 +72,23 @@ impl Replica {
         self.is_promoted(cx) || self.unheard_recorders(cx.durable, cx.shared).is_empty()
     }
 
+    /// Whether a gateway knows of a write that this member lacks. That says nothing about the disk of
+    /// one that may have been omitted.
+    pub(super) fn lacks_an_acknowledged_write(&self, cx: &Cx) -> bool {
+        self.acknowledged.zip(cx.membership()).is_some_and(|(point, config)| {
+            point.timeline == config.id.timeline && point.index > cx.durable.log.end().index
+        }) && cx.durable.quorum() == QuorumState::All
+            && !mutants::active(Mutant::TrustOwnDisk)
+    }
+
     pub(super) fn seek_trust(&mut self, cx: &mut Cx) {
         // Another process may have gone on from a copy of this one's disk, or its memory may have gone back.
         let meets_recorders = self.recorders.are_met_by(&cx.durable.log);
         let is_exposed = cx.durable.at_risk.is_exposed();
         // No rule below may restore the trust that this one takes away, or the two would never end.
         let is_behind = is_exposed && !meets_recorders && !mutants::active(Mutant::TrustOwnDisk);
-        if self.trust == Fitness::Trusted && is_behind {
+        let lacks_a_write = self.lacks_an_acknowledged_write(cx);
+        if self.trust == Fitness::Trusted && (is_behind || lacks_a_write) {
             self.trust = Fitness::Unvouched;
             self.leave_view(cx);
         }
@@ -91,14 +104,18 @@ impl Replica {
         if !is_informed && evidence != Evidence::Vouched {
             return;
         }
-        if !long_enough && !cx.durable.damage.exists() {
+        // A member that was removed unawares lacks writes too, but it does not hear those that went on.
+        let has_lost_a_write = lacks_a_write
+            && matches!(evidence, Evidence::Corroborated | Evidence::Unrivalled { .. });
+        if (!long_enough || has_lost_a_write) && !cx.durable.damage.exists() {
             cx.record(Step::FellShort);
         }
         self.trust = match evidence {
             _ if mutants::active(Mutant::TrustOwnDisk) => Fitness::Trusted,
+            Evidence::Lacking => Fitness::Unvouched,
+            _ if lacks_a_write => Fitness::Doubtful,
             Evidence::Vouched if meets_recorders || !is_exposed => Fitness::Trusted,
             Evidence::Vouched => Fitness::Doubtful,
-            Evidence::Lacking => Fitness::Unvouched,
             Evidence::Inconclusive => Fitness::Doubtful,
             _ if !long_enough => Fitness::Doubtful,
             Evidence::Unrivalled { alone: true } if cx.durable.damage.exists() => Fitness::Doubtful,

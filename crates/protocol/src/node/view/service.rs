@@ -19,6 +19,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::replica::Purpose;
 use crate::node::shared::{Caller, Cx};
 use crate::types::class::{BULK_PART, Class};
+use crate::types::config::LogPoint;
 use crate::types::extent::{Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Entry, Index};
@@ -220,7 +221,8 @@ impl Service {
     fn acknowledge(&mut self, cx: &mut Cx) {
         let committed = cx.durable.log.committed().index;
         self.release(cx, committed);
-        while let Some((_, mut done)) = self.numbered.pop_front_if(|(index, _)| *index <= committed)
+        while let Some((index, mut done)) =
+            self.numbered.pop_front_if(|(index, _)| *index <= committed)
         {
             self.released -= 1;
             done.caller.peer_wait += cx.now.since(done.durable_at.expect("it has been released"));
@@ -229,7 +231,7 @@ impl Service {
             let reply = match done.refusal {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
                 Some(failure) => Reply::Failed(failure),
-                None => Reply::Done(Outcome::Written),
+                None => Reply::Committed(LogPoint { timeline: cx.durable.timeline, index }),
             };
             cx.reply(done.caller, reply);
         }

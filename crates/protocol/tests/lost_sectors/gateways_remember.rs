@@ -1,0 +1,93 @@
+//! Every disk that knew of a write goes back, but the gateway that acknowledged it still runs.
+
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::types::status::{ReplicaState, Wait};
+use twinsite_protocol::witness::{Promotion, WitnessInput};
+
+use crate::cluster::{A, B, Cluster};
+
+/// Takes the nodes and the witness back to before whatever `happens`.
+fn forget(cluster: &mut Cluster, nodes: &[NodeId], happens: impl FnOnce(&mut Cluster)) {
+    let disks = Vec::from_iter(nodes.iter().map(|node| (*node, cluster.journal_len(*node))));
+    happens(cluster);
+    cluster.restart_witness_on_an_empty_disk();
+    for (node, journal_len) in disks {
+        cluster.stop(node);
+        cluster.roll_back(node, journal_len);
+        cluster.restart(node);
+    }
+}
+
+#[track_caller]
+fn assert_wait_for_a_promotion(cluster: &mut Cluster, nodes: &[NodeId]) {
+    cluster.run_for(8000);
+    for node in nodes {
+        assert_eq!(cluster.status(*node).unwrap().state, ReplicaState::Waiting(Wait::Promotion));
+    }
+}
+
+fn promote_a(cluster: &mut Cluster) {
+    let (known, emptied) = (Default::default(), Vec::new());
+    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied };
+    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
+    cluster.run_for(3000);
+    cluster.write(Site::A, 0..8, 3);
+}
+
+#[test]
+fn a_survivor_and_the_witness_go_back_to_after_the_split() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..8, 1);
+    forget(&mut cluster, &[A], |it| it.write(Site::A, 0..8, 2));
+    assert_wait_for_a_promotion(&mut cluster, &[A]);
+    promote_a(&mut cluster);
+}
+
+#[test]
+fn a_survivor_and_the_witness_forget_the_split() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    forget(&mut cluster, &[A, B], |it| {
+        it.stop(B);
+        it.await_members(&[A]);
+        it.write(Site::A, 0..8, 2);
+    });
+    assert_wait_for_a_promotion(&mut cluster, &[A, B]);
+    promote_a(&mut cluster);
+}
+
+#[test]
+fn both_sites_lose_their_last_write() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    forget(&mut cluster, &[A, B], |it| it.write(Site::B, 0..8, 2));
+    assert_wait_for_a_promotion(&mut cluster, &[A, B]);
+}
+
+/// The members are trusted before the gateway that knows better reaches them.
+#[test]
+fn a_survivor_stops_when_a_gateway_that_was_cut_off_returns() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..8, 1);
+    forget(&mut cluster, &[A], |it| {
+        it.write(Site::B, 0..8, 2);
+        it.cut_link();
+    });
+    cluster.await_members(&[A]);
+    cluster.heal_link();
+    assert_wait_for_a_promotion(&mut cluster, &[A]);
+}
+
+#[test]
+fn one_old_disk_catches_up_from_the_other_site() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    forget(&mut cluster, &[A], |it| it.write(Site::A, 0..8, 2));
+    cluster.run_for(8000);
+    cluster.await_members(&[A, B]);
+    assert!(cluster.holds(A, 0..8, 2));
+}
