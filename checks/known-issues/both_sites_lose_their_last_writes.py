@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """L12. The disks of both sites of a group that is in sync go back to a time after the witness last saved their position.
-The witness is paused meanwhile, to make that time long. CONTROL=1 takes only one site back."""
+The witness is paused meanwhile, to make that time long. The gateway restarts too. CONTROL=1 takes only one site back."""
 from staging import *
 
 def stage():
@@ -9,9 +9,9 @@ def stage():
     nodes = ["a-node-0", "b-node-0"]
     for name in nodes: backup(lab, name)
     assert put(lab, "a", "new")
-    kill(lab, "witness-0", *nodes)
+    kill(lab, "witness-0", "a-gateway-0", *nodes)
     for name in nodes[:1] if CONTROL else nodes: restore(lab, name)
-    for name in "witness-0", *nodes: lab.lab("start", name)
+    for name in "witness-0", "a-gateway-0", *nodes: lab.lab("start", name)
     got = get(lab, "a", t=12)
     return got not in ("new", None), "a read gave %r after 'new' was acknowledged" % got
 main(stage)

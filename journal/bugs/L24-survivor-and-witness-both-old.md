@@ -4,17 +4,23 @@
 
 **Cause.** The nodes and the witness then see just what they would after a plain loss of power. Nothing asked the processes that knew better.
 
-**Fix.** There are two parts.
+**Fix.** There are four parts.
 - The manager's first order to a witness lists the last known configuration of each group. A witness that has started waits for that before it decides: 3 s for a group with no trusted member, and 0.5 s for the others. The survivor then finds that it has
   forgotten a configuration, and the group waits for a promotion.
 - A member that has restarted, and that no trusted member vouches for, waits for the witness that it had promised last. A survivor waits for [every listed witness](L12-survivor-loses-newest-writes.md). A standby that was out of touch [decides nothing on its own](new-standby-forgets-a-split.md).
+- Witnesses report the watermark of each shard that lies in one site. The manager keeps the highest, and its first order lists those too. A survivor whose log is shorter waits for a promotion.
+- The answer to a write tells the gateway where in the log it committed. The gateway repeats the furthest such point to every copy that it connects to, before any request. A member whose log is shorter is not trusted, or no longer,
+  and if no other member has more, it waits for a promotion. This also covers a group in sync whose two sites both lose their last writes. A member that may have been omitted ignores it.
 
 **Test.** `the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten` and `a_split_that_only_the_standby_knows_of_is_not_forgotten`. The simulator's scenario `rollbacks` harms both disks together, and catches the planted bugs `IgnoreRecall` and `SkipRecallWait`.
+The last two parts have `the_manager_shows_that_the_survivor_and_the_witness_have_both_gone_back` and `tests/lost_sectors/gateways_remember.rs`. They only withhold trust, so the model is unchanged.
 
 **Cost.** While the manager is down, a witness's start takes up to 3 s longer. If every copy restarts while the witness that they last used stays away, a standby is no longer enough.
+The answer to a write is about 12 bytes longer, and the protocol has one more message. A witness's status and the catalog have one more field. A thief with a gateway's credential, who can already overwrite volumes, can make a group wait for a promotion.
 
-**What remains.** Two histories still give old data, and both need the witness's disk to be lost or old as well as the survivor's.
-- The manager does not answer the witness within the wait, or never heard of the split. The nodes and the witness then see what they would after a loss of power, and waiting for good would put the manager on the path of recovery.
-- The survivor goes back only to a time after the split, since the manager keeps configurations and not positions. With an empty witness, `status` then reports possible loss. With an old one it does not.
+**What remains.** Old data is still served if the witness's disk is lost or old as well as the survivor's, and no other process speaks up in time.
+- The manager is down, or had not heard of the lost writes, and the gateways that acknowledged them have restarted. Every running process then sees what it would after a loss of power, and waiting for good would put the manager on the path of recovery.
+  With an empty witness, `status` reports possible loss. With an old one it does not.
+- Nobody waits for a gateway. Until one that knows better connects, the others are served, and if the log grows past its point meanwhile, nothing is noticed.
 
 **Review.** An independent review found [two more histories](new-standby-forgets-a-split.md) in which a witness that was out of touch brought back the losing side. Both are fixed.

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::config::Config;
 use crate::types::fence::FenceStatus;
-use crate::types::ids::{GroupId, GroupKey, NodeId, VolumeId};
+use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
+use crate::types::log::Index;
 use crate::types::scrub::Completeness;
 use crate::types::time::WallTime;
 
@@ -183,6 +184,8 @@ pub struct GroupStatus {
     /// The writes that only one site holds, summed over the shards. The witness still knows this
     /// after that site has failed.
     pub at_risk: Exposure,
+    /// How far the log has got of each shard whose members lie in one site.
+    pub watermarks: Vec<(ShardIndex, Index)>,
     /// For each site, the images that its promotion would take now, while there may be cause for one.
     pub promoted_images: [Vec<PromotedImage>; 2],
 }

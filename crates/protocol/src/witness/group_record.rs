@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Proposer;
-use crate::types::config::{Config, LogPoint};
+use crate::types::config::{Config, LogPoint, Timeline};
 use crate::types::ids::{GroupKey, NodeId, ShardIndex};
 use crate::types::log::{Index, Position};
 use crate::types::status::Exposure;
@@ -142,6 +142,21 @@ impl GroupRecord {
 
     pub(super) fn log_point(&self, node: NodeId) -> Option<LogPoint> {
         Some(LogPoint { timeline: self.active_config.id.timeline, index: self.watermark(node)? })
+    }
+
+    pub(super) fn exposed_watermarks(&self) -> Vec<(ShardIndex, Index)> {
+        let shards = self.active_config.exposed.iter().map(|it| it.shard);
+        shards.filter_map(|shard| Some((shard, self.shards.get(shard)?.committed?))).collect()
+    }
+
+    /// Takes in watermarks that a witness once had in `timeline`.
+    pub(super) fn recall(&mut self, timeline: Timeline, watermarks: &[(ShardIndex, Index)]) {
+        for (shard, index) in watermarks {
+            if timeline == self.active_config.id.timeline && self.active_config.has_shard(*shard) {
+                let progress = self.shards.get_or_insert_with(*shard, Default::default);
+                progress.raise(Some(*index), Exposure::default());
+            }
+        }
     }
 
     pub(super) fn at_risk(&self) -> Exposure {

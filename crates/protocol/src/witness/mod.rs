@@ -19,6 +19,8 @@ mod state;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 pub use self::group_record::GroupRecord;
 use self::quota::Quotas;
 use self::saves::Saves;
@@ -29,7 +31,8 @@ use crate::membership::{Fitness, Proposer, StepContext, Timeout};
 pub use crate::membership::{Promotion, PromotionRefused};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, Timeline};
-use crate::types::ids::{GroupId, GroupKey, NodeId, Peer, WitnessId, newtype};
+use crate::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, WitnessId, newtype};
+use crate::types::log::Index;
 use crate::types::status::{Arbitration, Changes, GroupStatus, Rule, Slowness};
 use crate::types::time::{DISK_TIMEOUT, Instant, WallTime};
 use crate::util::ready_queue::ReadyQueue;
@@ -74,8 +77,17 @@ pub enum WitnessInput {
     /// The operator's order to promote a site. It is answered by one [`WitnessOutput::Promotion`].
     Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
-    /// The newest configurations that the manager has heard of, which this witness's disk may lack.
-    Recall(Vec<(GroupId, GroupKey, Config)>),
+    Recall(Vec<Recollection>),
+}
+
+/// The newest that the manager has heard of a group, which a witness's disk may lack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recollection {
+    pub group: GroupId,
+    pub key: GroupKey,
+    pub config: Config,
+    /// The highest watermarks that witnesses have reported in the timeline of `config`.
+    pub watermarks: Vec<(ShardIndex, Index)>,
 }
 
 /// What a witness asks of its driver, apart from network operations.
@@ -182,6 +194,7 @@ impl Witness {
             waiting_for: state.proposer.waiting_for(),
             heard: members.filter(|node| self.connections.is_up(Peer::Node(*node))).collect(),
             at_risk: group_record.at_risk(),
+            watermarks: group_record.exposed_watermarks(),
             promoted_images: state.proposer.promoted_images(&|node| group_record.log_point(node)),
         })
     }
@@ -332,13 +345,8 @@ impl Witness {
                 self.pending.push(group);
             }
             WitnessInput::Recall(_) if mutants::active(Mutant::IgnoreRecall) => {}
-            WitnessInput::Recall(configs) => {
-                for (group, key, config) in configs.into_iter().filter(|it| it.2.validate().is_ok())
-                {
-                    let new = || Box::new(GroupState::new(key, Default::default()));
-                    self.groups.entry(group).or_insert_with(new).proposer.learn(&config);
-                    self.save_group_record(now, group, None);
-                }
+            WitnessInput::Recall(recollections) => {
+                recollections.into_iter().for_each(|it| self.recall(now, it));
                 self.awaits_recall = None;
                 self.groups.keys().for_each(|group| self.pending.push(*group));
             }
@@ -349,6 +357,21 @@ impl Witness {
                     self.changed.insert(group);
                 }
             }
+        }
+    }
+
+    fn recall(&mut self, now: Instant, recollection: Recollection) {
+        let Recollection { group, key, config, watermarks } = recollection;
+        if config.validate().is_err() || watermarks.iter().any(|(_, it)| it.validate().is_err()) {
+            return;
+        }
+        let new = || Box::new(GroupState::new(key, Default::default()));
+        self.groups.entry(group).or_insert_with(new).proposer.learn(&config);
+        self.save_group_record(now, group, None);
+        let group_record = self.groups.get_mut(&group).and_then(|it| it.group_record.as_mut());
+        if let Some(group_record) = group_record.filter(|_| !watermarks.is_empty()) {
+            group_record.recall(config.id.timeline, &watermarks);
+            self.progressed.insert(group);
         }
     }
 

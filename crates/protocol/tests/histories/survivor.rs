@@ -3,8 +3,8 @@
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, ResyncLimit, VolumeSpec};
-use twinsite_protocol::types::status::{ReplicaState, Wait};
-use twinsite_protocol::witness::{Promotion, WitnessInput};
+use twinsite_protocol::types::status::{GroupStatus, ReplicaState, Wait};
+use twinsite_protocol::witness::{Promotion, Recollection, WitnessInput};
 
 use crate::cluster::{Cluster, STANDBY, WITNESS};
 use crate::common::layout;
@@ -152,6 +152,33 @@ fn a_replaced_process_that_takes_its_disk_on_trust_settles() {
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
 }
 
+/// What the manager would tell a witness that starts, if it has heard all that the first one knows now.
+fn recall(cluster: &Cluster) -> WitnessInput {
+    let GroupStatus { group, config, watermarks, .. } = cluster.witness_status(WITNESS);
+    WitnessInput::Recall(vec![Recollection { group, key: layout().key, config, watermarks }])
+}
+
+#[test]
+fn the_manager_shows_that_the_survivor_and_the_witness_have_both_gone_back() {
+    for (is_witness_empty, is_survivor_old) in [(false, true), (true, true), (false, false)] {
+        let mut cluster = split(1);
+        commit(&mut cluster);
+        let (old, mut witness_disk) = (cluster.disk(A), cluster.witness_disk(WITNESS));
+        witness_disk.retain(|_, _| !is_witness_empty);
+        commit(&mut cluster);
+        let recall = recall(&cluster);
+        cluster.restart(A, if is_survivor_old { old } else { cluster.disk(A) });
+        cluster.restart_managed_witness(WITNESS, witness_disk);
+        cluster.run_for(1000);
+        cluster.tell_witness(WITNESS, recall);
+        let wanted = match is_survivor_old {
+            true => ReplicaState::Waiting(Wait::Promotion),
+            false => ReplicaState::Serving,
+        };
+        assert_eq!(state_after_a_while(&mut cluster), wanted);
+    }
+}
+
 #[test]
 fn the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten() {
     for is_witness_empty in [false, true] {
@@ -162,8 +189,7 @@ fn the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgott
         cluster.stop(B);
         cluster.run_for(3000);
         commit(&mut cluster);
-        let recall =
-            WitnessInput::Recall(vec![(layout().group, layout().key, cluster.newest_config())]);
+        let recall = recall(&cluster);
         cluster.restart(A, old);
         cluster.restart(B, cluster.disk(B));
         cluster.restart_managed_witness(WITNESS, witness_disk);

@@ -15,7 +15,7 @@ use twinsite_protocol::types::ids::{
 };
 use twinsite_protocol::types::layout::{Layout, Placement};
 use twinsite_protocol::types::log::RequestId;
-use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message, Opening, Reply, Request};
 use twinsite_protocol::witness::{GroupRecord, Witness, WitnessInput, WitnessOutput};
@@ -126,6 +126,10 @@ impl Cluster {
 
     pub(crate) fn disk(&self, node: Peer) -> Disk {
         self.nodes[index(node)].1.clone()
+    }
+
+    pub(crate) fn witness_status(&self, witness: Peer) -> GroupStatus {
+        self.witnesses[index(witness)].0.status().remove(0)
     }
 
     pub(crate) fn witness_disk(&self, witness: Peer) -> WitnessDisk {

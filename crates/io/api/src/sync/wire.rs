@@ -9,12 +9,11 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
-use twinsite_protocol::witness::{Promotion, PromotionRefused};
+use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals};
 use crate::Name;
@@ -155,7 +154,7 @@ pub enum GatewayOrder {
 pub enum WitnessOrder {
     Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
-    /// The last known configuration of each group that has had a change. It is the first order that a
+    /// The last known state of each group that has had a change. It is the first order that a
     /// witness gets from a manager.
-    Recall(Vec<(GroupId, GroupKey, Config)>),
+    Recall(Vec<Recollection>),
 }

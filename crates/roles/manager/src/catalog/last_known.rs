@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::config::{Config, Timeline};
-use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::log::Index;
-use twinsite_protocol::types::status::{Exposure, ReplicaStatus};
+use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaStatus};
 
 /// What the nodes and witnesses have reported of one group, merged over time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,10 @@ pub(crate) struct LastKnown {
     /// `at_risk`, split by the site that holds the writes. Only nodes report this split.
     #[serde(default)]
     pub at_risk_by_site: [Exposure; 2],
+    /// The highest watermark that a witness has reported for each shard, in the timeline of `config`.
+    /// It shows a survivor's old disk even if the witness's disk is old too.
+    #[serde(default)]
+    pub watermarks: Vec<(ShardIndex, Index)>,
     /// The findings that are already in the event history, so that each is recorded once.
     #[serde(default)]
     pub findings: BTreeSet<(NodeId, Finding)>,
@@ -82,6 +86,7 @@ impl LastKnown {
             config: config.clone(),
             at_risk: Exposure::default(),
             at_risk_by_site: Default::default(),
+            watermarks: Vec::new(),
             findings: BTreeSet::new(),
             omitted: BTreeSet::new(),
             keep_diverged: BTreeSet::new(),
@@ -93,18 +98,35 @@ impl LastKnown {
             if !is_continued(&self.config, config) {
                 (self.at_risk, self.at_risk_by_site) = Default::default();
             }
+            if config.id.timeline != self.config.id.timeline {
+                self.watermarks.clear();
+            }
             self.config = config.clone();
         }
     }
 
-    /// Whether this differs from `earlier` only in counts of writes that were above zero already.
+    /// Whether this differs from `earlier` only in watermarks, and in counts of writes that were
+    /// above zero already.
     pub(crate) fn only_counts_more_than(&self, earlier: &LastKnown) -> bool {
         let are_zero = |it: &LastKnown| {
             [it.at_risk, it.at_risk_by_site[0], it.at_risk_by_site[1]].map(|it| it.writes == 0)
         };
         let (at_risk, at_risk_by_site) = (self.at_risk, self.at_risk_by_site);
+        let watermarks = self.watermarks.clone();
         are_zero(self) == are_zero(earlier)
-            && *self == LastKnown { at_risk, at_risk_by_site, ..earlier.clone() }
+            && *self == LastKnown { at_risk, at_risk_by_site, watermarks, ..earlier.clone() }
+    }
+
+    pub(crate) fn see_watermarks(&mut self, status: &GroupStatus) {
+        if status.config.id.timeline != self.config.id.timeline {
+            return;
+        }
+        for &(shard, index) in status.watermarks.iter().filter(|it| self.config.has_shard(it.0)) {
+            match self.watermarks.iter_mut().find(|(known, _)| *known == shard) {
+                Some((_, known)) => *known = index.max(*known),
+                None => self.watermarks.push((shard, index)),
+            }
+        }
     }
 
     pub(crate) fn see_counts(&mut self, counts: Exposure) {

@@ -13,6 +13,7 @@ use twinsite_api::sync::wire::{
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::status::{Arbitration, Rule};
+use twinsite_protocol::witness::Recollection;
 
 use super::State;
 use super::reports::GatewayCall;
@@ -187,7 +188,13 @@ impl Role for Witnesses {
             let known =
                 state.last_known_states.iter().filter(|(_, it)| it.config.id != Default::default());
             let configs = known.filter_map(|(group, it)| {
-                Some((*group, state.wanted.get(*group)?.key, it.config.clone()))
+                let (config, watermarks) = (it.config.clone(), it.watermarks.clone());
+                Some(Recollection {
+                    group: *group,
+                    key: state.wanted.get(*group)?.key,
+                    config,
+                    watermarks,
+                })
             });
             WitnessOrder::Recall(configs.collect())
         });

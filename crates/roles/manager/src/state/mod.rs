@@ -248,11 +248,12 @@ fn is_usable(group: &Group) -> bool {
 }
 
 impl Reports {
-    /// Raises the counts of writes at risk to those that the group's copies and witnesses report.
+    /// Raises the counts of writes at risk, and the watermarks, to those that the group's copies and witnesses report.
     pub(crate) fn count_writes_at_risk(&self, group: &Group, last_known: &mut LastKnown) {
         let counts = Site::BOTH.map(|site| counted_by_copies(self, group, last_known, site));
         last_known.see_counts_by_site(counts);
         for witness_status in self.witness_statuses(group.id) {
+            last_known.see_watermarks(witness_status.status);
             if last_known.is_exposure_of(&witness_status.status.config) {
                 last_known.see_counts(witness_status.status.at_risk);
             }

@@ -99,6 +99,7 @@ impl Fixture {
             heard: Vec::new(),
             slowness: None,
             promoted_images: Default::default(),
+            watermarks: Vec::new(),
             at_risk: Exposure::default(),
         });
         self
