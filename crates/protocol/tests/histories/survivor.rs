@@ -3,7 +3,7 @@
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, ResyncLimit, VolumeSpec};
-use twinsite_protocol::types::status::{GroupStatus, ReplicaState, Wait};
+use twinsite_protocol::types::status::{GroupStatus, ImageAge, ReplicaState, Wait};
 use twinsite_protocol::witness::{Promotion, Recollection, WitnessInput};
 
 use crate::cluster::{Cluster, STANDBY, WITNESS};
@@ -436,4 +436,19 @@ fn a_listed_recorder_that_its_old_layout_lacks_is_waited_for() {
     cluster.restart(A, old);
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     assert_ne!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+}
+
+#[test]
+fn an_image_that_a_promotion_gave_up_is_promoted_only_as_an_older_one() {
+    let mut cluster = split(1);
+    commit(&mut cluster);
+    cluster.stop(A);
+    cluster.run_for(3000);
+    promote(&mut cluster, WITNESS, Site::B);
+    cluster.run_until("site b serves", |it| it.serving_nodes() == [B]);
+    cluster.stop(B);
+    cluster.restart(A, cluster.disk(A));
+    cluster.run_for(3000);
+    let [at_a, _] = cluster.witness_status(WITNESS).promoted_images;
+    assert_eq!(at_a[0].age, ImageAge::Unknown);
 }

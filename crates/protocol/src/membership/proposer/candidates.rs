@@ -1,10 +1,10 @@
 //! Which images a promotion would go on from, and which of them are older than they should be.
 //!
 //! The group's count of writes at risk says what a promotion loses, provided that the candidates
-//! have all that was written while their site was in sync. Three kinds of image have less: that of
-//! a copy which left before the rest of its site, one whose disk has been rolled back, and one that
-//! the other members omitted. The configuration's [`RemovedReplica`]s tell these from a sound
-//! image.
+//! have all that was written while their site was in sync. Four kinds of image have less: that of
+//! a copy which left before the rest of its site, one whose disk has been rolled back, one that an
+//! earlier promotion gave up, and one that the other members omitted.
+//! The configuration's [`RemovedReplica`]s tell these from a sound image.
 //!
 //! Where the site has no image of a shard, the other site's is taken. The shards then stand at different
 //! moments, so every image that is not current counts as an older one.
@@ -38,6 +38,8 @@ enum Age {
     RolledBack,
     /// The other members committed without it, or may have.
     Omitted,
+    /// A promotion has gone on from another image, which lacked some of this one's writes or may have.
+    Abandoned,
 }
 
 impl Candidate {
@@ -45,7 +47,7 @@ impl Candidate {
         match self.age {
             Age::Latest => None,
             Age::LeftEarlier(at) => Some(OlderImage { placement: self.placement, left: Some(at) }),
-            Age::RolledBack | Age::Omitted => {
+            Age::RolledBack | Age::Omitted | Age::Abandoned => {
                 Some(OlderImage { placement: self.placement, left: None })
             }
         }
@@ -174,6 +176,13 @@ impl Proposer {
             {
                 Age::Omitted
             }
+            // It has writes that a promotion gave up, and none of those that followed.
+            Some(removed_replica)
+                if (removed_replica.deposed || removed_replica.passed_over)
+                    && log_point.timeline != base.id.timeline =>
+            {
+                Age::Abandoned
+            }
             _ if log_point < owed && !mutants::active(Mutant::TrustOldCandidate) => Age::RolledBack,
             // A damaged member may have lost entries beyond its watermark, and nothing would show
             // it.
@@ -218,7 +227,7 @@ impl Proposer {
                 (Age::Latest, None) => ImageAge::Unconfirmed,
                 (Age::Latest, Some(removed_replica)) => ImageAge::LeftWithSite(removed_replica.at),
                 (Age::LeftEarlier(at), _) => ImageAge::LeftEarlier(at),
-                (Age::RolledBack | Age::Omitted, _) => ImageAge::Unknown,
+                (Age::RolledBack | Age::Omitted | Age::Abandoned, _) => ImageAge::Unknown,
             };
             PromotedImage { placement: candidate.placement, age }
         };

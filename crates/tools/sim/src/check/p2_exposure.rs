@@ -150,7 +150,7 @@ pub(crate) fn on_candidates(
     Ok(left_early)
 }
 
-/// No sound disk is called old, unless it was omitted or is a member's that cannot rule that out.
+/// No sound disk is called old, unless it missed a promotion, was omitted or is a member's that cannot rule that out.
 pub(crate) fn on_refusal(
     world: &mut World,
     evidence: &Evidence,
@@ -160,8 +160,13 @@ pub(crate) fn on_refusal(
     let PromotionRefused::OlderImages(images) = refusal else { return Ok(()) };
     for node in images.iter().filter(|image| image.left.is_none()).map(|image| image.placement.node)
     {
+        let membership = evidence.membership(group);
+        let promoted = Some(membership.timeline_began()).filter(|it| !it.is_zero());
+        let missed_a_promotion =
+            membership.absent_since(node).is_some_and(|it| Some(it) <= promoted);
         require!(
             evidence.harmed.contains(&(node, group))
+                || missed_a_promotion
                 || evidence.omitted.contains_key(&(node, group))
                 || world.salvage(node).may_be_omitted(group),
             "P2 a sound disk was called old",
