@@ -25,3 +25,5 @@ To everybody within reach, that looks like the second history. A takeover costs 
 4. The loser had heard its former witness, but before the split. An answer now counts only while its connection lasts, and a member asks again at each health check. A term that may have a rival runs one after it has its promises.
 
 The tests are `a_loser_that_has_just_restarted_does_not_vouch_for_the_winners_old_disk` and `an_answer_from_before_the_split_does_not_clear_a_former_witness`. Both rules only make a witness wait, so the model is unchanged.
+
+A witness that waited for this reason lacked no member's promise, so `status` showed it as ready. Its status now says that it waits. The test is `a_witness_that_may_have_missed_a_split_does_not_look_ready`.

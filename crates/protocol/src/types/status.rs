@@ -177,6 +177,8 @@ pub struct GroupStatus {
     pub config: Config,
     /// The members whose promise the witness needs before it can decide anything.
     pub waiting_for: Vec<NodeId>,
+    /// Whether it can decide nothing until the members have heard a witness that they have turned from.
+    pub awaits_witness: bool,
     /// The members that are connected to the witness now.
     pub heard: Vec<NodeId>,
     /// What is too slow for the witness to arbitrate in time: its disk, or the path to a member.
@@ -188,6 +190,13 @@ pub struct GroupStatus {
     pub watermarks: Vec<(ShardIndex, Index)>,
     /// For each site, the images that its promotion would take now, while there may be cause for one.
     pub promoted_images: [Vec<PromotedImage>; 2],
+}
+
+impl GroupStatus {
+    /// Whether the witness could arbitrate now, and in time.
+    pub fn is_ready(&self) -> bool {
+        self.waiting_for.is_empty() && !self.awaits_witness && self.slowness.is_none()
+    }
 }
 
 /// An image that a promotion would go on from.

@@ -192,6 +192,7 @@ impl Witness {
             group,
             config: group_record.active_config().clone(),
             waiting_for: state.proposer.waiting_for(),
+            awaits_witness: state.proposer.awaits_witness(),
             heard: members.filter(|node| self.connections.is_up(Peer::Node(*node))).collect(),
             at_risk: group_record.at_risk(),
             watermarks: group_record.exposed_watermarks(),

@@ -452,3 +452,13 @@ fn an_image_that_a_promotion_gave_up_is_promoted_only_as_an_older_one() {
     let [at_a, _] = cluster.witness_status(WITNESS).promoted_images;
     assert_eq!(at_a[0].age, ImageAge::Unknown);
 }
+
+#[test]
+fn a_witness_that_may_have_missed_a_split_does_not_look_ready() {
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    cluster.stop(WITNESS);
+    cluster.restart(A, cluster.disk(A));
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Witness));
+    assert!(!cluster.witness_status(STANDBY).is_ready());
+}

@@ -200,6 +200,12 @@ impl Proposer {
             && active_config.could_go_on_with(|node| !is_trusted(node))
     }
 
+    /// Whether the term cannot begin to decide until some other witness has been heard.
+    pub fn awaits_witness(&self) -> bool {
+        let active_config = self.active_config.as_ref().filter(|_| self.phase == Phase::Preparing);
+        active_config.is_some_and(|config| self.may_have_missed_a_split(config))
+    }
+
     /// The nodes whose promises are missing, while too few have promised.
     pub fn waiting_for(&self) -> Vec<NodeId> {
         if self.decides() {

@@ -267,7 +267,7 @@ impl Reports {
             heard.map(|(id, report_cache)| (*id, report_cache.groups.get(&group))).collect();
         heard.sort_by_key(|(_, status)| {
             std::cmp::Reverse(status.map(|status| {
-                let is_ready = status.waiting_for.is_empty() && status.slowness.is_none();
+                let is_ready = status.is_ready();
                 (status.config.id, is_ready, status.waiting_for.is_empty(), status.heard.len())
             }))
         });

@@ -163,7 +163,7 @@ impl<'a> GroupHealth<'a> {
     }
 
     fn witness_decides(&self) -> bool {
-        self.witness_status.is_some_and(|it| it.waiting_for.is_empty() && it.slowness.is_none())
+        self.witness_status.is_some_and(GroupStatus::is_ready)
     }
 
     pub(crate) fn state(&self) -> GroupState {
