@@ -16,3 +16,24 @@ fn a_witness_that_comes_back_within_reach_takes_over_from_a_dead_standby() {
     cluster.run_for(5000);
     assert_eq!(cluster.serving_nodes(), [A0, A1]);
 }
+
+/// Site b has turned to the standby before that hears site a, whose promise it then learns of.
+#[test]
+fn a_standby_takes_over_once_it_hears_the_members_that_have_not_turned_to_it() {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&NODES, &[WITNESS]);
+    cluster.run_for(10_000);
+    cluster.heal(&NODES, &[WITNESS]);
+    cluster.cut(&[A0, A1], &[STANDBY]);
+    cluster.run_for(10_000);
+    cluster.cut(&[B0, B1], &[WITNESS]);
+    cluster.run_for(10_000);
+    for node in [A0, A1] {
+        cluster.heal(&[node], &[STANDBY]);
+        cluster.run_for(5000);
+    }
+    cluster.stop(A0);
+    cluster.stop(A1);
+    cluster.run_for(5000);
+    assert_eq!(cluster.serving_nodes(), [B0, B1]);
+}

@@ -156,7 +156,10 @@ impl Proposer {
             && !mutants::active(Mutant::StayDeposed);
         if theirs > ours && theirs.witness != ours.witness && !has_turned_here {
             self.lose(node);
-            self.deposed = true;
+            let members = self.active_config.iter().flat_map(|config| &config.members);
+            let mut reports = members.filter_map(|placement| self.live(placement.node));
+            // Had such a report come after this news, it would have ended the deposition.
+            self.deposed |= !reports.any(|it| it.promised == promised);
         }
     }
 
