@@ -148,7 +148,11 @@ impl Deployment {
         let witness = sync::witness(&contact, WitnessId(0), status, move |orders| {
             let Some(witness) = own_handle.lock().unwrap().upgrade() else { return };
             let mut world = told.lock().unwrap();
-            for order in orders.into_iter().filter(|it| !matches!(it, WitnessOrder::Recall(_))) {
+            for order in orders {
+                if let WitnessOrder::Recall(recollections) = order {
+                    world.recalled = recollections;
+                    continue;
+                }
                 world.witness_orders.push(order.clone());
                 if let WitnessOrder::Promote(group, promotion) = order {
                     witness.promotion(group, world.promote(promotion.site));

@@ -97,6 +97,18 @@ fn exposure_and_history_outlive_everybody() {
 }
 
 #[test]
+fn a_witness_that_starts_is_told_the_highest_watermark_that_it_has_reported() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.world().only_group().at_risk_by_witness = writes(12);
+    eventually(Some(12), || writes_at_risk(&lab));
+    lab.witness = None;
+    lab.world().only_group().at_risk_by_witness = writes(2);
+    lab.start_witness();
+    eventually(Some(12), || lab.world().recalled.first().map(|it| it.watermarks[0].1.0));
+}
+
+#[test]
 fn no_witness_is_asked_to_promote_while_the_survivor_is_heard_to_serve() {
     let lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
