@@ -7,7 +7,6 @@ mod common;
 mod distant_witness;
 mod gateways_remember;
 mod given_up;
-mod hold;
 mod maintenance;
 mod moves;
 mod pacing;

@@ -126,3 +126,14 @@ fn known_issue_a_cut_is_forgotten_if_the_members_and_the_gateway_restart() {
     cluster.restart_gateway(Site::B);
     assert!(!is_served_after_the_cut(&mut cluster), "nobody remembers the cut");
 }
+
+#[test]
+fn a_witness_whose_disk_has_hung_starts_no_hold() {
+    let mut cluster = under_maintenance(&[A]);
+    cluster.witness_disk_hangs = true;
+    cluster.run_for(10_000);
+    assert!(is_served(&mut cluster, Site::A));
+    cluster.cut_link();
+    cluster.run_for(3000);
+    assert!(is_served(&mut cluster, Site::A));
+}
