@@ -12,3 +12,6 @@ lost power and returned while the link stayed cut.
 **Cost.** None.
 
 **What remains.** Both cases still wait for the operator or for the missing nodes, and do not go on by themselves. For the second, the witness could vouch for the newer of the two logs that are reported to it. That has not been tried.
+
+**Review.** An independent review found that the fix let a needless promotion through just after any change, when the members had yet to report under the new configuration and so nobody could be chosen. The witness now takes
+a member's acceptance of that configuration for a report. The test is `a_promotion_is_still_needless_just_after_a_failover`.

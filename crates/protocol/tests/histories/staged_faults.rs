@@ -59,3 +59,17 @@ fn three_members_go_on_without_one_that_has_no_witness_and_alone_suspects_a_peer
         assert_eq!(cluster.serving_nodes(), [A1, B0, B1]);
     }
 }
+
+/// The members have yet to report under the configuration that the witness has just made active.
+#[test]
+fn a_promotion_is_still_needless_just_after_a_failover() {
+    let mut cluster = Cluster::serving(1);
+    cluster.run_for(2000);
+    cluster.stop(B0);
+    cluster.run_until("b0 has been removed", |it| it.newest_config().members.len() == 3);
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::B, known, accept_older: false, emptied };
+    cluster.tell_witness(WITNESS, WitnessInput::Promote(GroupId(0), promotion));
+    cluster.run_for(3000);
+    assert_eq!(cluster.newest_config().id.timeline.promotions, 0);
+}

@@ -75,8 +75,12 @@ impl Proposer {
         };
         let crossed: Vec<_> =
             base.members.iter().copied().filter(|it| serves_crossed(*it)).collect();
+        // Just after a change the members have yet to report under it, and nobody can be chosen.
+        let is_settling = self.members_present().any(|(_, it)| {
+            it.active_config_id() != Some(base.id) && it.accepted_id() == Some(base.id)
+        });
         let needless = self.decides()
-            && self.choose(|_| true).is_some()
+            && (is_settling || self.choose(|_| true).is_some())
             && (Site::BOTH.into_iter().any(can_go_on)
                 || base.is_current_in(&crossed, |node| self.live(node)));
         let wrong_site = !base.has_site(site) && base.is_covered_by(&base.members, current);
