@@ -11,7 +11,7 @@ use twinsite_protocol::types::ids::{
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncLimit, VolumeSpec};
 use twinsite_protocol::types::status::ReplicaStatus;
-use twinsite_protocol::witness::WitnessInput;
+use twinsite_protocol::witness::{Recollection, WitnessInput};
 
 use super::mover;
 use crate::agenda::{Agenda, Time, ms};
@@ -88,8 +88,12 @@ impl Manager {
             }
             Some(Task::Recall(witness)) => {
                 let founded = evidence.layouts.iter().filter(|layout| layout.founded);
-                let configs = founded
-                    .map(|it| (it.group, it.key, evidence.membership(it.group).newest().clone()));
+                let configs = founded.map(|it| Recollection {
+                    group: it.group,
+                    key: it.key,
+                    config: evidence.membership(it.group).newest().clone(),
+                    watermarks: Vec::new(),
+                });
                 world.tell(
                     Peer::Witness(witness),
                     Input::Witness(WitnessInput::Recall(configs.collect())),
