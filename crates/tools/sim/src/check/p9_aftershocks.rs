@@ -118,12 +118,7 @@ fn check_group(
         let status = evidence.verdict(group, witness);
         status.is_some_and(|it| it.config.id == config.id && it.waiting_for.is_empty())
     };
-    let is_held_by_a_rival = now.topology.witnesses().any(|id| {
-        decides(id)
-            && now.informed(config).all(|it| it != id)
-            && config.members.iter().any(|it| now.hears(id, it.node))
-    });
-    if now.informed(config).next().is_some() && (!is_held_by_a_rival || evidence.is_strict) {
+    if now.informed(config).next().is_some() {
         require!(
             now.informed(config).any(decides),
             "P9 a witness hears every member, yet none decides",
