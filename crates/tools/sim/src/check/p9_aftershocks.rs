@@ -20,6 +20,8 @@ pub(crate) struct Situation {
     /// nodes that it did reach before.
     unmet: BTreeSet<(NodeId, Peer)>,
     reached: BTreeSet<(NodeId, Peer)>,
+    /// The same, at any time since the node last reached every witness. One may still list that copy.
+    listed: BTreeSet<(NodeId, Peer)>,
     is_link_up: bool,
     /// For each group, its configuration and whether every member serves.
     groups: Vec<(Config, bool)>,
@@ -38,8 +40,15 @@ impl Situation {
         let mut unmet = before.map(|it| it.unmet.clone()).unwrap_or_default();
         for node in topology.nodes().filter(|it| !running.contains(it)) {
             unmet.extend(topology.witnesses().map(|id| (node, Peer::Witness(id))));
-            unmet.extend(before.iter().flat_map(|it| &it.reached).filter(|it| it.0 == node));
+            unmet.extend(before.iter().flat_map(|it| &it.listed).filter(|it| it.0 == node));
         }
+        let has_told_all =
+            |node| topology.witnesses().all(|id| reached.contains(&(node, Peer::Witness(id))));
+        let listed = before
+            .iter()
+            .flat_map(|it| &it.listed)
+            .filter(|(node, _)| running.contains(node) && !has_told_all(*node));
+        let listed = listed.chain(&reached).copied().collect();
         let link = Route { from: Peer::Node(NodeId(0)), to: Peer::Node(NodeId(1)) };
         let standing = |group| {
             let config = evidence.membership(group).newest();
@@ -52,6 +61,7 @@ impl Situation {
             topology,
             unmet: &unmet - &reached,
             reached,
+            listed,
             running,
             is_link_up: !world.is_cut(link),
             groups: evidence.groups().map(standing).collect(),
