@@ -37,3 +37,22 @@ fn a_standby_takes_over_once_it_hears_the_members_that_have_not_turned_to_it() {
     cluster.run_for(5000);
     assert_eq!(cluster.serving_nodes(), [B0, B1]);
 }
+
+/// The standby was asked earlier, and takes over as soon as it hears every member. It then needs the
+/// promise of the node that has died.
+#[test]
+#[should_panic = "three members serve"]
+fn known_issue_a_node_that_dies_as_a_standby_takes_over_stops_the_group() {
+    let mut cluster = Cluster::serving(1);
+    cluster.cut(&[A0, A1], &[STANDBY]);
+    cluster.run_for(1500);
+    cluster.cut(&[B0, B1], &[WITNESS]);
+    cluster.run_for(2500);
+    cluster.heal(&NODES, &[WITNESS]);
+    cluster.run_for(1500);
+    cluster.heal(&NODES, &[STANDBY]);
+    cluster.run_for(25);
+    cluster.stop(B0);
+    cluster.run_for(10_000);
+    assert_eq!(cluster.serving_nodes(), [A0, A1, B1], "three members serve");
+}
