@@ -91,10 +91,12 @@ impl Situation {
                 misses_a_witness(*member)
                     || stale.any(|it| misses(member.node, Peer::Node(it.node)))
             }
-            None => config
-                .members_of(member.shard)
-                .filter(|it| it.site == member.site)
-                .all(misses_a_witness),
+            // They may have gone on alone under that witness, if they are a site's members or any two.
+            None => {
+                let members = || config.members_of(member.shard);
+                members().filter(|it| it.site == member.site).all(misses_a_witness)
+                    || members().filter(|it| misses_a_witness(*it)).count() >= 2
+            }
         })
     }
 
