@@ -185,3 +185,8 @@ The new faults are in the mixed seeds too, apart from the aftershocks, and each 
 | `aftershocks` | Once all is well after a storm, eight lasting faults and repairs follow, 10 s apart. | Members that have restarted may wait for a process that could know of later writes (L12 and [S8](bugs/S8-site-returns-while-witness-is-down.md)). |
 
 `--strict` turns off the excuses of the first and the last, which is how their known issues are tested. The simulator's hosts still use no stamps.
+
+These seeds failed in the last runs, and are neither fixed nor excused. None lost data. Any change reshuffles a seed, so replay them on the commit "Let two restarted members wait in the simulator for the witness that they last used".
+- **`aftershocks`, 7100652 and 7100996.** A node died as soon as all seemed well after a storm, and the group stayed down. They look like [a takeover under way](bugs/new-node-dies-as-a-standby-takes-over.md), but were not traced. The first has one copy a site.
+- **`aftershocks`, 7101984.** A survivor restarted, and then reached each of two witnesses, but never both at once. It went on waiting.
+- **`stopped-clocks`, 1812.** A write got `NoSpace` when no member had lately been full. That refusal [rests on a lease](bugs/new-out-of-range-on-an-old-lease.md), which is the likely cause.
