@@ -29,7 +29,8 @@ One run each, on a busy machine with the disks in memory, and 25,000 writes a se
 In the last two the checkpoint file had 9 MiB, the bitmaps had 435 and 1,306 MiB in each file, and writes went on 3.3 and 3.8 s after a kill and a restart. Why they fell short of the offered rate was not examined.
 
 The older case has 100 million entries. Its memory went from 494 to 2,520 MiB before, and from 489 to 495 MiB after. It also compares what checkpoints write with what hosts write, and that ratio fell from 7.8 to 2.4, which is still above its limit of 1.
-The case makes its whole map just before it measures, so the one save of that map is counted, and the hosts reached only 1,900 of their 14,000 writes a second. With a pause of 8 s for that save, the ratio is 0.0.
+The case makes its whole map just before it measures, so the one save of that map is counted, which is 403 MB. Its hosts wait for each batch of 28 writes, and a survivor's batch now [waits 10 ms for the witness](L12-survivor-loses-newest-writes.md), so they
+write 160 MB where the case means them to write 1,147. With the witness next door, or with batches of 400, it passes with its limits unchanged.
 
 **Test.** `a_checkpoint_saves_little_of_large_dirty_maps_and_absent_copies_share_them` counts the bytes that checkpoints write. `a_map_is_a_set_of_blocks` checks the spans against a plain set.
 `tests/storage/parts.rs` damages the files and crashes at every operation. The state in all the storage crate's crash and fault tests now lies in such parts.
@@ -47,4 +48,13 @@ and `docs/limits.md` allows 256 for each TB that is stored. So a node that store
 
 A trim of more than 2 MiB that changes a map replaces its span's bitmap at once. Thousands of them between two checkpoints, each in another span, make the checkpoint save all those bitmaps, and can hold the old ones in memory until it ends.
 
-**Review.** None yet.
+**Review.** An independent review found no way to lose a block, and changed no code. It found two gaps in the tests, and closed them.
+- The test that replaced the older case had a fiftieth of its map, left out the first save, and did not measure memory. `maps_of_100_million_blocks_take_little_memory_and_checkpoints_write_less_than_hosts` has that case's map,
+  all its 280,000 writes and its limit of 1, and counts the first save. That save is 403 MB, and each later one is 0.9 MB. The test allows 300 MB of memory, where the case allowed 1,536 MiB.
+- No test failed if two maps shared bitmaps that merely had equally many blocks. `maps_with_equally_many_blocks_share_no_bitmap_unless_those_are_the_same` does.
+
+The review ran the older case unchanged, and its ratio rose by 2.3. With batches of 400 the hosts reached 8,000 to 12,000 writes a second, and the ratio rose by 2.9 before the fix and by 0.7 after it. With the witness next door it rose by 0.5.
+An earlier figure of 0.0, after a pause for the first save, proved nothing, because hosts that slow do not cause a checkpoint in 20 s.
+
+The review also added three random tests. One has long ranges in two maps that share and diverge, and one has forged maps. The third has three groups with trims, deletions and copies that leave at different times, while checkpoints crash or find the disk full,
+reads fail in passing, and one file is old, missing, short, rotten or another node's. In the original case, 1,000 scattered trims of 4 MiB a second beside the writes gave no error and no stall above 0.1 s, with 0.8 GiB of memory and 655 MiB in each file.

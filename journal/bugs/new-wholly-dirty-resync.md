@@ -17,3 +17,4 @@ It would have been found to be outpaced at the end of its pass, which at that ra
 
 **Review.** An independent review found that hosts who wrote faster still were not slowed. If chunks came over a second apart, the rule for growth began afresh with each, and the remainder was not level, so it tripled in a test and nothing noticed.
 A resync now also counts as outpaced if the amount left grows in two periods of 20 s in a row. The test is `a_growing_remainder_is_noticed_although_chunks_are_seconds_apart`. That also slows, after 40 s, hosts that make a very large remainder grow by less than a quarter.
+A second independent review read that rule and found no fault. Its test fails without it. It only sets the ceiling that the other rules set, so no write waits longer than before, and a gap of 20 s, a comparison or a cap starts its count again.

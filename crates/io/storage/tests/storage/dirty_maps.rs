@@ -1,4 +1,6 @@
-//! What the dirty maps of a long cut cost a checkpoint.
+//! What the dirty maps of a long cut cost a checkpoint, and that they come back from it unchanged.
+
+use std::time::Duration;
 
 use twinsite_protocol::node::{DurableState, Record, Step};
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
@@ -8,7 +10,10 @@ use twinsite_protocol::types::ids::{
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
 use twinsite_protocol::types::log::{Entry, Fingerprint, Origin, RequestId, Write};
 use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
-use twinsite_storage::{Checkpoint, Disk, FileId, FileKind, Geometry, Recovered, SimDisk, recover};
+use twinsite_storage::{
+    Checkpoint, Disk, DiskError, FileFault, FileId, FileKind, Geometry, ReadFault, Recovered,
+    SimDisk, recover,
+};
 
 use crate::rig::rng;
 
@@ -21,19 +26,36 @@ const VOLUME_BLOCKS: u64 = 1 << 26;
 struct Survivor {
     disk: SimDisk,
     node: Recovered,
+    /// The group that its steps go to.
+    group: GroupId,
     writes: u64,
+}
+
+fn geometry() -> Geometry {
+    Geometry::PRODUCTION.with_journal_bytes(1 << 20)
 }
 
 fn open(disk: &mut SimDisk) -> Recovered {
     let seed = disk.operations();
-    recover(disk, Geometry::PRODUCTION.with_journal_bytes(1 << 20), NodeId(0), seed).unwrap()
+    recover(disk, geometry(), NodeId(0), seed).unwrap()
+}
+
+fn whole(state: &DurableState) -> Vec<u8> {
+    postcard::to_stdvec(state).unwrap()
 }
 
 impl Survivor {
     fn new() -> Survivor {
+        let mut disk = SimDisk::new();
+        let mut survivor = Survivor { node: open(&mut disk), disk, group: GROUP, writes: 0 };
+        survivor.join(GROUP);
+        survivor
+    }
+
+    fn join(&mut self, group: GroupId) {
         let placement = |(node, site)| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
         let layout = Layout {
-            group: GROUP,
+            group,
             key: Default::default(),
             revision: 1,
             prefer: Site::A,
@@ -50,12 +72,10 @@ impl Survivor {
             scrub_period: DEFAULT_PERIOD,
             resync: Default::default(),
         };
-        let mut disk = SimDisk::new();
-        let mut survivor = Survivor { node: open(&mut disk), disk, writes: 0 };
-        survivor.apply(Record::Layout(NodeId(0), Box::new(layout)));
-        survivor.commit(Entry::Resize { volume: VOLUME, size: VOLUME_BLOCKS * BLOCK });
-        survivor.apply(Record::Step(GROUP, Step::Omit([2, 3].map(NodeId).into())));
-        survivor
+        self.group = group;
+        self.apply(Record::Layout(NodeId(0), Box::new(layout)));
+        self.commit(Entry::Resize { volume: VOLUME, size: VOLUME_BLOCKS * BLOCK });
+        self.apply(Record::Step(group, Step::Omit([2, 3].map(NodeId).into())));
     }
 
     fn apply(&mut self, record: Record) {
@@ -63,45 +83,59 @@ impl Survivor {
     }
 
     fn commit(&mut self, entry: Entry) {
-        self.apply(Record::Step(GROUP, Step::Append(entry)));
-        let end = self.node.durable_state.log_end(GROUP).unwrap();
-        self.apply(Record::Step(GROUP, Step::Commit(end)));
+        self.apply(Record::Step(self.group, Step::Append(entry)));
+        let end = self.node.durable_state.log_end(self.group).unwrap();
+        self.apply(Record::Step(self.group, Step::Commit(end)));
+    }
+
+    fn write(&mut self, volume: VolumeId, block: u64, content: Content) {
+        self.writes += 1;
+        let origin = Origin {
+            gateway: GatewayId(0),
+            incarnation: Incarnation(1),
+            id: RequestId(self.writes),
+            low_water: RequestId(self.writes),
+            fingerprint: Fingerprint(0),
+        };
+        let (piece, token) = (Piece { offset: block * BLOCK, content }, Default::default());
+        self.commit(Entry::Write(Write { origin, volume, token, piece, first: true }));
     }
 
     fn write_at_random(&mut self, count: u64) {
-        let (mut random, content) = (rng(self.writes), Content::Data(vec![1; 4096].into()));
-        for _ in 0..count {
-            self.writes += 1;
-            let origin = Origin {
-                gateway: GatewayId(0),
-                incarnation: Incarnation(1),
-                id: RequestId(self.writes),
-                low_water: RequestId(self.writes),
-                fingerprint: Fingerprint(0),
-            };
-            let piece = Piece { offset: random(VOLUME_BLOCKS) * BLOCK, content: content.clone() };
-            let token = Default::default();
-            self.commit(Entry::Write(Write { origin, volume: VOLUME, token, piece, first: true }));
+        let (mut random, content) = (rng(self.writes), one_block());
+        (0..count).for_each(|_| self.write(VOLUME, random(VOLUME_BLOCKS), content.clone()));
+    }
+
+    /// The disk is full at the first attempt if `is_full`.
+    fn try_checkpoint(&mut self, is_full: bool) -> Result<(), DiskError> {
+        let Recovered { durable_state, last, journal, store, .. } = &mut self.node;
+        let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
+        if is_full {
+            self.disk.set_full(true);
+            checkpoint.save(&mut self.disk).unwrap_err();
+            self.disk.set_full(false);
         }
+        checkpoint.save(&mut self.disk)?;
+        checkpoint.finish(journal, store, &mut self.disk)
     }
 
     /// Returns how many bytes it wrote.
     fn checkpoint(&mut self) -> u64 {
         let before = self.disk.bytes_written();
-        let Recovered { durable_state, last, journal, store, .. } = &mut self.node;
-        let mut checkpoint = Checkpoint::begin(journal, store, *last, durable_state.encode());
-        checkpoint.save(&mut self.disk).unwrap();
-        checkpoint.finish(journal, store, &mut self.disk).unwrap();
+        self.try_checkpoint(false).unwrap();
         self.disk.bytes_written() - before
     }
 
     fn restart(&mut self) {
-        let whole = |state: &DurableState| postcard::to_stdvec(state).unwrap();
         let before = whole(&self.node.durable_state);
         self.disk.power_loss(rng(self.writes));
         self.node = open(&mut self.disk);
         assert!(whole(&self.node.durable_state) == before, "the state has changed");
     }
+}
+
+fn one_block() -> Content {
+    Content::Data(vec![1; BLOCK as usize].into())
 }
 
 #[test]
@@ -128,4 +162,122 @@ fn a_checkpoint_saves_little_of_large_dirty_maps_and_absent_copies_share_them() 
     survivor.apply(Record::Step(GROUP, Step::Omit(Default::default())));
     survivor.checkpoint();
     assert_eq!(survivor.disk.size(FileId::Parts(0)).unwrap(), None);
+}
+
+/// Sixteen volumes of 1 TiB get 100 million dirty blocks, and then 20 s of 14,000 writes a second.
+/// The first save of the maps counts too. A checkpoint comes after each 128 MiB, which is more often
+/// than a journal of 512 MiB needs.
+#[test]
+fn maps_of_100_million_blocks_take_little_memory_and_checkpoints_write_less_than_hosts() {
+    const BLOCKS: u64 = (1 << 40) / BLOCK;
+    const WRITES: u64 = 20 * 14_000;
+    const ONE_MAP: u64 = 2 * 100_000_000;
+    let (mut survivor, mut written) = (Survivor::new(), Vec::new());
+    let memory = allocation_counter::measure(|| {
+        for volume in (1..=16).map(VolumeId) {
+            survivor.commit(Entry::Resize { volume, size: BLOCKS * BLOCK });
+            for block in (0..BLOCKS).step_by(1 << 16) {
+                survivor.write(volume, block, Content::Zero(1526 * BLOCK));
+            }
+        }
+        let (mut random, content) = (rng(0), one_block());
+        let spots = Vec::from_iter((0..2000).map(|_| random(BLOCKS)));
+        for write in 1..=WRITES {
+            let volume = VolumeId((1 + write / 28 % 16) as _);
+            survivor.write(volume, spots[random(2000) as usize], content.clone());
+            if write % ((128 << 20) / BLOCK) == 0 || write == WRITES {
+                written.push(survivor.checkpoint());
+            }
+        }
+    });
+    assert!(written[0] > 2 * ONE_MAP, "the maps are too small: {written:?}");
+    assert!(written.iter().sum::<u64>() < WRITES * BLOCK, "{written:?}");
+    // The simulated disk is in memory too.
+    let peak = memory.bytes_max - survivor.disk.bytes_used(FileKind::Checkpoint);
+    assert!(peak < ONE_MAP * 3 / 2, "the node took {peak} bytes");
+}
+
+/// Makes a change of any kind that reaches the dirty maps of the survivor's group.
+fn change_at_random(survivor: &mut Survivor, random: &mut impl FnMut(u64) -> u64) {
+    let volume = VolumeId(random(3) as _);
+    let (spans, start) = (1 + random(3), random(2) << 21);
+    match random(20) {
+        0 => {
+            let absent = (1..4).map(NodeId).filter(|_| random(4) > 0).collect();
+            survivor.apply(Record::Step(survivor.group, Step::Omit(absent)));
+        }
+        1 if volume != VOLUME => survivor.commit(Entry::Delete { volume }),
+        1..5 => survivor.commit(Entry::Resize { volume, size: (1 + random(4)) << 33 }),
+        5..9 => {
+            let len = 1 + random(1 << 17);
+            survivor.write(volume, start + random(1 << 21), Content::Zero(len * BLOCK));
+        }
+        _ => {
+            let content = one_block();
+            for _ in 0..random(2000) {
+                survivor.write(volume, start + random(spans << 20), content.clone());
+            }
+        }
+    }
+}
+
+/// Harms one of the files that hold the bitmaps, or fails some reads in passing.
+fn harm(disk: &mut SimDisk, others: [&SimDisk; 2], random: &mut impl FnMut(u64) -> u64) {
+    let file = FileId::Parts(random(2) as u8);
+    let Some(len @ 1..) = disk.size(file).unwrap() else { return };
+    let [earlier, foreign] = others;
+    match random(6) {
+        0 => disk.inject(file, FileFault::RolledBack, foreign, random),
+        1 => (0..20).for_each(|_| disk.flip(file, random(len), 0)),
+        2 => disk.fail_reads_after(random(20), ReadFault::Outage(Duration::from_secs(1))),
+        3 => disk.fail_reads_after(random(20), ReadFault::Sector { times: 3 }),
+        _ => disk.inject(file, FileFault::ALL[random(5) as usize], earlier, random),
+    }
+}
+
+/// Nothing is journalled, so recovery must give the state of the last checkpoint, or that of the one
+/// which the crash interrupted.
+#[test]
+fn the_maps_of_several_groups_survive_crashes_full_disks_and_harm_to_one_file() {
+    let (mut foreign, mut with_files) = (SimDisk::new(), 0);
+    for seed in 0..20 {
+        let (mut survivor, random) = (Survivor::new(), &mut rng(seed));
+        let groups = [7, 3, 0].map(GroupId);
+        groups[..2].iter().for_each(|group| survivor.join(*group));
+        survivor.checkpoint();
+        let mut earlier = survivor.disk.clone();
+        for _ in 0..40 {
+            let saved = whole(&survivor.node.durable_state);
+            for _ in 0..random(8) {
+                survivor.group = groups[random(3) as usize];
+                change_at_random(&mut survivor, random);
+            }
+            let current = whole(&survivor.node.durable_state);
+            let crashes = random(2) == 0;
+            if crashes {
+                survivor.disk.fail_after(random(50));
+            }
+            let finished = survivor.try_checkpoint(random(4) == 0).is_ok();
+            if !crashes {
+                assert!(finished);
+                continue;
+            }
+            let disk = &mut survivor.disk;
+            disk.power_loss(&mut *random);
+            with_files += u64::from(disk.size(FileId::Parts(0)).unwrap().is_some());
+            harm(disk, [&earlier, &foreign], random);
+            disk.fail_after(random(80));
+            _ = recover(disk, geometry(), NodeId(0), random(1 << 30));
+            disk.power_loss(&mut *random);
+            survivor.node = open(disk);
+            disk.end_read_fault();
+            let found = whole(&survivor.node.durable_state);
+            assert!(found == current || found == saved && !finished, "seed {seed}");
+            if random(3) == 0 {
+                earlier = disk.clone();
+            }
+        }
+        foreign = survivor.disk;
+    }
+    assert!(with_files > 20, "only {with_files} recoveries had bitmaps in the files");
 }

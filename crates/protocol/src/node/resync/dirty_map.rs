@@ -282,4 +282,111 @@ mod tests {
             }
         }
     }
+
+    /// One flag for each block of the first two spans.
+    fn assert_is(map: &DirtyMap, flags: &[bool]) {
+        let encoded = postcard::to_stdvec(map).unwrap();
+        assert!(encoded.len() <= map.encoded_len() + 8);
+        for map in [map, &postcard::from_bytes(&encoded).unwrap()] {
+            map.validate().unwrap();
+            let mut found = vec![false; flags.len()];
+            for run in map.within(VOLUME, Extent::of_blocks(0..2 * SPAN)).map(|it| it.blocks()) {
+                found[run.start as usize..run.end as usize].fill(true);
+            }
+            assert!(found == flags, "the map has other blocks");
+        }
+    }
+
+    /// Long trims and combs of short ones give a bitmap every kind of container, and turn each kind
+    /// into the others. The two maps mostly get the same changes, as those of absent copies do.
+    #[test]
+    fn maps_that_share_bitmaps_stay_right_through_long_ranges_and_when_they_diverge() {
+        let mut shared = 0;
+        for seed in 0..12 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let mut maps = [(); 2].map(|()| (DirtyMap::default(), vec![false; 2 * SPAN as usize]));
+            for _ in 0..40 {
+                let len: u64 = [1, 3, 600, 4096, 70_000, 200_000][rng.random_range(0..6)];
+                let len = rng.random_range(len.div_ceil(2)..=len);
+                let (start, step) = (SPAN - rng.random_range(0..200_000), rng.random_range(1..20));
+                let start = if rng.random_bool(0.2) { start >> 16 << 16 } else { start };
+                let count = rng.random_range(1..=(10_000 / len).max(1));
+                let (is_in, skipped) = (rng.random_bool(0.6), rng.random_range(0..30));
+                for first in (0..count).map(|it| start + it * (len + step)) {
+                    let extent = Extent::of_blocks(first..first + len);
+                    for (_, (map, flags)) in (0..).zip(&mut maps).filter(|it| it.0 != skipped) {
+                        flags[first as usize..(first + len) as usize].fill(is_in);
+                        match is_in {
+                            true => map.insert(VOLUME, extent),
+                            false => map.remove(VOLUME, extent),
+                        }
+                    }
+                    let [(first, _), (second, _)] = &mut maps;
+                    second.share_with(first, VOLUME, extent);
+                }
+                maps.iter().for_each(|(map, flags)| assert_is(map, flags));
+                let spans = maps[0].0.spans.values().zip(maps[1].0.spans.values());
+                shared += spans.filter(|(ours, theirs)| Arc::ptr_eq(ours, theirs)).count();
+            }
+            let [(ours, our_flags), (theirs, their_flags)] = &maps;
+            let only_ours = our_flags.iter().zip(their_flags).map(|(a, b)| *a && !*b);
+            let mut rest = ours.without(theirs);
+            assert_is(&rest, &Vec::from_iter(only_ours));
+            let mut unsent = theirs.clone();
+            while unsent.bytes() > 0 {
+                rest.insert_all(&unsent.take_front(1));
+            }
+            let either = our_flags.iter().zip(their_flags).map(|(a, b)| *a || *b);
+            assert_is(&rest, &Vec::from_iter(either));
+        }
+        assert!(shared > 0);
+    }
+
+    #[test]
+    fn maps_with_equally_many_blocks_share_no_bitmap_unless_those_are_the_same() {
+        let extents = [0..1000, 1..1001].map(Extent::of_blocks);
+        let [mut ours, mut theirs] = [(); 2].map(|()| DirtyMap::default());
+        ours.insert(VOLUME, extents[0]);
+        theirs.insert(VOLUME, extents[1]);
+        ours.share_with(&theirs, VOLUME, extents[0]);
+        check(&ours, &extents[0].blocks().collect());
+    }
+
+    #[test]
+    fn a_forged_map_is_refused_or_behaves_like_a_set() {
+        let mut genuine = DirtyMap::default();
+        genuine.insert(VOLUME, Extent::of_blocks(SPAN - 70_000..SPAN + 5));
+        for at in [3, 9, SPAN - 66_000, SPAN - 1, SPAN + 7].map(|it| Extent::of_blocks(it..it + 1))
+        {
+            match genuine.within(VOLUME, at).count() {
+                0 => genuine.insert(VOLUME, at),
+                _ => genuine.remove(VOLUME, at),
+            }
+        }
+        let (encoded, mut accepted) = (postcard::to_stdvec(&genuine).unwrap(), 0);
+        let rng = &mut SmallRng::seed_from_u64(0);
+        for _ in 0..20_000 {
+            let mut forged = encoded.clone();
+            for _ in 0..rng.random_range(1..4) {
+                // The middle is plain bits, and all else is near the ends.
+                let at = rng.random_range(0..60);
+                let at = if rng.random() { at } else { forged.len() - 1 - at };
+                forged[at] = [0, 0xff, forged[at] ^ 1, rng.random()][rng.random_range(0..4)];
+            }
+            let Ok(mut map) = postcard::from_bytes::<DirtyMap>(&forged) else { continue };
+            if map.validate().is_err() {
+                continue;
+            }
+            accepted += 1;
+            map.remove_all(&genuine);
+            map.insert_all(&genuine);
+            map.validate().unwrap();
+            while let Some((volume, runs)) = map.next((VolumeId(0), 0), u64::MAX, 3) {
+                runs.into_iter().for_each(|run| map.remove(volume, run));
+                map.validate().unwrap();
+            }
+            assert_eq!(map.bytes(), 0);
+        }
+        assert!(accepted > 0);
+    }
 }

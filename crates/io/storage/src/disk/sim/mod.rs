@@ -32,7 +32,7 @@
 //! | The fault strikes | Outcome |
 //! |---|---|
 //! | A read, in passing | Nothing is lost. The read is retried, and if the whole disk goes on failing, the node stops. |
-//! | One copy of the checkpoint or of the map | Nothing is lost, and recovery rewrites the copy. |
+//! | One copy of the checkpoint, of the map or of the dirty maps | Nothing is lost, and recovery rewrites the copy. |
 //! | The marker | Nothing is lost, and recovery rewrites it. |
 //! | Both copies of the checkpoint | Recovery reports damage, or the node starts with an empty disk. If a copy is unreadable, the node does not start. |
 //! | A data or index file | The blocks concerned read as lost, and never as other data. Recovery reports damage if the file is missing or too short. |
