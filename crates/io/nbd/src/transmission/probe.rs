@@ -29,6 +29,10 @@ const KEEPALIVES: u32 = 3;
 /// passes unchecked, so that [`ClientProbe::is_present`] has some left.
 const ROUTINE_BYTES_MAX: usize = 3;
 
+/// An answer that is late may have been held up by a cut, during which the client has closed. So the
+/// client is checked again. If that answer is late too, the client is taken to be far away.
+const ROUTINE_CHECKS: usize = 2;
+
 /// For how long a check looks at the socket without a pause. A timer takes a millisecond or two.
 const BUSY_POLL: Duration = Duration::from_micros(300);
 
@@ -84,10 +88,16 @@ impl ClientProbe {
     /// while a request waits for its reply.
     pub async fn is_still_there(&self) -> bool {
         let _checking = self.0.checking.lock().await;
-        if self.was_seen_lately() || self.0.sent_ahead() >= ROUTINE_BYTES_MAX {
-            return !self.is_gone();
+        for _ in 0..ROUTINE_CHECKS {
+            if self.was_seen_lately() || self.0.sent_ahead() >= ROUTINE_BYTES_MAX {
+                return !self.is_gone();
+            }
+            if !self.check(|it| it.has_newer_connection_since(self.0.sightings.last())).await {
+                return false;
+            }
         }
-        self.check(|socket| socket.has_newer_connection_since(self.0.sightings.last())).await
+        self.0.sightings.note_seen(Instant::now());
+        true
     }
 
     /// The same for a write that has not been submitted. It leaves the next reply's bytes to those that have.
@@ -117,7 +127,7 @@ impl ClientProbe {
         while let Some(socket) = self.0.socket().filter(|_| !self.is_gone()) {
             let waited = check.began.elapsed();
             if check.has_passed(&socket) {
-                self.0.sightings.note_seen(Instant::now());
+                self.0.sightings.note_seen(check.began);
                 return true;
             }
             if waited > PROBE_TIMEOUT && may_give_up(&socket) {

@@ -378,6 +378,29 @@ fn a_write_that_follows_a_silence_waits_until_its_client_has_been_seen() {
     }
 }
 
+/// For all that the server knows, the client's machine answered at once, a cut held the answer up,
+/// and the client has closed since.
+#[test]
+fn a_client_whose_answer_to_a_check_is_late_is_checked_again() {
+    with_server(async |recorder, address| {
+        let mut client = connect(address).await;
+        let probe = loop {
+            match recorder.probe.take() {
+                Some(probe) => break probe,
+                None => settle().await,
+            }
+        };
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        drop_all_that_arrives(&client, true);
+        client.write_all(&request(WRITE, OLD)).await.unwrap();
+        recorder.until(|_| probe.checks_since_reply() == 1).await;
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        drop_all_that_arrives(&client, false);
+        recorder.until(|writes| writes == [OLD]).await;
+        assert_eq!(probe.checks_since_reply(), 2);
+    });
+}
+
 #[test]
 fn a_silent_client_with_a_write_waiting_gives_way_to_a_newer_connection() {
     with_server(async |recorder, address| {
