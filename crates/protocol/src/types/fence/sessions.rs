@@ -215,10 +215,51 @@ impl SessionTable {
             })
         };
         let fenced = lost().any(|it| it.fenced.is_some()).then_some(Fenced::Reconnected);
-        let lost_rank = lost().map(|it| it.rank).min();
+        // A client that has lost a session of its own, or is still connected, has kept its address.
+        let own = lost().filter(|it| it.host == *host).map(|it| it.rank).min();
+        let absent = lost().filter(|it| !self.is_connected(it.writer())).map(|it| it.rank);
+        let lost_rank = own.or_else(|| absent.min());
         let rank = lost_rank.filter(|_| !mutants::active(Mutant::RenewLostRank));
         let session = Session::new(id, host, rank.unwrap_or(self.newest));
+        self.make_room(id.gateway, writer);
         self.insert(Session { fenced, resumed: lost_rank.is_some(), ..session });
+    }
+
+    fn is_connected(&self, client: Writer) -> bool {
+        self.sessions.iter().any(|it| !it.lost && it.writer() == client)
+    }
+
+    /// Any number of addresses may lose sessions. If there is no room for one of `gateway`, this drops
+    /// a lost session whose client is held back as much by that of another address.
+    fn make_room(&mut self, gateway: GatewayId, writer: Option<Writer>) {
+        if self.has_room_for(gateway) {
+            return;
+        }
+        let is_covered = |session: &Session| {
+            self.sessions.iter().any(|it| {
+                it.host != session.host
+                    && it.may_have_been_lost_by(session.id.gateway, &session.host)
+                    && (it.fenced.is_some() || session.fenced.is_none() && it.rank <= session.rank)
+            })
+        };
+        let may_be_elsewhere = self.count_of(gateway) < GATEWAY_SESSIONS_MAX;
+        let spare = self.sessions.iter().rposition(|it| {
+            it.lost
+                && (it.id.gateway == gateway || may_be_elsewhere)
+                && Some(it.writer()) != writer
+                && is_covered(it)
+        });
+        if let Some(at) = spare {
+            self.sessions.remove(at);
+        }
+    }
+
+    fn count_of(&self, gateway: GatewayId) -> usize {
+        self.sessions.iter().filter(|it| it.id.gateway == gateway).count()
+    }
+
+    fn has_room_for(&self, gateway: GatewayId) -> bool {
+        self.sessions.len() < SESSIONS_MAX && self.count_of(gateway) < GATEWAY_SESSIONS_MAX
     }
 
     pub(super) fn register(
@@ -280,8 +321,7 @@ impl SessionTable {
     }
 
     fn insert(&mut self, new: Session) {
-        let of_gateway = self.sessions.iter().filter(|it| it.id.gateway == new.id.gateway).count();
-        if self.sessions.len() < SESSIONS_MAX && of_gateway < GATEWAY_SESSIONS_MAX {
+        if self.has_room_for(new.id.gateway) {
             self.sessions.push(new);
         }
     }

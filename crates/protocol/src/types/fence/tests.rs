@@ -445,6 +445,51 @@ fn a_fenced_host_without_a_certificate_does_not_escape_by_another_address() {
 }
 
 #[test]
+fn a_migration_between_hosts_without_certificates_outlives_a_restart_of_their_gateway() {
+    for destination_connects_first in [true, false] {
+        let mut scene = Scene::new(Access::Exclusive);
+        let source = scene.try_open(A, Some("10.0.0.1")).0;
+        scene.write(source).unwrap();
+        if destination_connects_first {
+            scene.try_open(A, Some("10.0.0.2")).1.unwrap();
+        }
+        scene.boots[A] += 1;
+        let [source, destination] =
+            ["10.0.0.1", "10.0.0.2"].map(|address| scene.try_open(A, Some(address)).0);
+        let verdicts = [source, destination, source].map(|host| scene.write(host));
+        assert_eq!(verdicts, [Ok(()), Ok(()), REPLACED]);
+    }
+}
+
+#[test]
+fn a_lost_writer_without_a_certificate_gets_no_newer_rank_by_another_address() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let old = scene.try_open(A, Some("10.0.0.1")).0;
+    scene.write(old).unwrap();
+    scene.close(old, Ending::Lost);
+    let (new, old) = (scene.open(B), scene.try_open(A, Some("10.0.0.2")).0);
+    assert_eq!([new, old].map(|host| scene.write(host)), [Ok(()), REPLACED]);
+}
+
+#[test]
+fn connections_that_were_lost_from_many_addresses_do_not_fill_the_table() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let writer = scene.try_open(A, Some("10.0.0.1")).0;
+    scene.write(writer).unwrap();
+    scene.close(writer, Ending::Lost);
+    for reader in 0..2 * GATEWAY_SESSIONS_MAX {
+        let (reader, opened) = scene.try_open(A, Some(&format!("10.0.1.{reader}")));
+        assert_eq!(opened, Ok(()));
+        scene.close(reader, Ending::Lost);
+    }
+    let (new, writer) = (scene.open(B), scene.try_open(A, Some("10.0.0.1")).0);
+    assert_eq!([writer, new, writer].map(|host| scene.write(host)), [Ok(()), Ok(()), REPLACED]);
+    for address in ["10.0.0.1", "10.0.1.0", "10.0.1.100", "10.0.2.0"] {
+        assert_eq!(scene.try_open(A, Some(address)).1, RECONNECTED);
+    }
+}
+
+#[test]
 fn a_connection_that_only_reads_does_not_hide_a_client_that_was_lost() {
     for probe_closes in [false, true] {
         let mut scene = Scene::new(Access::Exclusive);
