@@ -26,7 +26,7 @@ const KEEPALIVE_MIN: Duration = Duration::from_secs(1);
 const KEEPALIVES: u32 = 3;
 
 /// How many bytes of a reply may go to checks for lack of a recent sighting. Beyond that the client
-/// passes unchecked, so that [`ClientProbe::is_present`] has some left.
+/// need only have acknowledged them, so that [`ClientProbe::is_present`] has some left.
 const ROUTINE_BYTES_MAX: usize = 3;
 
 /// An answer that is late may have been held up by a cut, during which the client has closed. So the
@@ -80,7 +80,7 @@ impl ClientProbe {
     /// Whether the client's socket is shown to be open at some moment after this call. Call it only
     /// while a request waits for its reply, because the client may get the start of that reply.
     pub async fn is_present(&self) -> bool {
-        self.check(|_| true).await
+        self.check(true, |_| true).await
     }
 
     /// Whether the client's socket has been open within the last moments. If its machine is silent
@@ -89,10 +89,12 @@ impl ClientProbe {
     pub async fn is_still_there(&self) -> bool {
         let _checking = self.0.checking.lock().await;
         for _ in 0..ROUTINE_CHECKS {
-            if self.was_seen_lately() || self.0.sent_ahead() >= ROUTINE_BYTES_MAX {
+            if self.was_seen_lately() {
                 return !self.is_gone();
             }
-            if !self.check(|it| it.has_newer_connection_since(self.0.sightings.last())).await {
+            let is_followed =
+                |socket: &ClientSocket| socket.has_newer_connection_since(self.0.sightings.last());
+            if !self.check(self.0.sent_ahead() < ROUTINE_BYTES_MAX, is_followed).await {
                 return false;
             }
         }
@@ -118,12 +120,13 @@ impl ClientProbe {
     }
 
     /// Sends the client something, and waits for proof that it is there. After [`PROBE_TIMEOUT`] it
-    /// fails as soon as it `may_give_up`.
-    async fn check(&self, may_give_up: impl Fn(&ClientSocket) -> bool) -> bool {
+    /// fails as soon as it `may_give_up`. Unless it `may_send`, the last byte that was sent must serve.
+    async fn check(&self, may_send: bool, may_give_up: impl Fn(&ClientSocket) -> bool) -> bool {
         let Some(mut check) = self.tcp_socket().map(|socket| Check::begin(&socket)) else {
             return !self.is_gone();
         };
-        let mut is_asked = false;
+        check.sent = check.sent.saturating_sub(u64::from(!may_send));
+        let mut is_asked = !may_send;
         while let Some(socket) = self.0.socket().filter(|_| !self.is_gone()) {
             let waited = check.began.elapsed();
             if check.has_passed(&socket) {

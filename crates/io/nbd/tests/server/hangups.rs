@@ -378,6 +378,26 @@ fn a_write_that_follows_a_silence_waits_until_its_client_has_been_seen() {
     }
 }
 
+#[test]
+fn a_client_must_answer_its_last_routine_check_too() {
+    with_server(async |recorder, address| {
+        let (mut client, write) = (connect(address).await, request(WRITE, OLD));
+        client.write_all(&write[..1000]).await.unwrap();
+        recorder.until(|_| recorder.has_given_permit.get()).await;
+        let probe = recorder.probe.take().unwrap();
+        while probe.checks_since_reply() < 2 {
+            assert!(probe.is_present().await);
+        }
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        drop_all_that_arrives(&client, true);
+        client.write_all(&write[1000..]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        assert!(recorder.writes.borrow().is_empty(), "it was taken from a silent machine");
+        drop_all_that_arrives(&client, false);
+        recorder.until(|writes| writes == [OLD]).await;
+    });
+}
+
 /// For all that the server knows, the client's machine answered at once, a cut held the answer up,
 /// and the client has closed since.
 #[test]
