@@ -20,3 +20,6 @@ While no witness can be reached, that site is refused, and `status` does not sho
 
 **Review.** An independent review found that a cut which resets the connections held nobody. The gateway's report mends that, and the case in which the members restart. It also found two needless holds, each of which cost the site its service.
 A member that had been paused took every gateway for silent, and now ignores a silence for 0.4 s after a pause. A member that had been cut off and removed held the site when it was admitted again, however much later, and now forgets the silence when it leaves.
+
+A second review followed the gateway's report through restarts, resumes and routes that arrive from several members, and found nothing. The tests fail without the report, and without the two rules against needless holds.
+It notes that a gateway notices a silent cut only after 0.8 s, so it reports one only if that lasts 1.6 s.

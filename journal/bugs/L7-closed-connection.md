@@ -36,8 +36,8 @@ however much later, its kernel delivered the old write, which landed.
 
 **Fix.** Two more checks use the same probe, whoever else writes.
 
-1. The server takes a write only from a client that it has seen in the last 0.1 s, which is half of the time after which TCP first sends lost data again. A busy client is seen all the time, because its machine acknowledges replies
-   (`transmission/sightings.rs`). Any other is probed first, and again if the payload is slow to arrive. A silent client is waited for, unless a newer connection to the export has opened: then it is disconnected after 3 s.
+1. The server takes a write only from a client that it has seen in the last 0.1 s, which is half of TCP's shortest retransmission timeout. A busy client is seen all the time, because its machine acknowledges replies
+   (`transmission/sightings.rs`). Any other is probed first, and again if its answer or the payload is slow to arrive. A silent client is waited for, unless a newer connection to the export has opened: then it is disconnected after 3 s.
 2. A write that has waited through an outage between the gateway and its nodes is sent only after another check (`GatewayOutput::CheckHost`). The host's close may have been lost in the same outage.
 
 **Test.** `a_write_that_a_cut_has_held_up_at_its_host_does_not_land_on_a_running_connection` and `nor_does_one_that_a_cut_has_held_up_at_its_gateway` in the end-to-end tests, `a_write_that_follows_a_silence_waits_until_its_client_has_been_seen` and
@@ -45,7 +45,16 @@ however much later, its kernel delivered the old write, which landed.
 
 **Cost.** Over TCP, a write that follows 0.1 s without a reply takes a round trip to its host longer. On a very busy machine the median of such writes went from 2.9 ms to between 4.3 and 5.6 ms, and that of writes in a loop stayed at 2.1 ms.
 While replies stall, a connection's further writes wait for the next one. A write whose host is cut off for 8 s just after sending it gets `EIO`.
-Hosts now often get the first byte of a reply early.
+Hosts now often get the first byte of a reply early. A host that takes over 0.1 s to answer a probe gets a second.
+
+A delayed acknowledgement seldom adds to that, because Linux sends it as soon as the client reads the byte. We timed 20 lone writes of 4 KiB for each case, over loopback on a busy machine. These are the medians.
+
+| Client | After a pause of 50 ms, so unprobed | 120 or 150 ms | 500 ms |
+|---|---|---|---|
+| `qemu-io` | 2.8 ms | 4.4 ms | 2.7 ms |
+| `fio`, with libnbd | 2.5 ms | 3.9 ms | 2.6 ms |
+| One that reads with `MSG_WAITALL`, as the kernel's client does | 2.3 ms | 3.4 ms | 2.4 ms |
+| One that reads nothing until a whole reply has come | 2.1 ms | 52 ms | 2.4 ms |
 
 ## The attempt at a complete fix
 What is left is a write that the gateway has rightly taken, and that is overtaken between there and the log. A complete fix has to probe the client for every write that follows another connection's to the same block, because of these two histories.
@@ -64,8 +73,14 @@ writer, and issues that write at that moment. The gateway receives the same byte
 or exclusive access. A proxy that keeps its own connection open looks the same.
 
 A closed connection's write can still land on that of a connection which had written before the close, if its gateway took it before the close or within 0.1 s of last seeing the client. Such a write is dead 10 s after the close, and 1.5 s after the gateway
-has seen the close. `known_issue_a_write_on_its_way_to_the_log_lands_on_that_of_a_running_connection` shows it. A client passes the two newer checks unprobed if its window is closed, or if three bytes of its next reply have been used. A promotion also takes the stamp back, so it does not protect a connection whose first write only the lost survivor knew.
+has seen the close. `known_issue_a_write_on_its_way_to_the_log_lands_on_that_of_a_running_connection` shows the first, and `known_issue_a_write_that_a_very_short_cut_has_held_up_is_taken` the second. A client passes the two newer checks unprobed if its window is closed, or if three bytes of its next reply have been used and acknowledged. A promotion also takes the stamp back, so it does not protect a connection whose first write only the lost survivor knew.
 
 **Review.** An independent review ran `nbdcopy`, `qemu-img` and `fio` beside a stream of new writers, and the early bytes confused none of them. It found the errors above, and that [a fenced client could cause them](new-fenced-client-changes-stamp.md).
 It agrees that a client which never closes cannot be refused. The write of a closed connection that lands on an established writer's is not impossible to prevent, only costly, so it is an open bug.
-The checks for writes that were held up came after that review.
+
+A second review tried the checks for writes that were held up, and found that a cut can hold up the *answer* to a probe. That answer arrived seconds later, with the writes of a client that had closed, and they landed in three runs of three.
+An answer now shows only that the client was there when the probe was sent, so a late one leads to a second probe (`a_client_whose_answer_to_a_check_is_late_is_checked_again`). None landed after that.
+A client also passed once its third byte had been sent, answered or not. It must now acknowledge that byte (`a_client_must_answer_its_last_routine_check_too`).
+It also found that TCP's tail loss probe sends a write again within milliseconds. With a cut of about 15 ms the old write still landed in 25 runs of 60, and with one of 0.13 s in none. Only a probe for every write would prevent that.
+It could not refute either pair of histories: a segment that is sent again carries the latest acknowledgement and timestamp, so TCP does not show when a write was issued.
+`nbdcopy`, `fio`, QEMU with TLS and a client of simple replies had no error beside new writers while a node was killed and restarted. The kernel's client was not run.

@@ -20,4 +20,15 @@ That has two costs. A host that writes from two addresses at once fences itself.
 **What remains.** Hosts without certificates that share an address, as behind NAT or a proxy, are one client, and no fix is possible. In one history a second host connects and writes, and the first must then be refused. In the other `nbdcopy` opens a second
 connection and writes, and its first must go on working. The gateway receives the same bytes from the same address in both.
 
-**Review.** An independent review read the change and reran both cases, and found nothing. The use of addresses came after that review.
+**Review.** An independent review read the change and reran both cases, and found nothing.
+
+A second review found two bugs in the use of addresses, and both are fixed.
+- A client took the oldest rank that any address had lost. So after a restart of their gateway, a migration's source fenced its destination. A client now takes the rank of its own lost session if it has one, and never that of an address
+  which is still connected. The test is `a_migration_between_hosts_without_certificates_outlives_a_restart_of_their_gateway`.
+- Sessions that were lost from 64 addresses filled the gateway's share of the table, and the writer could not connect again. A full table now drops a lost session whose client another lost session holds back as much.
+  The test is `connections_that_were_lost_from_many_addresses_do_not_fill_the_table`.
+
+It found two more costs, in which the log cannot tell one host from two. A lone host that loses its connection and changes its address a second time needs `volume unfence`. And a destination that first connects while its source's
+connection is lost is taken for that source, whose next write fences it.
+The two histories hold only while one client may write by several connections, which [the documents promise](../../docs/attaching.md). If each connection were a client, and exclusive volumes did not offer `NBD_FLAG_CAN_MULTI_CONN`,
+the second host would fence the first. A host that is set up with several connections would then fence itself.

@@ -12,3 +12,5 @@ The node still held all thirty. It would have taken about 1 MiB more from each g
 **Cost.** None.
 
 **What remains.** A read of a block whose write cannot commit stays queued until the view ends or the write commits. It holds no data, but 65,536 of them make the shard refuse other requests.
+
+**Review.** An independent review found nothing. A dropped write could no longer have been admitted, its gateway ignores the answer, and admission allows for a queue that has been emptied. The test fails without the fix.

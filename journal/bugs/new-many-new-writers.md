@@ -30,3 +30,8 @@ The log has a new kind of session change, and the fence state one more field.
 
 **What remains.** Beside a stream of new writers, a write must get through in about 6 s rather than 9. Each check can take 40 ms, so such a stream also slows the other writers.
 The kernel probes a closed window ever more rarely, so a host that has read no reply for more than about 6 s can still fail a check.
+`known_issue_a_client_that_is_there_passes_any_number_of_checks` shows the limit on checks that is behind the first of these.
+
+**Review.** An independent review followed holds through repeated requests, refusals and changes that race, and found no way for one to let a write land. The tests fail without the holds, and without the check of a full socket.
+Over a link of 20 Mb/s, a loop of new writers added about 2 s to a large write. One that took 6.4 s alone succeeded, and one that took 7.2 s alone failed. The review therefore listed the remainder as a known issue again.
+The probes for [writes that were held up](L7-closed-connection.md#writes-that-were-held-up) count as checks too, so a write that has had three of those skips the hold of 0.25 s.

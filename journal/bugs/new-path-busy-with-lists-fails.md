@@ -10,3 +10,5 @@ The parts of a large dirty map would do the same. Every group that the two nodes
 **Test.** `a_path_that_is_busy_with_lists_of_ranges_has_not_failed`.
 
 **Cost.** The receiver works out that length for each such message.
+
+**Review.** An independent review found nothing. The length is worked out only for a message that is valid, and the test fails without the fix. The length is that before compression, so a path can be credited with more than it has carried, as it can for data.

@@ -10,3 +10,5 @@ No copy could then have been admitted, and only an admission resets the count.
 **Test.** `no_number_of_trims_makes_the_count_invalid`.
 
 **Cost.** None.
+
+**Review.** An independent review found nothing. The witness's sum over shards and the manager's sum over groups both saturate. The test fails without the fix.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// For how long a sighting counts. TCP waits twice as long before it first sends lost data again,
-/// and delays an acknowledgement for less than half as long.
+/// For how long a sighting counts. TCP's retransmission timeout is at least twice as long, and Linux
+/// delays an acknowledgement for less than half as long.
 pub(super) const RECENT: Duration = Duration::from_millis(100);
 
 /// How many of the moments at which replies were sent in that time are remembered.

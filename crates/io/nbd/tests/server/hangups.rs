@@ -339,6 +339,21 @@ fn a_client_that_is_there_passes_five_checks_before_its_next_reply() {
     });
 }
 
+/// See `journal/bugs/new-many-new-writers.md`. A write that outlasts the longest hold needs a sixth.
+#[test]
+#[should_panic(expected = "a client that is there has failed a check")]
+fn known_issue_a_client_that_is_there_passes_any_number_of_checks() {
+    with_server(async |recorder, address| {
+        let mut client = connect(address).await;
+        client.write_all(&request(WRITE, OLD)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        let probe = recorder.probe.take().unwrap();
+        for _ in 0..16 {
+            assert!(probe.is_present().await, "a client that is there has failed a check");
+        }
+    });
+}
+
 #[test]
 fn a_client_that_takes_no_replies_passes_a_check_until_it_closes() {
     with_server(async |recorder, address| {
@@ -433,6 +448,22 @@ fn a_silent_client_with_a_write_waiting_gives_way_to_a_newer_connection() {
         recorder.until(|writes| !writes.is_empty()).await;
         assert_eq!(recorder.writes.take(), [NEW]);
     });
+}
+
+/// See `journal/bugs/L7-closed-connection.md`. The client has just been seen, so it gets no check.
+#[test]
+#[should_panic(expected = "it was taken from a silent machine")]
+fn known_issue_a_write_that_a_very_short_cut_has_held_up_is_taken() {
+    // An attempt that takes 0.1 s, as it may on a busy machine, shows nothing.
+    for _ in 0..100 {
+        with_server(async |recorder, address| {
+            let mut client = connect(address).await;
+            drop_all_that_arrives(&client, true);
+            client.write_all(&request(WRITE, OLD)).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            assert!(recorder.writes.borrow().is_empty(), "it was taken from a silent machine");
+        });
+    }
 }
 
 /// Cuts or heals the path to the client, with a socket filter whose one instruction is "return 0".
