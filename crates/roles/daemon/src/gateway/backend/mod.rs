@@ -143,13 +143,17 @@ impl NbdBackend {
     }
 
     /// Stays connected to the nodes of `site` that have a volume which any client may use here. A
-    /// site that only stands by would otherwise find a broken path when the other is lost.
-    pub(super) async fn keep_connected(self: Rc<NbdBackend>, site: Site) {
+    /// site that only stands by would otherwise find a broken path when the other is lost. If the
+    /// gateway `is_shared` by hosts with certificates, any attached volume may be used here.
+    pub(super) async fn keep_connected(self: Rc<NbdBackend>, site: Site, is_shared: bool) {
         let (mut volumes, mut kept) = (self.volumes.clone(), BTreeSet::new());
         loop {
             let nodes: BTreeSet<_> = {
                 let directory = volumes.current();
-                let usable = directory.volumes.values().filter(|it| self.acl.allows(it, None));
+                let usable = directory
+                    .volumes
+                    .values()
+                    .filter(|it| self.acl.allows(it, None) || is_shared && !it.hosts.is_empty());
                 let copies = usable.flat_map(|listing| {
                     listing.placements.iter().filter(|it| it.shard == listing.address.shard)
                 });
