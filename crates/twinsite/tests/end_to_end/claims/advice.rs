@@ -45,7 +45,7 @@ impl Case {
     /// With one site destroyed and every other fault lifted, the advice must bring each group back
     /// at the other site, and lose no more than was said.
     pub(super) fn recover_at(&self, site: &str) {
-        for (hosts, before_faults) in self.hosts.iter().zip(&self.before_faults) {
+        for hosts in &self.hosts {
             let (group, mut promoted) = (hosts.volume, None);
             eventually(&format!("the advice has brought back {group} at site {site}"), || {
                 self.follow_harmless_advice();
@@ -57,7 +57,8 @@ impl Case {
             match promoted {
                 None | Some(Loss::Nothing) => assert_eq!(missing, [0; 0], "of {group}"),
                 Some(Loss::SinceTheSplit) => {
-                    assert!(missing.iter().all(|block| !before_faults.contains(block)), "{group}");
+                    let safe = hosts.acknowledged_by(self.safe_until);
+                    assert!(missing.iter().all(|block| !safe.contains(block)), "{group}");
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::harness::nbd::Connection;
 use crate::harness::{Lab, MIB, SITES, eventually, noise};
@@ -16,7 +16,7 @@ const WRITE_GAP: Duration = Duration::from_millis(100);
 /// The hosts of one volume.
 pub(super) struct Hosts {
     pub(super) volume: &'static str,
-    acknowledged: Arc<Mutex<Vec<u64>>>,
+    acknowledged: Arc<Mutex<Vec<(u64, Instant)>>>,
     stop: Arc<AtomicBool>,
 }
 
@@ -34,7 +34,8 @@ impl Hosts {
                     connection = connection.or_else(|| Connection::open(&gateway, volume).ok());
                     connection.take_if(|it| {
                         let written = it.write(block * BLOCK, &noise(block, BLOCK));
-                        written.map(|()| acknowledged.lock().unwrap().push(block)).is_err()
+                        let note = |()| acknowledged.lock().unwrap().push((block, Instant::now()));
+                        written.map(note).is_err()
                     });
                     std::thread::sleep(WRITE_GAP);
                 }
@@ -46,7 +47,12 @@ impl Hosts {
 
     /// The blocks whose writes have been acknowledged so far.
     pub(super) fn acknowledged(&self) -> Vec<u64> {
-        self.acknowledged.lock().unwrap().clone()
+        self.acknowledged_by(Instant::now())
+    }
+
+    pub(super) fn acknowledged_by(&self, moment: Instant) -> Vec<u64> {
+        let all = self.acknowledged.lock().unwrap();
+        all.iter().filter(|(_, at)| *at <= moment).map(|(block, _)| *block).collect()
     }
 
     /// Whether a new host at the site can write, and read the block that was acknowledged last.

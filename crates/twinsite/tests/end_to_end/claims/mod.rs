@@ -25,10 +25,14 @@ use crate::harness::{Expect, Lab, SITES, SMALL_JOURNAL, eventually};
 
 const SEEDS: Range<u64> = 0..16;
 const CASES_AT_ONCE: usize = 4;
+/// A case that a stall has overtaken proves little, so it is run up to this many times.
+const RUNS_MAX: usize = 3;
 
 /// The time that the faults have to show themselves. A slow disk takes the longest.
 const DETECTION: Duration = Duration::from_secs(10);
 const PROMISE: Duration = Duration::from_secs(10);
+/// A claim rests on no report that is older than this.
+const REPORT_AGE_MAX: Duration = Duration::from_secs(3);
 
 #[test]
 fn a_site_can_be_lost_whenever_they_say_so_and_their_advice_works() {
@@ -43,7 +47,7 @@ fn a_site_can_be_lost_whenever_they_say_so_and_their_advice_works() {
             scope.spawn(|| {
                 while let Some(seed) = { seeds.lock().unwrap().next() } {
                     let case = std::thread::Builder::new().name(format!("seed {seed}"));
-                    let outcome = case.spawn(move || Case::start(seed).run()).unwrap().join();
+                    let outcome = case.spawn(move || run_case(seed)).unwrap().join();
                     outcomes.lock().unwrap().push((seed, outcome.ok()));
                 }
             });
@@ -58,6 +62,11 @@ fn a_site_can_be_lost_whenever_they_say_so_and_their_advice_works() {
     }
 }
 
+fn run_case(seed: u64) -> Outcome {
+    let mut outcomes = (0..RUNS_MAX).map(|_| Case::start(seed).run());
+    outcomes.find(|it| *it != Outcome::Overtaken).unwrap_or(Outcome::Overtaken)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     /// A site was said to be dispensable while faults lasted, and it was.
@@ -66,8 +75,8 @@ enum Outcome {
     SafeOnceMended,
     /// `doctor` failed, a site was destroyed all the same, and the advice brought the groups back.
     Recovered,
-    /// The machine stalled after the claim, so the other site owed no service in time. It lost no
-    /// more than it said.
+    /// The machine stalled after the claim, or too shortly before it to be detected. So the other
+    /// site owed no service in time, but it had the writes that the claim had vouched for.
     Overtaken,
 }
 
@@ -78,8 +87,8 @@ struct Case {
     faults: Vec<Fault>,
     /// Those of each volume, which has the name of its group.
     hosts: Vec<Hosts>,
-    /// For each volume, the writes that were acknowledged while it was known to be in sync.
-    before_faults: Vec<Vec<u64>>,
+    /// No promotion may lose a write that was acknowledged by this moment.
+    safe_until: Instant,
     stalls: Stalls,
     lab: Lab,
 }
@@ -101,10 +110,10 @@ impl Case {
             lab.admin(&create).succeeds();
             Hosts::start(&lab, name, sites)
         }));
-        let before_faults = hosts.iter().map(Hosts::acknowledged).collect();
+        let safe_until = Instant::now();
         lab.wait_in_sync();
         let (stalls, began) = (Stalls::watch(&lab.path("probe")), Instant::now());
-        let case = Case { seed, rng, began, faults: Vec::new(), hosts, before_faults, stalls, lab };
+        let case = Case { seed, rng, began, faults: Vec::new(), hosts, safe_until, stalls, lab };
         case.note(&format!("{shape} {options}, hosts at {sites:?}"));
         case
     }
@@ -189,6 +198,7 @@ impl Case {
             // A stall keeps a copy or a witness in doubt for some time after its end.
             let has_stalled = self.stalls.any_since(asked - DETECTION);
             assert!(has_stalled, "site {left} did not take over within {PROMISE:?}");
+            self.safe_until = self.safe_until.max(asked - REPORT_AGE_MAX);
             self.recover_without(site);
             return Outcome::Overtaken;
         }
