@@ -119,7 +119,7 @@ pub(super) fn advise<const N: usize>(
             ),
             FaultKind::CatalogMemberDown => Advice::non_urgent(
                 "A member of etcd is down",
-                format!("Bring back etcd at {names}: the catalog may not outlive a site."),
+                format!("Bring back etcd at {names}, or mend its network: the catalog may not outlive a site."),
             ),
             FaultKind::CatalogTooSmall => Advice::non_urgent(
                 "etcd has too few members",
