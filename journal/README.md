@@ -85,6 +85,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.
 - [checking-membership](checking-membership.md): every interleaving of the real code, within bounds.
 - [audit-checks-a-record](audit-checks-a-record.md): linearizability from outside, without a search.
+- [testing-the-claims](testing-the-claims.md): destroying a site whenever `status` or `doctor` allows it.
 - [separate-machines](separate-machines.md): the audit with real losses of power.
 - [fuzzing-the-decoders](fuzzing-the-decoders.md): getting past checksums and magic numbers.
 - [guests-for-tests](guests-for-tests.md): QEMU and PostgreSQL, unpacked and not installed.

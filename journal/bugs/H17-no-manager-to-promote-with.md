@@ -21,6 +21,7 @@ A leader that no node has called for 9 s, while another manager is called, withd
 Each manager reads one more range from etcd four times a second. A preferred manager that has withdrawn leads again only once a node has lost its manager, or has restarted, and so asks them all.
 
 **Review.** An independent review ran the rotation as documented, with five members, and it worked. It found that the reproduction, which skips the restarts, still failed, and added the certification of the new authority.
+A second review saw `a_manager_that_no_node_can_call_makes_way` fail without the withdrawal. By reading, it found no way for managers to keep deposing each other: one withdraws only while no node calls it, and returns only once one does or it is the last.
 
 **What remains.** etcd accepts what the old authority signed until it is restarted. Skipping the restarts still locks the managers out if it is done in two rotations running, or if the authority was made before this fix. Only etcd can change when it reads its authorities.
 `known_issue_etcd_locks_out_the_managers_after_two_rotations_without_a_restart` shows it, and `doctor` fails as soon as a new connection would be refused. A leader that some node still reaches keeps its place. While etcd is full and the preferred manager is down,

@@ -5,7 +5,7 @@
 **Cause.** Ready meant only that the witness had once established its term. It knew that its disk was slow, but did not report that, and an idle witness never wrote.
 
 **Fix.** A witness is ready only if it also hears every copy in service, and reports neither a slow disk nor a [failed path](H1-link-passes-only-heartbeats.md) to a member. It saves a record again after a second
-without a save. Its disk is too slow from the moment that a save has taken 3 s until a later one is quick. [Several long saves](new-claims-that-the-experiment-refuted.md) count together. `status`, `wait witness`, the gauge and the console all use that one answer, and the advice names the disk. `doctor` asks the same for each site.
+without a save. Its disk is too slow from the moment that a save has taken 3 s until a later one is quick. [Several long saves](new-witness-with-many-long-saves.md) count together. `status`, `wait witness`, the gauge and the console all use that one answer, and the advice names the disk. `doctor` asks the same for each site.
 
 **Test.** `an_idle_witness_reports_its_disk_for_as_long_as_that_is_too_slow`, `a_witness_is_ready_only_if_it_hears_every_copy_in_service_and_can_save` and `a_witness_that_cannot_save_is_named_and_not_waited_for`.
 

@@ -17,4 +17,4 @@ The other suspicions of the same reports were tried as [S9](S9-catalog-cannot-be
 
 **What remains.** No software here can see where a machine stands. That etcd's members and the managers are spread as [the documents](../../docs/catalog.md#on-etcd) say is taken on trust, as is the witness's third site.
 
-**Review.** An independent review saw the first test fail without the fix, and showed the case of etcd. The rest has had no review.
+**Review.** An independent review saw the first test fail without the fix, and showed the case of etcd. A second review saw the other two fail without their fixes. It found that a member which is only cut off was to be brought back, and the advice now names the network too.

@@ -12,7 +12,7 @@ If that count rises twice within 12 s while every group serves at both sites, th
 
 **Cost.** A process's metrics have two more fields. While a gateway fails requests, the manager looks at every group once a second for it.
 
-**What remains.** A gateway [stays connected](new-claims-that-the-experiment-refuted.md) to its own site's nodes for the volumes that are attached to it. It dials the nodes of a volume that is attached only to hosts with certificates when one needs them,
+**What remains.** An idle gateway [stays connected](new-idle-gateway-with-a-broken-path.md) only to its own site's nodes. It dials the others when a host needs them,
 so a fault on that path goes unnoticed until then. While some group is out of service at either site, errors are put down to that.
 
 **Review.** An independent review read the fix, and saw its tests fail without it. On a lab with an overloaded link, `status` named both gateways, and was OK again about 12 s after the last error.

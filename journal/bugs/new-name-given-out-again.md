@@ -20,8 +20,8 @@ because a gateway that had missed a deletion would then serve another volume und
 `a_name_that_only_unheard_nodes_and_gateways_know_is_not_given_out`, `a_copy_that_is_behind_does_not_show_that_a_name_is_unused`,
 `the_name_of_a_volume_that_was_adopted_under_its_id_is_not_given_out` and `a_volume_that_is_first_reported_during_an_adoption_gets_its_name`.
 
-**Cost.** Each gateway sends its directory once to each new manager. A manager that has heard no gateway, and lacks the report of some node, creates no volume. Nor does one that has never heard some node of a group that is down, until that group is back or promoted, or one that started
-while a node of each site was down, until one of them is back or removed. The loss of one node or one site stops no creation, even if the manager is lost with it.
+**Cost.** Each gateway sends its directory once to each new manager. A manager that has heard no gateway, and lacks the report of some node, creates no volume. Nor does one that has never heard some node of a group that is down, until that group is back or promoted, or one that has
+yet to hear a node of each site, even one that has just been added, until one of them reports or is removed. The loss of one node or one site stops no creation, even if the manager is lost with it.
 
 **What remains.** The catalog has forgotten the volume's nodes too. These two histories look the same to every process that the manager hears:
 
@@ -33,3 +33,4 @@ The same holds if the only node that is heard of a group that the witness has fo
 `known_issue_a_name_is_given_out_if_the_catalog_has_forgotten_its_unheard_nodes_too` shows the case.
 
 **Review.** An independent review, by reading, found no further way to give a name out again. The manager believes a gateway's directory, so a stolen gateway's credential can have names refused until the manager restarts.
+A second review saw three of the tests fail without the wait for the nodes. By reading, it found no single fault that stops the creation of volumes.

@@ -1,0 +1,16 @@
+# `status` said OK for three faults for which `doctor` failed
+
+**How it showed.** Writing and running [the experiment](../testing-the-claims.md) showed that health was OK with a broken path that no group's state showed, with a site whose only gateway had been down since the manager started,
+and with a volume that was attached at one site only.
+
+**Cause.** `doctor` worked these out for itself, and the advice, from which health follows, never saw them.
+
+**Fix.** The status lists a process that has lacked a connection for 2 s, and the volumes that are attached at one site. Each gives advice, as does a site without a gateway.
+
+**Test.** `status_names_a_broken_path_that_nothing_else_explains`, `status_misses_a_gateway_that_was_down_before_the_manager_started` and `a_volume_that_is_attached_at_one_site_only_is_named`.
+
+**Cost.** The status has one more field. A deployment without a gateway at each site is never OK once it has a group.
+
+**What remains.** A gateway that has been down since the manager started is not missed if another of its site reports.
+
+**Review.** An independent review saw each test fail without its part of the fix.

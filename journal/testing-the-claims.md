@@ -1,0 +1,17 @@
+# Testing the claims of `status` and `doctor`
+
+"OK" from `status`, and exit 0 from `doctor`, say that the loss of either site would lose nothing and stop nothing. [An experiment](../crates/twinsite/tests/end_to_end/claims/mod.rs) holds them to that.
+It sets up random lasting faults, gives them 10 s to show, and destroys a site as soon as either command allows it. The other site must then serve every acknowledged write within 10 s.
+Other cases destroy a site against the warnings, and follow the advice.
+
+## When the machine stalls
+A stall of the machine that runs the lab is a fault that no case has drawn, and it can remove a copy after the claim was made. So a site that misses the 10 s is excused if a thread that sleeps and syncs
+was 0.4 s late at some time from 10 s before the claim onwards. That excuse could hide a false claim, so it is limited in three ways:
+
+- The advice must still recover every write that was acknowledged up to 3 s before the claim.
+- The case is run again, up to three times in all, and the first run that is not excused decides.
+- The default seeds fail unless some site has taken over in time while faults lasted, and another after they were mended.
+
+## What it does not show
+It draws no fault of the manager's own process or disk, and no host has a certificate. A promotion that is said to give up the writes since a split is held only to keep those from before the faults.
+The default seeds are a sample, so each bug that the experiment found has a test of its own.
