@@ -14,4 +14,4 @@ was 0.4 s late at some time from 10 s before the claim onwards. That excuse coul
 
 ## What it does not show
 It draws no fault of the manager's own process or disk, and no host has a certificate. A promotion that is said to give up the writes since a split is held only to keep those from before the faults.
-The default seeds are a sample, so each bug that the experiment found has a test of its own.
+The default seeds are a small sample: an independent review removed the fixes of the bugs that the experiment had found, and they still passed. So three cases have a given fault, and each fails without its fix.

@@ -7,7 +7,7 @@
 **Fix.** A gateway stays connected to the nodes of its own site that hold a volume which is attached to it, or any volume if it serves unattached ones. One that requires TLS or listens beyond loopback cannot know
 which hosts will come, so it does the same for every attached volume. The status lists a gateway that has lacked such a connection for 2 s, and both commands use that.
 
-**Test.** `an_idle_gateway_that_cannot_reach_its_own_node_is_reported` and `a_gateway_for_hosts_with_certificates_reports_a_broken_path_before_one_comes`.
+**Test.** `an_idle_gateway_that_cannot_reach_its_own_node_is_reported`, `no_false_claim_is_made_while_an_idle_gateway_is_cut_off` and `a_gateway_for_hosts_with_certificates_reports_a_broken_path_before_one_comes`.
 
 **Cost.** An idle gateway has heartbeats with those nodes, as a busy one has.
 

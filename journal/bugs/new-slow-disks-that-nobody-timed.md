@@ -6,11 +6,11 @@
 
 **Fix.** A node times a small durable write every second, to a file without a name. It reports its disk if that hangs for 4 s, or if three in a row fail or take half a second. Both commands use the report, and membership does not.
 
-**Test.** `an_idle_disk_that_has_hung_is_reported`.
+**Test.** `an_idle_disk_that_has_hung_is_reported` and `no_false_claim_is_made_while_the_disk_of_every_node_is_slow`.
 
 **Cost.** A node overwrites and syncs one block of 4 KiB once a second, even when it is idle. Its report has one more field.
 
 **What remains.** A node whose file system has no `O_TMPFILE` makes no test writes, and says so in its log. A disk that is slow only to read is not timed.
 
-**Review.** An independent review saw the test fail without the fix. The write is outside the journal, so it causes no checkpoint, and the file does not grow.
+**Review.** An independent review added the second test, and saw both fail without the fix. The write is outside the journal, so it causes no checkpoint, and the file does not grow.
 With the disks of all the nodes and of the witness just quick enough to pass, the other site served after at most 7.5 s in nine runs.

@@ -24,6 +24,8 @@ use self::stalls::Stalls;
 use crate::harness::{Expect, Lab, SITES, SMALL_JOURNAL, eventually};
 
 const SEEDS: Range<u64> = 0..16;
+/// Its lab has one copy at each site, and hosts at site a only.
+const PLAIN_SEED: u64 = 5;
 const CASES_AT_ONCE: usize = 4;
 /// A case that a stall has overtaken proves little, so it is run up to this many times.
 const RUNS_MAX: usize = 3;
@@ -47,7 +49,7 @@ fn a_site_can_be_lost_whenever_they_say_so_and_their_advice_works() {
             scope.spawn(|| {
                 while let Some(seed) = { seeds.lock().unwrap().next() } {
                     let case = std::thread::Builder::new().name(format!("seed {seed}"));
-                    let outcome = case.spawn(move || run_case(seed)).unwrap().join();
+                    let outcome = case.spawn(move || run_case(seed, None)).unwrap().join();
                     outcomes.lock().unwrap().push((seed, outcome.ok()));
                 }
             });
@@ -62,8 +64,25 @@ fn a_site_can_be_lost_whenever_they_say_so_and_their_advice_works() {
     }
 }
 
-fn run_case(seed: u64) -> Outcome {
-    let mut outcomes = (0..RUNS_MAX).map(|_| Case::start(seed).run());
+#[test]
+fn no_false_claim_is_made_while_an_idle_gateway_is_cut_off() {
+    let (from, to) = ("b-node-0".into(), "b-gateway-0".into());
+    run_case(PLAIN_SEED, Some(Fault::Cut { from, to, one_way: false }));
+}
+
+#[test]
+fn no_false_claim_is_made_while_the_disk_of_every_node_is_slow() {
+    run_case(PLAIN_SEED, Some(Fault::SlowDisk("node".into(), 600)));
+}
+
+#[test]
+fn no_false_claim_is_made_while_the_disk_of_every_witness_is_slow() {
+    run_case(PLAIN_SEED, Some(Fault::SlowDisk("witness".into(), 270)));
+}
+
+/// Runs the seed's case, with its random faults or else with the `given` one.
+fn run_case(seed: u64, given: Option<Fault>) -> Outcome {
+    let mut outcomes = (0..RUNS_MAX).map(|_| Case::start(seed).run(given.clone()));
     outcomes.find(|it| *it != Outcome::Overtaken).unwrap_or(Outcome::Overtaken)
 }
 
@@ -118,10 +137,13 @@ impl Case {
         case
     }
 
-    fn run(mut self) -> Outcome {
-        let (count, heeds_warnings) = (self.rng.random_range(1..=3), self.rng.random_bool(0.7));
+    fn run(mut self, given: Option<Fault>) -> Outcome {
+        let (count, heeds_warnings) = match given {
+            Some(_) => (1, true),
+            None => (self.rng.random_range(1..=3), self.rng.random_bool(0.7)),
+        };
         while self.faults.len() < count {
-            let fault = Fault::draw(&self.lab, &mut self.rng);
+            let fault = given.clone().unwrap_or_else(|| Fault::draw(&self.lab, &mut self.rng));
             let is_taken = |name| self.faults.iter().any(|it| it.process() == Some(name));
             if !fault.process().is_some_and(is_taken) {
                 self.note(&format!("{fault:?}"));
@@ -130,7 +152,7 @@ impl Case {
             }
         }
         let mut sites = SITES;
-        sites.rotate_left(self.rng.random_range(0..2));
+        sites.rotate_left(if given.is_some() { 0 } else { self.rng.random_range(0..2) });
         let heeds_each_check = self.rng.random_bool(0.5) && heeds_warnings;
         while !self.faults.is_empty() {
             std::thread::sleep(DETECTION);
