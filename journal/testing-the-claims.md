@@ -12,6 +12,9 @@ was 0.4 s late at some time from 10 s before the claim onwards. That excuse coul
 - The case is run again, up to three times in all, and the first run that is not excused decides.
 - The default seeds fail unless some site has taken over in time while faults lasted, and another after they were mended.
 
+An independent review stopped every process for up to 2 s every few seconds, and the default seeds passed twice. With a fix removed, the same stalls excused the false claim in two runs, and it failed in the third, after they had ended.
+So a machine that never stops stalling can still hide a site that is late, but no write that is lost.
+
 ## What it does not show
 It draws no fault of the manager's own process or disk, and no host has a certificate. A promotion that is said to give up the writes since a split is held only to keep those from before the faults.
 The default seeds are a small sample: an independent review removed the fixes of the bugs that the experiment had found, and they still passed. So three cases have a given fault, and each fails without its fix.
