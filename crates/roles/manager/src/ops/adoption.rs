@@ -4,18 +4,18 @@
 //! The records then enter the catalog as restored ones do, so they order nothing until the nodes
 //! have confirmed them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use twinsite_api::Name;
 use twinsite_api::admin::Restored;
-use twinsite_protocol::types::ids::{GroupId, ShardIndex};
+use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
 
 use super::{backup, record};
 use crate::catalog::{Edit, Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::unlisted;
-use crate::state::{REPORT_TTL, State};
+use crate::state::{REPORT_TTL, Recollections, State};
 
 pub(crate) async fn adopt(manager: Manager) -> Result<Restored, Error> {
     let _fast_reports = manager.request_fast_reports();
@@ -64,6 +64,7 @@ fn plan(state: &State) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
         *claims.entry(name).or_default() += 1;
     }
     let is_free = |name: &&Name| claims[name] == 1 && state.wanted.volume(name).is_err();
+    let contested = with_contested_volumes(state, &records, &directories);
 
     let (mut edits, mut adopted, mut new_groups) = (Vec::new(), Restored::default(), Vec::new());
     for (mut group, volumes) in records {
@@ -80,7 +81,7 @@ fn plan(state: &State) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
         let added = &group.volumes[group.volumes.len() - count..];
         let has_taken_name = is_new && state.wanted.find(&group.name).is_some()
             || added.iter().any(|volume| state.wanted.volume(&volume.name).is_ok());
-        if group.check().is_ok() && !has_taken_name {
+        if group.check().is_ok() && !has_taken_name && !contested.contains(&group.id) {
             new_groups.extend(is_new.then_some(group.id));
             adopted.groups += usize::from(is_new);
             adopted.volumes += count;
@@ -88,6 +89,31 @@ fn plan(state: &State) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
         }
     }
     (edits, (adopted, new_groups))
+}
+
+/// The groups that claim a volume which may be another group's. Gateways know a volume by its id, so
+/// they would send its hosts to the group that was adopted.
+fn with_contested_volumes(
+    state: &State,
+    records: &[(Group, Vec<Volume>)],
+    directories: &Recollections,
+) -> HashSet<GroupId> {
+    let listed = state.wanted.groups().flat_map(|group| &group.volumes);
+    let listed: HashSet<_> = listed.map(|volume| volume.spec.id).collect();
+    let mut claims = HashMap::<VolumeId, usize>::new();
+    for volume in records.iter().flat_map(|(_, volumes)| volumes) {
+        *claims.entry(volume.spec.id).or_default() += 1;
+    }
+    let is_contested = |group: GroupId, volume: VolumeId| {
+        let owners = Vec::from_iter(directories.groups(volume));
+        listed.contains(&volume)
+            || owners.iter().any(|owner| *owner != group)
+            || owners.is_empty() && claims[&volume] > 1
+    };
+    let contested = records
+        .iter()
+        .filter(|(group, volumes)| volumes.iter().any(|it| is_contested(group.id, it.spec.id)));
+    contested.map(|(group, _)| group.id).collect()
 }
 
 /// Drops the attachments that the nodes know to be revoked, which a gateway may have missed.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use twinsite_api::Name;
 use twinsite_api::sync::Listing;
 use twinsite_protocol::types::fence::AttachmentEpoch;
-use twinsite_protocol::types::ids::{GatewayId, VolumeId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, VolumeId};
 
 use super::wanted::Wanted;
 
@@ -68,6 +68,11 @@ impl<'a> Recollections<'a> {
         let mut names = self.of(volume).map(|(name, _)| name).filter(|name| *name != stand_in);
         let name = names.next()?;
         names.all(|other| other == name).then_some(name)
+    }
+
+    /// The group in which each gateway that knows the volume has it.
+    pub(crate) fn groups(&self, volume: VolumeId) -> impl Iterator<Item = GroupId> {
+        self.of(volume).map(|(_, listing)| listing.address.group)
     }
 
     /// The volume's latest attachment to each host. Some of them may have been revoked.

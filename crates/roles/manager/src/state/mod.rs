@@ -21,6 +21,7 @@ mod wanted;
 
 use std::time::Duration;
 
+pub(crate) use directories::Recollections;
 pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses, make_printable};
 pub(crate) use fleet::Fleet;
 pub(crate) use meter::RateMeter;
