@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::layout::LayoutSettings;
 use twinsite_protocol::types::status::{
     Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Wait,
@@ -80,7 +81,17 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
         per_copy(members)?;
     }
     volumes.iter().try_for_each(|(_, size)| validate::volume_size(*size))?;
-    fences.iter().try_for_each(|(_, fence)| fence.policy.validate())
+    fences.iter().try_for_each(|(_, fence)| validate_fence(&fence.policy))
+}
+
+/// The catalog takes these counters, and a backup in which one cannot rise is not restored.
+fn validate_fence(policy: &FencePolicy) -> Validity {
+    let FencePolicy { revoked, access, unfence_requests, takeover } = policy;
+    validate::counters([revoked.bound().0, access.0, *unfence_requests])?;
+    if let Some(it) = takeover {
+        validate::counters([it.number.count, it.access.0, it.sessionless_floor.0])?;
+    }
+    policy.validate()
 }
 
 pub fn validate_group(status: &GroupStatus) -> Validity {

@@ -7,6 +7,7 @@ use twinsite_api::Name;
 use twinsite_api::sync::Listing;
 use twinsite_protocol::types::fence::AttachmentEpoch;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, VolumeId};
+use twinsite_protocol::wire::validate;
 
 use super::wanted::Wanted;
 
@@ -78,7 +79,9 @@ impl<'a> Recollections<'a> {
     /// The volume's latest attachment to each host. Some of them may have been revoked.
     pub(crate) fn hosts(&self, volume: VolumeId) -> Hosts {
         let mut hosts = Hosts::new();
-        for (host, epoch) in self.of(volume).flat_map(|(_, listing)| &listing.hosts) {
+        let all = self.of(volume).flat_map(|(_, listing)| &listing.hosts);
+        // A detachment needs a higher epoch.
+        for (host, epoch) in all.filter(|(_, epoch)| validate::counters([epoch.0]).is_ok()) {
             let latest = hosts.entry(host.clone()).or_default();
             *latest = (*latest).max(*epoch);
         }
