@@ -12,10 +12,11 @@ use twinsite_api::sync::wire::{
 };
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::types::status::{Arbitration, Rule};
+use twinsite_protocol::types::status::{Arbitration, ReplicaStatus, Rule};
 use twinsite_protocol::witness::Recollection;
 
 use super::State;
+use super::report_cache::too_much;
 use super::reports::GatewayCall;
 use crate::catalog::Node;
 use crate::clock;
@@ -100,7 +101,11 @@ impl Role for Nodes {
         sets.for_each(|set| make_printable(&mut set.path));
         let routine =
             copies.changed.iter().filter(|copy| report_cache.differs_only_in_scrub(copy)).count();
+        let has_large = copies.changed.iter().any(|copy| square_of(copy) > 0);
         let mut changed = report_cache.merge(copies, |copy| copy.group)?;
+        if has_large {
+            state.limit_unlisted_groups(call.id)?;
+        }
         changed.extend(state.reports.merge_diverged(call.id, report.full, diverged)?);
         state.reports.prune_reporters();
         state.reports.applied.insert(call.id, state.version_of(call.applied));
@@ -210,7 +215,34 @@ pub(crate) fn make_printable(text: &mut String) {
     *text = text.replace(char::is_control, " ");
 }
 
+/// A group with at most this many copies costs little to describe.
+const SMALL_COPIES_MAX: usize = 16;
+
+/// The most that the [squares](square_of) of one node's unlisted groups may add up to.
+const UNLISTED_SQUARES_MAX: usize = 1 << 26;
+
+/// The square of the number of a large group's copies, with which the time to describe it grows.
+fn square_of(copy: &ReplicaStatus) -> usize {
+    let in_layout = copy.settings.placements.len() + copy.settings.vacating.len();
+    let copies = in_layout.max(copy.config.as_ref().map_or(0, |it| it.placements().count()));
+    if copies > SMALL_COPIES_MAX { copies * copies } else { 0 }
+}
+
 impl State {
+    /// Drops the node's report if it has too many large groups that the catalog lacks. Anybody can
+    /// make those up, and each `status` describes them all.
+    fn limit_unlisted_groups(&mut self, node: NodeId) -> Result<(), Error> {
+        let copies = self.reports.nodes.get(&node).into_iter().flat_map(|it| it.groups.values());
+        let unlisted =
+            copies.filter(|it| self.wanted.get(it.group).is_none() && !self.is_deleted(it.group));
+        if unlisted.map(square_of).sum::<usize>() > UNLISTED_SQUARES_MAX {
+            self.reports.nodes.swap_remove(&node);
+            self.reports.applied.swap_remove(&node);
+            return Err(too_much());
+        }
+        Ok(())
+    }
+
     /// Notes the removals that a process enforces, and adopts those that the catalog has lost.
     ///
     /// Processes learn removals only from a manager, so those on which independent processes agree
