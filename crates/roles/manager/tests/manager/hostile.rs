@@ -17,6 +17,8 @@ use twinsite_api::sync::wire::{
 };
 use twinsite_api::sync::{DiskUse, DivergedStatus, NodeOrder, ProcessMetrics, Removal, Removals};
 use twinsite_identity::{Role, group_id_of, server_name};
+use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::fence::{AttachmentEpoch, FencePolicy, FenceStatus};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupKey, NodeId, ShardIndex, Site, VolumeId, WitnessId,
 };
@@ -259,11 +261,10 @@ where
     call
 }
 
-/// Starts a deployment with one group and one volume, whose key and ids are always the same.
-/// Returns the group's name, and what a node and the witness first report of it.
-fn with_fixed_group() -> (Deployment, Name, Vec<ReplicaStatus>, Vec<GroupStatus>) {
-    let (lab, key, shard) = (Deployment::new(1), GroupKey([7; 16]), ShardIndex(0));
-    let layout = Layout {
+/// The layout of a group with one volume, which no manager has created.
+fn invented(key: GroupKey, volume: VolumeId) -> Layout {
+    let shard = ShardIndex(0);
+    Layout {
         group: group_id_of(key),
         key,
         revision: 3,
@@ -275,14 +276,20 @@ fn with_fixed_group() -> (Deployment, Name, Vec<ReplicaStatus>, Vec<GroupStatus>
             .into(),
         vacating: Vec::new(),
         founded: true,
-        volumes: vec![VolumeSpec { id: VolumeId(u64::MAX / 3), shard, size: MIB }],
+        volumes: vec![VolumeSpec { id: volume, shard, size: MIB }],
         deleted_volumes: Vec::new(),
         given_up_volumes: Vec::new(),
         fences: Vec::new(),
         verify: 0,
         scrub_period: DEFAULT_PERIOD,
         resync: Default::default(),
-    };
+    }
+}
+
+/// Starts a deployment with one group and one volume, whose key and ids are always the same.
+/// Returns the group's name, and what a node and the witness first report of it.
+fn with_fixed_group() -> (Deployment, Name, Vec<ReplicaStatus>, Vec<GroupStatus>) {
+    let (lab, layout) = (Deployment::new(1), invented(GroupKey([7; 16]), VolumeId(u64::MAX / 3)));
     let (copies, groups) = {
         let mut world = lab.world();
         for node in [A0, B0] {
@@ -332,4 +339,99 @@ fn calls_with_hostile_values_leave_the_manager_and_other_groups_working() {
     lab.restart_manager(SHORT);
     look(&lab);
     eventually(2, || lab.client.group(&name("other")).unwrap().serving_sites.len());
+}
+
+/// The nodes report a group that the catalog lacks, with a volume that has this id.
+fn invent_group(lab: &Deployment, volume: VolumeId) {
+    let layout = invented(GroupKey([7; 16]), volume);
+    for node in [A0, B0] {
+        lab.world().apply_orders(node, NodeOrder::Layout(layout.clone()));
+    }
+    eventually(true, || {
+        let groups = lab.client.status().unwrap().groups;
+        groups.iter().any(|it| it.name.as_str().ends_with(&format!("{:016x}", layout.group.0)))
+    });
+}
+
+fn assert_backup_can_be_restored(lab: &Deployment) {
+    lab.client.restore_catalog(lab.client.back_up_catalog().unwrap()).unwrap();
+}
+
+#[test]
+fn an_adoption_gives_no_group_the_volume_of_another() {
+    for is_catalog_lost in [false, true] {
+        let mut lab = Deployment::with_volume(GroupOptions::default());
+        let address = |lab: &Deployment| lab.world().directory.volumes[&name("v")].address;
+        let genuine = address(&lab);
+        if is_catalog_lost {
+            lab.lose_catalog(SHORT);
+        }
+        invent_group(&lab, genuine.volume);
+        let adopted = lab.client.adopt_unlisted();
+        assert_eq!(address(&lab), genuine);
+        assert_refused(adopted, "could not be");
+        assert_eq!(lab.client.volumes(None).unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn a_fence_that_cannot_rise_stays_out_of_the_backup() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&A0);
+    let mut copies = lab.world().node_status(A0);
+    let policy = FencePolicy { unfence_requests: u64::MAX, ..FencePolicy::default() };
+    let fence = FenceStatus { policy, fenced: Vec::new(), bars_a_client: false };
+    copies[0].fences = vec![(copies[0].volumes[0].0, fence)];
+    assert_eq!(post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies, Vec::new()))).0, 200);
+    // This takes several rounds of reconciliation.
+    lab.create_volume("w", MIB).unwrap();
+    assert_backup_can_be_restored(&lab);
+}
+
+#[test]
+fn an_attachment_that_cannot_rise_is_not_adopted() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.gateway = None;
+    let mut listing = lab.world().directory.volumes[&name("v")].clone();
+    listing.hosts.insert(name("thief"), AttachmentEpoch(u64::MAX));
+    lab.world().directory.volumes.insert(name("v"), listing);
+    lab.lose_catalog(SHORT);
+    lab.start_gateway();
+    lab.await_roles();
+    lab.client.adopt_unlisted().unwrap();
+    assert_eq!(lab.client.volume(&name("v")).unwrap().hosts, []);
+    assert_backup_can_be_restored(&lab);
+}
+
+#[test]
+fn a_node_can_make_up_only_so_many_large_groups() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&A0);
+    let mut copy = lab.world().node_status(A0).remove(0);
+    let placement = |node: u32| Placement {
+        shard: ShardIndex((node / 8) as u16),
+        site: Site::BOTH[node as usize / 4 % 2],
+        node: NodeId(node),
+    };
+    let placements = (0..1024).map(placement).collect();
+    copy.config = Some(Config::first(&Layout { placements, ..invented(copy.key, VolumeId(1)) }));
+    for (count, expected) in [(10_u128, (200, 11)), (1000, (400, 1))] {
+        let keys = (0..count).map(|it| GroupKey(it.to_le_bytes()));
+        let copies = keys.map(|key| ReplicaStatus { group: group_id_of(key), key, ..copy.clone() });
+        let call = report(&lab, NODE, A0, node_report(copies.collect(), Vec::new()));
+        let status = post(&lab, NODE, &call).0;
+        assert_eq!((status, lab.client.status().unwrap().groups.len()), expected);
+    }
+}
+
+/// See `journal/bugs/new-invented-group-blocks-commands.md`.
+#[test]
+#[should_panic(expected = "an invented group keeps another from getting a volume")]
+fn known_issue_a_group_that_one_node_invents_blocks_new_volumes() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let layout = invented(GroupKey([7; 16]), VolumeId(1));
+    lab.world().apply_orders(A0, NodeOrder::Layout(layout));
+    eventually(true, || lab.client.status().unwrap().catalog_is_incomplete);
+    let created = lab.create_volume("w", MIB);
+    assert!(created.is_ok(), "an invented group keeps another from getting a volume");
 }
