@@ -15,7 +15,7 @@ use twinsite_protocol::gateway::{Command, Tag};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::{Access, FencePolicy, SessionChange, SessionNumber};
 use twinsite_protocol::types::ids::{NodeId, Peer, VolumeId};
-use twinsite_protocol::types::layout::VolumeSpec;
+use twinsite_protocol::types::layout::{Resume, VolumeSpec};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{GroupMessage, Message};
 
@@ -42,12 +42,32 @@ fn a_hostile_witness_harms_no_group_that_it_does_not_name() {
     campaign(WITNESS);
 }
 
+/// Only in such a group do routes and watches name the absence of a site.
+#[test]
+fn a_hostile_process_harms_no_other_group_through_one_that_resumes_by_hand() {
+    for hostile in [NODES[0], GATEWAYS[0]] {
+        campaign_with(hostile, |attack| {
+            attack.cluster.change_layout(OWN.group, |layout| {
+                layout.resume = Resume::Manual { acknowledged: [0; 2] }
+            });
+        });
+    }
+}
+
 fn campaign(hostile: Peer) {
+    campaign_with(hostile, |_| {});
+}
+
+fn campaign_with(hostile: Peer, prepare: fn(&mut Attack)) {
     let seeds = std::env::var("HOSTILE_SEEDS").unwrap_or("0..100".to_owned());
     let (first, end) = seeds.split_once("..").expect("the seeds are a range");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
-    let failed: Vec<_> =
-        seeds.filter(|seed| catch_unwind(|| Attack::new(hostile, *seed).run()).is_err()).collect();
+    let run = |seed| {
+        let mut attack = Attack::new(hostile, seed);
+        prepare(&mut attack);
+        attack.run();
+    };
+    let failed: Vec<_> = seeds.filter(|seed| catch_unwind(|| run(*seed)).is_err()).collect();
     assert!(failed.is_empty(), "these seeds failed with {hostile:?}: {failed:?}");
 }
 
