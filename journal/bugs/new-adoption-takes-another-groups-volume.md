@@ -1,0 +1,16 @@
+# An adoption could give one group the volume of another
+
+**How it showed.** An independent review had nodes report a group that the catalog lacked, with a volume that had the id of another group's. `status` advised `catalog adopt`. After that command the gateway
+had the victim's name pointing at the invented group, so its hosts would have read and written there. The thief needs one node's credential and the volume's id, as in [X2](X2-node-destroys-other-groups.md).
+
+**Cause.** The adoption checked that names were free, but not ids. The manager's orders and a gateway's directory know a volume by its id alone.
+
+**Fix.** A group is not adopted if one of its new volumes is in the catalog already, or a gateway has it in another group, or two groups claim it and no gateway knows it.
+
+**Test.** `an_adoption_gives_no_group_the_volume_of_another` in `crates/roles/manager/tests/manager/hostile.rs`.
+
+**Cost.** A stolen gateway credential can make an adoption fail. A backup still restores the group.
+
+**What remains.** If the catalog is lost, and neither a gateway nor a node of the rightful group is heard, a false claim cannot be told from a true one and is adopted. Start the gateways before you adopt.
+
+**Review.** Nobody else has reviewed the fix.

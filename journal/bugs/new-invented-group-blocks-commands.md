@@ -1,0 +1,22 @@
+# A group that one node invents could stall the manager, and still blocks some commands
+
+**How it showed.** In an independent review, one node's call reported 5,000 invented groups of 1,024 members. Each `status` then held the manager's lock for 5 s. And with one invented group, no volume could be
+created in any group.
+
+**Cause.** Since [L6](L6-forgotten-groups.md) the manager describes the groups that its catalog lacks, in time that is quadratic in their copies. While there is one, it gives out no name, takes no backup and drains none of
+that group's nodes.
+
+**Fix.** The manager refuses a node's report if the squares of the copies of its large unlisted groups add up to more than 2^26.
+
+**Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. What remains is shown by `known_issue_a_group_that_one_node_invents_blocks_new_volumes`, beside it.
+
+**Cost.** A node with copies of more than 64 groups of 1,024 copies, or 16,384 groups of 64, is not heard by a manager that has lost them until a backup is restored.
+
+**What remains.** The commands stay blocked for as long as the thief reports. The manager hears the same in these two histories:
+1. A thief invents a key and a group with one volume, and reports its own copy.
+2. The group is genuine, the catalog has gone back to before its creation, and the disks of its other copies and of the witness have been lost.
+
+In the second, a new volume could take the name of one that holds data, and a backup would replace a better one. So the manager refuses in both. Only a manager's signature of each group's creation, which its nodes
+would keep, could tell them apart. That changes every layout and status, and has not been tried. The refusal names the group, and `group show` names its nodes. I/O and failover go on.
+
+**Review.** Nobody else has reviewed the fix.
