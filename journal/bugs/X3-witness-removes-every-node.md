@@ -8,10 +8,15 @@
 reported by a witness and by a node or a gateway, or by more than half of the nodes. The node that the entry is about does not count. This holds for a node's return as well as its removal. A revision with no
 room to rise makes the call invalid. `node add` also overrides a removal that only one process still has. Refusing only the removal of a member that is reporting was not enough, because no node is reporting just after the manager starts.
 
-**Test.** `a_removal_that_the_catalog_lacks_takes_the_word_of_more_than_a_witness` in `crates/roles/manager/tests/manager/hostile.rs`.
+Two stolen credentials could still agree on a forged entry. So a manager now signs each list that it hands out, and a process saves the latest and shows it in its calls. Only entries that a manager has
+signed count towards the agreement. A manager includes a caller's signed entries in the list that replaces it, and signs again whenever its certificate differs, so the proof outlasts a new authority.
 
-**Cost.** A manager on an old catalog learns of a removal a moment later, when a second process has called.
+**Test.** `a_removal_that_the_catalog_lacks_takes_the_word_of_more_than_a_witness`, `a_witness_and_a_gateway_together_cannot_remove_a_working_node` and
+`a_removal_is_proven_to_each_manager_that_has_lost_its_catalog` in `crates/roles/manager/tests/manager/hostile.rs`.
 
-**What remains.** Somebody who holds both a witness's credential and a node's or a gateway's can still remove nodes. `node add` brings them back, once those credentials are void.
+**Cost.** A manager on an old catalog learns of a removal a moment later, when a second process has called. The three sync routes have new versions, and `removed-nodes` has a new format; an old file counts as empty.
+Once a node has been removed, each call is about 700 bytes longer, and each process saves its list again after a change of manager.
 
-**Review.** An independent review found no way to remove a node with one credential. What remains is shown by `known_issue_a_witness_and_a_gateway_together_can_remove_a_working_node`, beside the test above.
+**What remains.** A process that was off for the whole replacement of the authority cannot prove its list until a manager has signed it again. It still enforces the list.
+
+**Review.** An independent review found no way to remove a node with one credential. A second one added the signatures, and nobody else has reviewed those.

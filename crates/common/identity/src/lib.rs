@@ -14,6 +14,7 @@ mod identity;
 mod renewal;
 mod rotation;
 pub mod secret;
+mod signature;
 mod tls;
 mod trust;
 mod verifier;

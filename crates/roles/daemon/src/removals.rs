@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use twinsite_api::sync::{KnownRemovals, Removals};
+use twinsite_api::sync::{KnownRemovals, SavedRemovals};
 use twinsite_identity::Credential;
 use twinsite_net::Revocations;
 use twinsite_protocol::types::ids::Peer;
@@ -15,17 +15,17 @@ const FILE: &str = "removed-nodes";
 /// it. The folder must have been claimed.
 pub(crate) fn load(dir: &Path, credential: &Credential) -> (KnownRemovals, Revocations) {
     let (path, revocations) = (dir.join(FILE), Revocations::default());
-    let (authorities, mut durable): (Vec<Vec<u8>>, Removals) = checksummed::load(&path);
+    let (authorities, mut durable): (Vec<Vec<u8>>, SavedRemovals) = checksummed::load(&path);
     // The list names the nodes of the authorities that were trusted when it was saved. The folder
     // may be left from another cluster, whose nodes had the same ids.
     let is_ours = credential.authorities().iter().any(|ours| authorities.contains(ours));
-    if !is_ours && std::mem::take(&mut durable) != Removals::default() {
+    if !is_ours && std::mem::take(&mut durable) != SavedRemovals::default() {
         tracing::warn!("ignored {}, which was saved under another authority", path.display());
     }
-    revocations.set(durable.removed_nodes().map(Peer::Node));
+    revocations.set(durable.enforced.removed_nodes().map(Peer::Node));
     let (enforced, credential) = (revocations.clone(), credential.clone());
     let known = KnownRemovals::new(durable, move |removals| {
-        enforced.set(removals.removed_nodes().map(Peer::Node));
+        enforced.set(removals.enforced.removed_nodes().map(Peer::Node));
         checksummed::save(&path, &(credential.authorities(), removals))
     });
     (known, revocations)
@@ -33,7 +33,7 @@ pub(crate) fn load(dir: &Path, credential: &Credential) -> (KnownRemovals, Revoc
 
 #[cfg(test)]
 mod tests {
-    use twinsite_api::sync::Removal;
+    use twinsite_api::sync::{Removal, Removals, SignedRemovals};
     use twinsite_identity::{Authority, Identity, Role, Terms};
     use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
@@ -46,7 +46,7 @@ mod tests {
         let (dir, trial, live) = (tempfile::tempdir().unwrap(), issue(), issue());
         let mut removals = Removals::default();
         removals.insert(NodeId(1), Removal { revision: 1, removed: true });
-        load(dir.path(), &trial).0.learn(removals);
+        load(dir.path(), &trial).0.learn(SignedRemovals::new(removals, &trial));
         let refuses = |credential| load(dir.path(), credential).1.contains(Peer::Node(NodeId(1)));
         assert_eq!([&trial, &live].map(refuses), [true, false]);
     }
@@ -60,10 +60,10 @@ mod tests {
             Authority::generate().unwrap().issue(&identity, &Terms::default()).unwrap();
         let (dir, mut removals) = (tempfile::tempdir().unwrap(), Removals::default());
         removals.insert(NodeId(2), Removal { revision: 1, removed: true });
-        load(dir.path(), &credential).0.learn(removals.clone());
+        load(dir.path(), &credential).0.learn(SignedRemovals::new(removals.clone(), &credential));
         let old = std::fs::read(dir.path().join(FILE)).unwrap();
         removals.insert(NodeId(1), Removal { revision: 2, removed: true });
-        load(dir.path(), &credential).0.learn(removals);
+        load(dir.path(), &credential).0.learn(SignedRemovals::new(removals, &credential));
         std::fs::write(dir.path().join(FILE), old).unwrap();
         let refuses = load(dir.path(), &credential).1.contains(Peer::Node(NodeId(1)));
         assert!(refuses, "a removed node is accepted");

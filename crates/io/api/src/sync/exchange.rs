@@ -130,9 +130,13 @@ impl<R: Role> Exchange<R> {
             report,
             metrics: self.metrics_cell.latest(),
             certificate_expires: self.credential.expires(),
-            removals: self.removals.durable().clone(),
+            removals: self.removals.durable().enforced.clone(),
         };
-        let (reply, from_read_only_leader) = post::<Reply<R::Order>>(&self.agent, url, &call)?;
+        let (reply, from_read_only_leader): (Reply<R::Order>, _) =
+            match &self.removals.durable().signed {
+                Some(signed) => post(&self.agent, url, &(call, signed))?,
+                None => post(&self.agent, url, &call)?,
+            };
         if from_read_only_leader {
             self.discovery.refresh_in_background();
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
+use twinsite_identity::{Credential, Role};
 use twinsite_protocol::types::ids::NodeId;
 
 /// The latest [`Removal`] of each node that has ever been removed. Lists are merged and never
@@ -51,12 +52,48 @@ impl Removals {
     }
 }
 
-type Enforce = dyn Fn(&Removals) -> io::Result<()> + Send + Sync;
+/// A list with a manager's signature. Processes keep it, to show a manager that has lost its catalog
+/// that they have not made the entries up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedRemovals {
+    pub removals: Removals,
+    pub certificate: Vec<u8>,
+    signature: Vec<u8>,
+}
+
+impl SignedRemovals {
+    pub fn new(removals: Removals, signer: &Credential) -> SignedRemovals {
+        let (certificate, signature) = signer.sign(&statement(&removals));
+        SignedRemovals { removals, certificate, signature }
+    }
+
+    /// Whether a manager has signed the list, under an authority that `reader` trusts.
+    pub fn is_genuine(&self, reader: &Credential) -> bool {
+        let SignedRemovals { removals, certificate, signature } = self;
+        let signer = reader.signer_of(&statement(removals), certificate, signature);
+        signer.is_some_and(|it| it.role() == Role::Manager)
+    }
+}
+
+fn statement(removals: &Removals) -> Vec<u8> {
+    postcard::to_stdvec(&("removals", removals)).expect("a list is plain data")
+}
+
+/// What a process keeps on its disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedRemovals {
+    /// The merge of every list that the process has been given.
+    pub enforced: Removals,
+    /// The latest of those lists.
+    pub signed: Option<SignedRemovals>,
+}
+
+type Enforce = dyn Fn(&SavedRemovals) -> io::Result<()> + Send + Sync;
 
 /// A process's own copy of the [`Removals`], with the callback that enforces and saves it.
 #[derive(Clone)]
 pub struct KnownRemovals {
-    durable: Removals,
+    durable: SavedRemovals,
     enforce: Arc<Enforce>,
     failing: bool,
 }
@@ -65,20 +102,22 @@ impl KnownRemovals {
     /// `durable` is what the role had on disk. After each change `enforce` gets the whole list, and
     /// must put it into effect and make it durable. If it fails, it is called again later.
     pub fn new(
-        durable: Removals,
-        enforce: impl Fn(&Removals) -> io::Result<()> + Send + Sync + 'static,
+        durable: SavedRemovals,
+        enforce: impl Fn(&SavedRemovals) -> io::Result<()> + Send + Sync + 'static,
     ) -> KnownRemovals {
         KnownRemovals { durable, enforce: Arc::new(enforce), failing: false }
     }
 
-    pub(super) fn durable(&self) -> &Removals {
+    pub(super) fn durable(&self) -> &SavedRemovals {
         &self.durable
     }
 
     /// Merges, enforces and saves the manager's list. A failure needs no retry here, because the
     /// manager repeats its list for as long as the durable one lacks any of it.
-    pub fn learn(&mut self, mut removals: Removals) {
-        removals.merge(&self.durable);
+    pub fn learn(&mut self, signed: SignedRemovals) {
+        let mut enforced = self.durable.enforced.clone();
+        enforced.merge(&signed.removals);
+        let removals = SavedRemovals { enforced, signed: Some(signed) };
         let outcome = (self.enforce)(&removals);
         let was_failing = std::mem::replace(&mut self.failing, outcome.is_err());
         match outcome {
@@ -92,13 +131,13 @@ impl KnownRemovals {
 /// An empty list that enforces nothing, for a process that has no connections to nodes.
 impl Default for KnownRemovals {
     fn default() -> KnownRemovals {
-        KnownRemovals::new(Removals::default(), |_| Ok(()))
+        KnownRemovals::new(SavedRemovals::default(), |_| Ok(()))
     }
 }
 
 impl fmt::Debug for KnownRemovals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.durable.fmt(f)
+        self.durable.enforced.fmt(f)
     }
 }
 

@@ -10,12 +10,12 @@ use twinsite_protocol::types::status::{
 use twinsite_protocol::wire::validate::{self, Validate, Validity, at_most, per_copy, require};
 
 use super::wire::{Call, GatewayReport, NodeReport, Notice, WitnessReport};
-use super::{DivergedSetStatus, DivergedStatus};
+use super::{DivergedSetStatus, DivergedStatus, Removals, SignedRemovals};
 
 /// The most nodes that a list of removals names.
 const REMOVALS_MAX: usize = 1 << 13;
 
-/// The longest path or explanation, in bytes.
+/// The longest path, explanation or certificate, in bytes.
 const TEXT_LEN_MAX: usize = 8 << 10;
 
 /// No certificate lasts beyond the year 9999.
@@ -32,9 +32,21 @@ impl<Id, Body: ValidateBody> Validate for Call<Id, Body> {
             self;
         let expires_in_time = *certificate_expires <= SystemTime::UNIX_EPOCH + EXPIRY_MAX;
         require(expires_in_time, "no certificate lasts so long")?;
-        at_most(removals.iter().count(), REMOVALS_MAX)?;
-        removals.iter().try_for_each(|(_, removal)| validate::counters([removal.revision]))?;
+        removals.validate()?;
         report.as_ref().map_or(Ok(()), |report| report.body.validate_body())
+    }
+}
+
+impl Validate for Removals {
+    fn validate(&self) -> Validity {
+        at_most(self.iter().count(), REMOVALS_MAX)?;
+        self.iter().try_for_each(|(_, removal)| validate::counters([removal.revision]))
+    }
+}
+
+impl Validate for SignedRemovals {
+    fn validate(&self) -> Validity {
+        at_most(self.certificate.len(), TEXT_LEN_MAX).and(self.removals.validate())
     }
 }
 

@@ -15,14 +15,16 @@ pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
-use super::{DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals};
+use super::{
+    DivergedSetId, DivergedStatus, Listing, OrderId, ProcessMetrics, Removals, SignedRemovals,
+};
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/8/node";
+pub const NODE_PATH: &str = "/sync/9/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/2/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/9/gateway";
-pub const WITNESS_PATH: &str = "/sync/5/witness";
+pub const GATEWAY_PATH: &str = "/sync/10/gateway";
+pub const WITNESS_PATH: &str = "/sync/6/witness";
 
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
@@ -45,7 +47,8 @@ pub struct Cursor {
     pub version: u64,
 }
 
-/// One request from a node, gateway or witness to the manager.
+/// One request from a node, gateway or witness to the manager. In the body it is followed by the
+/// caller's [`SignedRemovals`], if it has been given any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call<Id, Body> {
     pub id: Id,
@@ -81,8 +84,8 @@ pub struct Reply<Order> {
     pub wants_full: bool,
     pub orders: Vec<Order>,
     pub cursor: Cursor,
-    /// The manager's whole list, if the caller lacks any of it.
-    pub removals: Option<Removals>,
+    /// The manager's whole list, if the caller lacks any of it, or this manager's signature of it.
+    pub removals: Option<SignedRemovals>,
 }
 
 /// The body of a node's report.

@@ -11,7 +11,7 @@ use axum::routing::post;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 use twinsite_api::sync::wire::{self, Call, Cursor, LONG_POLL_MAX, Reply, Stamp};
-use twinsite_api::sync::{Removals, Upload};
+use twinsite_api::sync::{Removals, SignedRemovals, Upload};
 use twinsite_protocol::wire::budget;
 use twinsite_protocol::wire::validate::Validate;
 
@@ -32,6 +32,9 @@ const BODY_LEN_MAX: usize = 64 << 20;
 /// The most bytes that the lists of one call may take in memory.
 const DECODED_BYTES_MAX: usize = 128 << 20;
 
+/// The same for the signed list that follows a call.
+const SIGNED_BYTES_MAX: usize = 4 << 20;
+
 /// How long a body may take to arrive, which is as long as a caller waits for a whole call.
 const BODY_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -49,7 +52,7 @@ async fn receive_upload(
     body: Body,
 ) -> Result<(), Error> {
     caller.must_be_a_node()?;
-    let mut upload: Upload = read(&manager, &caller, body).await?;
+    let (mut upload, _) = read::<Upload>(&manager, &caller, body).await?;
     upload.1.as_mut().err().into_iter().for_each(make_printable);
     manager.state().orders.receive_upload(upload);
     Ok(())
@@ -61,14 +64,16 @@ async fn read<T: DeserializeOwned>(
     manager: &Manager,
     caller: &Caller,
     body: Body,
-) -> Result<T, Error> {
+) -> Result<(T, Option<SignedRemovals>), Error> {
     if let Ok(node) = caller.must_be_a_node() {
         manager.state().check_not_removed(node)?;
     }
     let _turn = caller.bodies.acquire().await;
     let body = timeout(BODY_TIMEOUT, to_bytes(body, BODY_LEN_MAX)).await;
     let body = body.map_err(nonsense)?.map_err(nonsense)?;
-    budget::take(&body, DECODED_BYTES_MAX).map(|(value, _)| value).map_err(nonsense)
+    let (value, rest) = budget::take(&body, DECODED_BYTES_MAX).map_err(nonsense)?;
+    let signed = (!rest.is_empty()).then(|| budget::take(rest, SIGNED_BYTES_MAX));
+    Ok((value, signed.transpose().map_err(nonsense)?.map(|(signed, _)| signed)))
 }
 
 fn nonsense(error: impl Display) -> Error {
@@ -80,9 +85,10 @@ async fn exchange<R: Role>(
     ConnectInfo(caller): ConnectInfo<Caller>,
     body: Body,
 ) -> Result<Vec<u8>, Error> {
-    let mut call: Call<R::Id, R::Body> = read(&manager, &caller, body).await?;
-    call.validate().map_err(nonsense)?;
+    let (mut call, signed) = read::<Call<R::Id, R::Body>>(&manager, &caller, body).await?;
+    call.validate().and(signed.validate()).map_err(nonsense)?;
     caller.must_be(R::PEER(call.id))?;
+    let proven = proven_removals(&manager, signed.as_ref());
     let arrived = Instant::now();
     let (id, applied, is_greeting) = (call.id, call.applied, call.report.is_none());
     let (run, metrics, enforced) = (call.run, call.metrics.take(), call.removals.clone());
@@ -93,7 +99,7 @@ async fn exchange<R: Role>(
         state.reports.certificates.insert(R::PEER(id), certificate);
         let (mut heard, now) = (R::hear(&mut state, call)?, state.now);
         let known = state.removals.clone();
-        state.hear_removals(R::PEER(id), enforced.clone());
+        state.hear_removals(R::PEER(id), enforced.clone(), proven.clone());
         heard.had_changes |= state.removals != known;
         if let Some(metrics) = metrics {
             state.metrics.hear(now, R::PEER(id), run, metrics);
@@ -110,8 +116,9 @@ async fn exchange<R: Role>(
     loop {
         let is_fast = *fast_report_requests.borrow_and_update() > 0 && R::HAS_STATUS;
         let due = arrived + if is_fast { fast_poll_time } else { LONG_POLL_MAX };
-        let reply = reply::<R>(&manager, id, applied, &enforced, heard.wants_full);
+        let mut reply = reply::<R>(&manager, id, applied, heard.wants_full);
         if is_greeting || reply.wants_full || !reply.orders.is_empty() || Instant::now() >= due {
+            reply.removals = removals_for(&manager, &enforced, signed.as_ref(), proven);
             return Ok(postcard::to_stdvec(&reply).expect("replies are plain data"));
         }
         // Both a timeout and a wake-up mean that the reply must be built again.
@@ -129,12 +136,34 @@ fn reply<R: Role>(
     manager: &Manager,
     id: R::Id,
     applied: Option<Cursor>,
-    enforced: &Removals,
     wants_full: bool,
 ) -> Reply<R::Order> {
     let state = manager.state();
     let (orders, version) = R::orders(&state, id, state.version_of(applied));
     let stamp = Stamp { manager: state.run, elapsed: state.now };
-    let removals = (!enforced.includes(&state.removals)).then(|| state.removals.clone());
-    Reply { stamp, wants_full, orders, cursor: Cursor { manager: state.run, version }, removals }
+    let cursor = Cursor { manager: state.run, version };
+    Reply { stamp, wants_full, orders, cursor, removals: None }
+}
+
+/// The caller's signed list, if it is genuine. It is checked only if it has something new.
+fn proven_removals(manager: &Manager, signed: Option<&SignedRemovals>) -> Removals {
+    let new = signed.filter(|it| !manager.state().removals.includes(&it.removals));
+    let genuine = new.filter(|it| it.is_genuine(manager.credential()));
+    genuine.map(|it| it.removals.clone()).unwrap_or_default()
+}
+
+/// The list that the caller needs, if any. It replaces the caller's signed one, so it includes what
+/// that has `proven`. Each new certificate signs again, because its authority may be new too.
+fn removals_for(
+    manager: &Manager,
+    enforced: &Removals,
+    signed: Option<&SignedRemovals>,
+    mut proven: Removals,
+) -> Option<SignedRemovals> {
+    proven.merge(&manager.state().removals);
+    let (credential, none) = (manager.credential(), Removals::default());
+    let current = signed.filter(|it| it.certificate == credential.certificate());
+    let has_all =
+        enforced.includes(&proven) && current.map_or(&none, |it| &it.removals).includes(&proven);
+    (!has_all).then(|| SignedRemovals::new(proven, credential))
 }

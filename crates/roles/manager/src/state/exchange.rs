@@ -245,18 +245,19 @@ impl State {
 
     /// Notes the removals that a process enforces, and adopts those that the catalog has lost.
     ///
-    /// Processes learn removals only from a manager, so those on which independent processes agree
-    /// are genuine. One stolen credential, or one folder from elsewhere, changes nothing.
-    pub(crate) fn hear_removals(&mut self, peer: Peer, enforced: Removals) {
-        let (now, known) = (self.now, &mut self.reports.removals);
-        if known.insert(peer, (now, enforced.clone())).is_some_and(|(_, it)| it == enforced) {
+    /// It adopts only what a manager's signature has `proven`, so stolen credentials change nothing.
+    /// Independent processes must agree on it too, so neither does one folder from elsewhere.
+    pub(crate) fn hear_removals(&mut self, peer: Peer, enforced: Removals, proven: Removals) {
+        self.reports.removals.insert(peer, (self.now, enforced));
+        if self.reports.proven_removals.insert(peer, proven.clone()).is_some_and(|it| it == proven)
+        {
             return;
         }
-        for (node, removal) in enforced.iter() {
+        for (node, removal) in proven.iter() {
             if self.removals.get(node) >= Some(removal) {
                 continue;
             }
-            let agreeing = self.reports.removals.iter().filter(|(peer, (_, theirs))| {
+            let agreeing = self.reports.proven_removals.iter().filter(|(peer, theirs)| {
                 **peer != Peer::Node(node) && theirs.get(node) == Some(removal)
             });
             let (mut witnesses, mut nodes, mut gateways) = (0, 0, 0);

@@ -36,6 +36,8 @@ pub(crate) struct Reports {
     pub certificates: BTreeMap<Peer, Certificate>,
     /// The node removals that each process enforces, with the time of its latest accepted call.
     pub removals: BTreeMap<Peer, (Moment, Removals)>,
+    /// The list that each process has shown with a manager's signature, if it has anything new.
+    pub(super) proven_removals: BTreeMap<Peer, Removals>,
     /// For each witness, its run and the last notice taken from it.
     pub(super) notices_taken: Map<WitnessId, (RunId, u64)>,
 }

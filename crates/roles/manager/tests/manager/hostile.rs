@@ -15,8 +15,10 @@ use twinsite_api::admin::GroupOptions;
 use twinsite_api::sync::wire::{
     self, Call, Changes, GatewayReport, NodeReport, Notice, Report, RunId, Stamp, WitnessReport,
 };
-use twinsite_api::sync::{DiskUse, DivergedStatus, NodeOrder, ProcessMetrics, Removal, Removals};
-use twinsite_identity::{Role, group_id_of, server_name};
+use twinsite_api::sync::{
+    DiskUse, DivergedStatus, NodeOrder, ProcessMetrics, Removal, Removals, SignedRemovals,
+};
+use twinsite_identity::{Authority, Credential, Role, group_id_of, server_name};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::fence::{AttachmentEpoch, FencePolicy, FenceStatus};
 use twinsite_protocol::types::ids::{
@@ -98,10 +100,12 @@ fn node_report(copies: Vec<ReplicaStatus>, diverged: Vec<DivergedStatus>) -> Nod
     }
 }
 
+/// Reports a removal that a manager has signed.
 fn say_removed<Id: Serialize>(lab: &Deployment, role: Role, id: Id, node: NodeId, revision: u64) {
     let mut call = greeting::<_, ()>(id);
     call.removals.insert(node, Removal { revision, removed: true });
-    post(lab, role, &call);
+    let signed = SignedRemovals::new(call.removals.clone(), &lab.contact(Role::Manager).credential);
+    post(lab, role, &(call, signed));
 }
 
 fn is_accepted(lab: &Deployment, node: NodeId) -> bool {
@@ -122,14 +126,38 @@ fn a_removal_that_the_catalog_lacks_takes_the_word_of_more_than_a_witness() {
     assert!(!is_accepted(&lab, A0));
 }
 
-/// See `journal/bugs/X3-witness-removes-every-node.md`.
 #[test]
-#[should_panic(expected = "two stolen credentials have removed a working node")]
-fn known_issue_a_witness_and_a_gateway_together_can_remove_a_working_node() {
+fn a_witness_and_a_gateway_together_cannot_remove_a_working_node() {
     let lab = Deployment::with_volume(GroupOptions::default());
-    say_removed(&lab, WITNESS, WitnessId(7), A0, 5);
-    say_removed(&lab, GATEWAY, GatewayId(7), A0, 5);
-    assert!(is_accepted(&lab, A0), "two stolen credentials have removed a working node");
+    let mut removals = Removals::default();
+    removals.insert(A0, Removal { revision: 5, removed: true });
+    let sign = |list: &Removals, by: &Credential| SignedRemovals::new(list.clone(), by);
+    let mut edited = sign(&Removals::default(), &lab.contact(Role::Manager).credential);
+    edited.removals = removals.clone();
+    let stranger = issue(&Authority::generate().unwrap(), Role::Manager);
+    let own = sign(&removals, &lab.contact(WITNESS).credential);
+    for signed in [None, Some(edited), Some(own), Some(sign(&removals, &stranger))] {
+        for role in [WITNESS, GATEWAY] {
+            let call = Call { removals: removals.clone(), ..greeting::<_, ()>(7_u32) };
+            let (status, _) = match &signed {
+                Some(signed) => post(&lab, role, &(call, signed)),
+                None => post(&lab, role, &call),
+            };
+            assert_eq!(status, 200);
+        }
+        assert!(is_accepted(&lab, A0), "two stolen credentials have removed a working node");
+    }
+}
+
+#[test]
+fn a_removal_is_proven_to_each_manager_that_has_lost_its_catalog() {
+    let mut lab = Deployment::new(2);
+    for (id, node) in [(A0, "a-node-0"), (B0, "b-node-0")] {
+        lab.nodes.remove(&id);
+        lab.client.remove_node(&name(node)).unwrap();
+        lab.lose_catalog(SHORT);
+        eventually(false, || is_accepted(&lab, A0) || is_accepted(&lab, id));
+    }
 }
 
 #[test]
