@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::heap::{BlockWriter, Cause, Heap};
+use super::heap::{Address, BlockWriter, Cause, Heap};
 use super::leaf::{Entry, Leaf};
 use super::snapshot::Snapshot;
 use crate::disk::{DiskError, Patience, ReadDisk};
@@ -31,6 +31,9 @@ pub(super) enum Leaks {
     None,
     SearchDue,
     Searching(Box<LeakSearch>),
+    /// A search could not read this page, which is in use. Another begins when the page is freed, or
+    /// at a restart.
+    Postponed(Address),
 }
 
 impl Leaks {
@@ -50,6 +53,10 @@ impl Leaks {
         !matches!(self, Leaks::None)
     }
 
+    pub(super) fn is_search_due(&self) -> bool {
+        matches!(self, Leaks::SearchDue | Leaks::Searching(_))
+    }
+
     /// Takes note of a page that is being freed. Its entries are `None` if it is damaged.
     pub(super) fn note_freed(&mut self, leaf: &Leaf, entries: Option<&[Entry]>) {
         match self {
@@ -57,6 +64,7 @@ impl Leaks {
                 let was_unread = search.strike_out(leaf, entries.unwrap_or_default());
                 search.must_repeat |= entries.is_none() && !was_unread;
             }
+            Leaks::Postponed(page) if *page == leaf.page => *self = Leaks::SearchDue,
             _ if entries.is_none() => *self = Leaks::SearchDue,
             _ => {}
         }
@@ -75,9 +83,8 @@ impl Leaks {
         let is_last = unread.next().is_none();
         for leaf in due {
             let Some(entries) = leaf.read(disk, &search.unread, Patience::Normal)? else {
-                // The page is in use and may yet be read, so its blocks must not be freed. If it
-                // stays damaged, its repair frees it and starts another search.
-                *self = Leaks::None;
+                // The page is in use and may yet be read, so its blocks must not be freed.
+                *self = Leaks::Postponed(leaf.page);
                 return Ok(());
             };
             search.strike_out(leaf, &entries);

@@ -77,7 +77,7 @@ impl Snapshot {
 
     pub(super) fn has_cleanup_work(&self) -> bool {
         !self.to_free.is_empty()
-            || self.leaks.are_possible()
+            || self.leaks.is_search_due()
             || self.stacks.images().any(|(_, stack)| stack.len() > 1)
     }
 

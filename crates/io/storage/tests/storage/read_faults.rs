@@ -204,6 +204,24 @@ fn what_a_checkpoint_could_not_read_is_served_once_it_can_be_read_again() {
     }
 }
 
+#[test]
+fn a_search_for_leaked_blocks_outlives_a_page_that_it_could_not_read_for_a_time() {
+    let mut rig = Rig::new(GEOMETRY);
+    rig.run([0, 1].map(|volume| Op::Write { volume, sectors: 0..8, value: Sector::Data(1) }));
+    rig.checkpoint();
+    let places = fail_blocks(&mut rig, |file| file.kind() == FileKind::Index);
+    rig.run([Op::Drop { volume: 0 }]);
+    rig.tidy_up();
+    mend(&mut rig, places);
+    let mut restarted = Rig::recover(&mut rig.disk.clone(), GEOMETRY).unwrap();
+    restarted.tidy_up();
+    assert_eq!(restarted.disk.bytes_used(FileKind::Data), 4096);
+    assert_eq!(restarted.image(), Model::of(&rig.ops).image);
+    rig.run([Op::Drop { volume: 1 }]);
+    rig.tidy_up();
+    assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
+}
+
 /// One sector is written to each of `blocks` blocks that cannot be read at the time. Returns how
 /// many of them lack their other sectors afterwards.
 fn blocks_lost_beneath_partial_writes(blocks: u64) -> usize {
@@ -233,16 +251,23 @@ proptest! {
     /// Some blocks fail in each round, through writes, resyncs, checkpoints and restarts.
     #[test]
     fn no_read_error_loses_a_block_however_long_it_lasts(
-        rounds in vec((vec(any_op(), 0..8), 0..4u64, any::<bool>(), any::<bool>()), 1..12),
+        rounds in vec((vec(any_op(), 0..8), 0..4u64, 0..4, any::<bool>()), 1..12),
         seed: u64,
     ) {
         let (mut rig, mut random, mut failing) = (Rig::new(GEOMETRY), rng(seed), Vec::new());
-        for (ops, share, restarts, mends) in rounds {
+        for (ops, share, ending, mends) in rounds {
             failing.extend(fail_blocks(&mut rig, |_| random(3) < share));
             rig.run(ops);
-            match restarts {
-                true => rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap(),
-                false => rig.checkpoint(),
+            match ending {
+                0 => rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap(),
+                1 => {
+                    // Power is lost when a checkpoint has been saved and not yet finished.
+                    rig.journal.want_checkpoint();
+                    (0..2).for_each(|_| rig.advance_checkpoint().unwrap());
+                    rig.disk.power_loss(&mut random);
+                    rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
+                }
+                _ => rig.checkpoint(),
             }
             rig.tidy().unwrap();
             let (found, expected) = (rig.image(), Model::of(&rig.ops).image);
@@ -259,5 +284,6 @@ proptest! {
         rig.run((0..VOLUMES).map(|volume| Op::Drop { volume }));
         rig.tidy_up();
         prop_assert_eq!(rig.disk.bytes_used(FileKind::Index), 0);
+        prop_assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
     }
 }
