@@ -16,6 +16,8 @@ forged messages. Six hundred fresh seeds found no record that a peer can make a 
 ## The other suspicions under this number
 - **A refill stopped at `no-room` with room to spare.** This was real, and [is fixed](new-lost-blocks-need-room.md).
 - **Small writes outgrow the reserve.** By reading, they cannot. The journal charges a write three blocks for each block that it covers in part, so a generation takes no more space than the journal, and the reserve is twice that.
-- **Trims during a split take gigabytes.** This was real. Each end of a long trim made 8 KiB of the dirty map dense. The bitmap is now compacted after a range of more than 16 MiB, which costs one pass over at most 512 KiB.
-  `long_trims_keep_a_dirty_map_small` tests it. The run on real processes was not repeated.
+- **Trims during a split take gigabytes.** This was real. Each end of a long trim made 8 KiB of the dirty map dense. The bitmap is now compacted after a range of more than 8 MiB, which costs one pass over at most 512 KiB.
+  `long_trims_keep_a_dirty_map_small` tests it. Shorter trims cost what writes do, which is at most two bytes for each block.
+  **Review.** An independent review repeated the run on real processes: 32,768 trims of almost 4 GiB took the survivor to 147 MiB, where they had taken it to 1.29 GB. As many trims of 16 MiB still took it to 397 MiB,
+  because only longer ones were compacted, so the limit was lowered, and they now take it to 75 MiB. The random test `long_and_scattered_ranges_lose_no_block` found no lost block in 1,500 seeds.
 - **Leases were lost at 1,034 nodes, and stalls were seen once.** These were not tried. The first needs 100 machines, and the others left no seed or log.

@@ -130,9 +130,11 @@ fn a_source_that_leaves_out_more_than_it_can_list_scrubs_although_the_resync_is_
 
 #[test]
 fn long_trims_keep_a_dirty_map_small() {
-    let mut map = DirtyMap::default();
-    for start in (0..64).map(|trim| trim << 20) {
-        map.insert(VolumeId(1), Extent::of_blocks(start..start + (1 << 20) - 1));
+    for blocks in [(1 << 20) - 1, 4096, 2100] {
+        let mut map = DirtyMap::default();
+        for start in (0..64).map(|trim| trim << 20) {
+            map.insert(VolumeId(1), Extent::of_blocks(start..start + blocks));
+        }
+        assert!(map.encoded_len() < 64 << 10, "{blocks} blocks: {}", map.encoded_len());
     }
-    assert!(map.encoded_len() < 64 << 10, "{}", map.encoded_len());
 }

@@ -199,6 +199,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
     use rand::{Rng, SeedableRng};
 
     use super::*;
@@ -388,5 +389,56 @@ mod tests {
             assert_eq!(map.bytes(), 0);
         }
         assert!(accepted > 0);
+    }
+
+    /// Long ranges have the bitmaps compacted, so that containers of every kind meet each other.
+    #[test]
+    fn long_and_scattered_ranges_lose_no_block() {
+        const BLOCKS: u64 = 3 << 16;
+        let check = |map: &DirtyMap, model: &[bool]| {
+            let map: DirtyMap = postcard::from_bytes(&postcard::to_stdvec(map).unwrap()).unwrap();
+            map.validate().unwrap();
+            let mut found = vec![false; model.len()];
+            for run in map.within(VOLUME, Extent::of_blocks(0..SPAN)).map(|run| run.blocks()) {
+                found[run.start as usize..run.end as usize].fill(true);
+            }
+            assert!(found == model);
+        };
+        for seed in 0..24 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let mut sets = [(); 2].map(|()| (DirtyMap::default(), vec![false; BLOCKS as usize]));
+            for _ in 0..40 {
+                sets.reverse();
+                let [(map, model), (other, other_model)] = &mut sets;
+                let (count, longest) =
+                    *[(3, BLOCKS), (10, 5000), (50, 700), (3000, 3)].choose(rng).unwrap();
+                let inserts = rng.random_range(0.0..1.0);
+                for _ in 0..count {
+                    let start = rng.random_range(0..BLOCKS);
+                    let end = BLOCKS.min(start + rng.random_range(1..=longest));
+                    let (extent, is_in) = (Extent::of_blocks(start..end), rng.random_bool(inserts));
+                    match is_in {
+                        true => map.insert(VOLUME, extent),
+                        false => map.remove(VOLUME, extent),
+                    }
+                    model[start as usize..end as usize].fill(is_in);
+                    map.share_with(other, VOLUME, extent);
+                }
+                check(map, model);
+                let both = model.iter_mut().zip(&*other_model);
+                match rng.random_range(0..4) {
+                    0 => {
+                        map.insert_all(other);
+                        both.for_each(|(ours, theirs)| *ours |= theirs);
+                    }
+                    1 => {
+                        map.remove_all(other);
+                        both.for_each(|(ours, theirs)| *ours &= !theirs);
+                    }
+                    _ => continue,
+                }
+                check(map, model);
+            }
+        }
     }
 }

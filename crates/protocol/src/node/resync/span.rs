@@ -24,8 +24,8 @@ const FLIPPED_MAX: usize = 512;
 /// The most bytes that a block of that list takes when encoded.
 const FLIPPED_BYTES: usize = 3;
 
-/// The most blocks that a Roaring container keeps as a list.
-const SPARSE_MAX: u64 = 4096;
+/// A bitmap is compacted once a range has added more blocks than this. No one write of data does.
+const UNCOMPACTED_MAX: u64 = 2048;
 
 /// A set of block numbers below [`SPAN`]. A block is in it if it is in exactly one of `base` and
 /// `flipped`.
@@ -97,8 +97,8 @@ impl Span {
                 // size of one.
                 bitmap.insert(blocks.start);
                 bitmap.insert(blocks.end - 1);
-                if bitmap.insert_range(blocks) > SPARSE_MAX {
-                    // The containers at the ends have become 8 KiB of bits, often for one run.
+                if bitmap.insert_range(blocks) > UNCOMPACTED_MAX {
+                    // The containers at the ends now take up to 8 KiB each, often for one run.
                     bitmap.optimize();
                 }
             } else {
