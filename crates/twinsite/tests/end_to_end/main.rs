@@ -1,6 +1,7 @@
 //! The whole system, as real processes in a lab, driven through its public interface only.
 
 mod bad_input;
+mod bad_sectors;
 mod catalog;
 mod claims;
 mod clients;

@@ -51,6 +51,12 @@ fn recover(disk: &mut SimDisk) -> Result<Recovered, OpenError> {
 
 /// Runs a node that writes each record in a batch of its own, and then loses power.
 fn run(disk: &mut SimDisk, records: impl IntoIterator<Item = Record>) -> Lsn {
+    let last = write_batches(disk, records);
+    disk.power_loss(rng(last.0));
+    last
+}
+
+fn write_batches(disk: &mut SimDisk, records: impl IntoIterator<Item = Record>) -> Lsn {
     let Recovered { mut journal, mut last, .. } = recover(disk).unwrap();
     for record in records {
         last.0 += 1;
@@ -60,7 +66,6 @@ fn run(disk: &mut SimDisk, records: impl IntoIterator<Item = Record>) -> Lsn {
         batch.write(disk).and_then(|()| batch.sync(disk)).unwrap();
         journal.synced(batch);
     }
-    disk.power_loss(rng(last.0));
     last
 }
 
@@ -90,6 +95,16 @@ fn a_lone_copy_keeps_a_journal_that_cannot_be_read() {
         let recovered = recover(&mut disk).unwrap();
         assert_eq!((recovered.last, recovered.damaged), (last, false));
     }
+}
+
+#[test]
+fn a_power_loss_does_not_hide_that_the_unreadable_records_left_a_copy_alone() {
+    let mut disk = in_sync();
+    write_batches(&mut disk, going_on_alone());
+    // Everything that has not been synced is lost.
+    disk.power_loss(|_| 0);
+    set_ring_unreadable(&mut disk, true);
+    assert!(matches!(recover(&mut disk), Err(OpenError::UnreadableJournal { .. })));
 }
 
 #[test]
