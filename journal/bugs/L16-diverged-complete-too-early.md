@@ -15,3 +15,4 @@ reports a copy, or last reported one and had begun to save. The exception is a n
 **Review.** An independent review reran the reproduction, and saw the test fail without the fix. `--discard` is still accepted for an incomplete set while a node has no room or the resync is paused, and the listing then says that more may follow.
 It also deleted what was saved of blocks that the members have lost. That is now refused until those blocks have been written or trimmed, unless the node has no room to save more.
 `what_was_saved_of_lost_blocks_is_not_discarded_while_they_are_lost` tests it.
+Another review saw that test fail without the refusal, and found no fault in it.

@@ -23,3 +23,5 @@ the set complete without them. A node that has not been heard is also kept while
 `a_node_that_a_new_manager_has_not_heard_is_kept_while_any_members_have_lost_blocks`.
 
 **What remains.** If the catalog is also older than a node's diverged data, nothing that the manager can reach knows of that data until the node is heard.
+
+**Review of the rules for unheard nodes.** An independent review saw both tests fail without them, and found no fault. `node remove --accept-data-loss` still removes such a node once it counts as lost.

@@ -17,6 +17,7 @@ while the read fails. An overlay goes when its blocks have been written or repai
 In the simulator, a fifth of the disks now fail reads in passing all the time, which excuses nothing.
 `what_a_checkpoint_could_not_read_is_served_once_it_can_be_read_again` covers a fault that outlasts the retries. The property test `no_read_error_loses_a_block_however_long_it_lasts` fails any share of the store's blocks
 through writes, resyncs, checkpoints and restarts, and finds every sector when they work again.
+`an_index_page_that_a_checkpoint_could_not_read_is_served_and_copied_later` fails a survivor's index for over ten seconds on real processes.
 
 **Cost.** A sector that really is bad delays a host's read by a quarter of a second, and a checkpoint, a resync or the scrub by two seconds. The bad sectors of one query or checkpoint [share that wait](new-a-wait-for-each-bad-sector.md). A node whose disk fails all reads stops, where it used to serve from other copies.
 The checkpoint's format changes. An overlay keeps up to 256 replaced blocks allocated, or takes up to 3.5 KiB of the map, and every lookup in its volume tries it.
@@ -29,4 +30,6 @@ Each checkpoint that has a write to part of a block that is still unreadable wai
   and waiting would let one bad sector keep a group on one site for good. `known_issue_a_replaced_copy_is_dropped_although_it_could_not_read_what_it_should_save` shows it.
 - A lone survivor goes on reporting a block as lost after it can be read again, until the block is written or another copy is admitted.
 
-**Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block. The overlays came after that review.
+**Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.
+Another looked for an overlay that serves stale data after a write, a trim, a fold, a deletion, the reuse of space or a power loss, by reading and in 8,000 cases of the property test, and found none.
+It reran the reproduction, and saw the tests fail without the overlays. It found that [a search for leaked blocks could be forgotten](H21-leaked-blocks.md), which is fixed.

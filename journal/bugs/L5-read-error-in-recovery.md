@@ -15,6 +15,7 @@ the operator creates the file `give-up-journal` in the folder, which counts for 
 **Test.** `read_faults::recovery_loses_nothing_to_failed_reads` strikes each read of a recovery in turn. `an_unreadable_checkpoint_or_map_is_not_called_corrupt_and_is_left_as_it_is` covers the rest.
 A fifth of the simulator's recoveries now meet such a fault.
 `lone_copy.rs` of the storage crate covers a journal that stays unreadable, with the split before the checkpoint and after it.
+`a_survivor_that_cannot_read_its_journal_ends_and_has_lost_nothing_at_its_next_start` does so on real processes.
 
 **Cost.** A bad sector in the journal's live part delays a start by sixteen seconds, and one elsewhere in the journal by two. With bad sectors in both copies of the checkpoint, the operator has to empty the folder.
 A bad sector in the live part of a lone survivor's journal keeps the whole node down, and its other groups go on without it. Its lone copies already had to wait for the operator.
@@ -22,4 +23,6 @@ A change of members that leaves a copy alone takes two more syncs. `last-durable
 
 **What remains.** A node whose shards all have other members still ends its journal at a batch that is unreadable for sixteen seconds, and reports damage. If the other members lose the same writes before it has caught up, they are gone.
 
-**Review.** An independent review followed each read of a recovery to what is done if it fails, and reran the reproduction. It found no fault. The rule for a lone copy came after that review.
+**Review.** An independent review followed each read of a recovery to what is done if it fails, and reran the reproduction. It found no fault.
+Another tried the rule for a lone copy on real processes. A survivor refused to start, and had every write once the sector worked. With `give-up-journal` it started, and its group waited for a promotion.
+A node whose group was in sync started by itself and was resynced. No test had noticed whether `last-durable` is synced, so `a_power_loss_does_not_hide_that_the_unreadable_records_left_a_copy_alone` was added.

@@ -9,3 +9,5 @@
 **Test.** `lost_sectors_need_no_room_at_a_joiner`.
 
 **Cost.** The room that a resync asks for leaves out the readable sectors of blocks that are lost in part, and grows as lost blocks are repaired from other members.
+
+**Review.** An independent review checked that a block which counts as zeros is still read when it is sent, so one that works again is copied. It saw the test fail without either half of the fix, and found no fault.
