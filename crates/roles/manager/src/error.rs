@@ -199,8 +199,8 @@ pub(crate) enum Error {
     )]
     StillSavingImage { group: Name, node: String },
     #[error(
-        "nothing was discarded: group {0} has blocks that no member can read, and this may be their \
-         last copy; export it, and write or trim those blocks first"
+        "nothing was discarded: group {0} has blocks that no member can read, or is not in service, \
+         and this may be their last copy; export it, and write or trim those blocks first"
     )]
     DivergedMayHaveLostBlocks(Name),
 

@@ -77,12 +77,13 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
         if let Some(node) = still_saving(&state, group).find(|node| !is_stuck(*node)) {
             return Err(Error::StillSavingImage { group: name, node: state.fleet.name(node) });
         }
-        // What was saved of blocks that the members still lack may be their last readable copy.
+        // What was saved of blocks that the members still lack may be their last readable copy. Only
+        // members that serve can say that they lack none.
         let has_salvaged = |(node, kept): (NodeId, &DivergedStatus)| {
             !is_stuck(node) && kept.sets.iter().any(|it| it.set.salvaged_at.is_some())
         };
         if state.reports.diverged(group).any(has_salvaged)
-            && group.shards().any(|shard| health.has_lost_blocks(shard))
+            && (!health.serves() || group.shards().any(|shard| health.has_lost_blocks(shard)))
         {
             return Err(Error::DivergedMayHaveLostBlocks(name));
         }

@@ -208,9 +208,15 @@ fn a_node_that_a_new_manager_has_not_heard_is_kept_while_any_members_have_lost_b
 #[test]
 fn what_was_saved_of_lost_blocks_is_not_discarded_while_they_are_lost() {
     let mut lab = Deployment::new(2);
-    keep_diverged(&mut lab, Some(Index(7)));
+    let keeper = keep_diverged(&mut lab, Some(Index(7)));
     let before = lab.group().warnings.len();
     lab.world().scrub = Some(VerifyStatus { blocks_lost: 1, ..VerifyStatus::default() });
     eventually(true, || lab.group().warnings.len() > before);
+    assert_refused(lab.client.discard_diverged(&name("g")), "may be their last copy");
+
+    // Only the members can say that the blocks are no longer lost.
+    lab.nodes.retain(|node, _| *node == keeper);
+    eventually(GroupState::Unavailable, || lab.group().state);
+    lab.await_roles();
     assert_refused(lab.client.discard_diverged(&name("g")), "may be their last copy");
 }
