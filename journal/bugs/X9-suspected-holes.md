@@ -16,11 +16,20 @@
 **Cost.** A witness's record of a group gains the key. At the last step of replacing the authority, the connections that were opened under the old one are opened again, which holds their requests for a moment.
 
 **What remains.**
-- A process that starts on an old or empty disk while the manager is down accepts a removed node until the manager returns. Its disk and everything that it hears from a manager are the same as if the node had never been removed.
-  Only its peers know better, and if it believed a peer, one stolen credential could cut it off from any node. This was not tried again.
-- A guessed key is believed by a witness with an empty disk if the thief speaks first, and by a manager whose catalog lacks the group.
+- A process that starts on an old or empty disk while the manager is down accepts a removed node until the manager returns. No complete fix is possible, because it sees the same in these two histories:
+  1. Node N was never removed. The process restarts while the manager and its other peers are out of reach, and N calls.
+  2. N was removed, and the process saved that. Its disk then went back, it restarts while the same processes are out of reach, and N calls.
+
+  To refuse N in the first would stop every gateway and node that restarts while the manager is down, which is promised to work. Now that [lists are signed](X3-witness-removes-every-node.md), peers could pass them on,
+  which would close the gap wherever an informed peer is in reach. That needs a new message, and has not been tried.
+- A guessed key is believed by a witness with an empty disk if the thief speaks first, and by a manager whose catalog lacks the group. The witness then announces the thief's configuration to the group's own nodes, which stops the group.
+  A fix is possible, and an attempt got part of the way. The witness announced only to nodes that had shown the same key, and the key in the manager's recall replaced a different one. The group then went on serving, and the
+  protocol's own tests passed. It was not adopted, for three reasons. The group had no witness until the next recall. By reading, the manager would still take the thief's configuration from the witness's status, which has no key, and recall
+  it under the true one. And the model of membership had not been changed or run. A whole fix keeps a witness's groups, records and statuses by key instead of by id.
 - NBD connections outlive a replaced authority, because QEMU cannot take up a new certificate. `volume detach` stops a host at once.
 - A member of a shard can still forge a gateway's origin within its own group, as it can any other data of that group.
 
 **Review.** An independent review added tests for the first two things that remain: `known_issue_an_old_disk_forgets_a_removal_until_a_manager_is_reached` in `crates/roles/daemon/src/removals.rs`, and
 `known_issue_a_witness_with_an_empty_disk_takes_a_guessed_key_if_it_comes_first` in `crates/tools/sim/tests/hostile/forgeries.rs`.
+A second review added `known_issue_a_guessed_key_that_comes_first_stops_the_group` beside the latter, and made the attempt above. It also repeated the forgeries of X2, X4 and X5 against real processes in the present
+encodings, and saw the receivers reject the chunk, the configuration and the reply for the intended reasons.

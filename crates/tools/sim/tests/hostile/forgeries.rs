@@ -279,3 +279,34 @@ fn known_issue_a_witness_with_an_empty_disk_takes_a_guessed_key_if_it_comes_firs
     let saved = cluster.witness_disk[&OTHER.group].active_config();
     assert!(*saved != config, "the witness believes a guessed key");
 }
+
+/// See `journal/bugs/X9-suspected-holes.md`. The thief says that it has been promoted.
+#[test]
+#[should_panic(expected = "a guessed key has stopped the group")]
+fn known_issue_a_guessed_key_that_comes_first_stops_the_group() {
+    let mut cluster = cluster_with_data();
+    let mut config = cluster.status(THIEF, OWN.group).unwrap().config.unwrap();
+    config.id.timeline.promotions = 9;
+    config.members.truncate(1);
+    config.absent = [placement(0, 1), placement(0, 2)].into_iter().collect();
+    VICTIMS.into_iter().for_each(|victim| cluster.isolate(victim));
+    cluster.witness_disk.clear();
+    cluster.restart(WITNESS);
+    let report = (0..1000).find_map(|_| {
+        cluster.step();
+        cluster.in_flight.get(&(THIEF, WITNESS))?.iter().find_map(|it| match it {
+            Message::Group(_, GroupMessage::Report(_, report)) => Some(report.clone()),
+            _ => None,
+        })
+    });
+    let mut report = report.unwrap();
+    report.active_config = Some(config);
+    cluster.forge((THIEF, WITNESS), OTHER.group, GroupMessage::Report(GroupKey([1; 16]), report));
+    cluster.run_for(100);
+    cluster.isolated.clear();
+    cluster.run_for(5000);
+    let write = cluster.submit(GATEWAYS[1], OTHER, write(0, BLOCK as usize, 7));
+    cluster.run_for(2000);
+    let is_served = cluster.take_answer(write).is_some_and(|answer| answer.is_ok());
+    assert!(is_served, "a guessed key has stopped the group");
+}
