@@ -10,6 +10,6 @@
 
 **Cost.** Such a refusal takes one round trip longer.
 
-**What remains.** A refusal for lack of space still needs only the lease. It is true of the node that gives it, or of a member as that node last heard.
+**What remains.** Nothing that we know of. A refusal for lack of space [had the same fault](new-no-space-on-an-old-lease.md).
 
 **Review.** It has had none.

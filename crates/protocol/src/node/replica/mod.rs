@@ -285,6 +285,9 @@ impl Replica {
             view.admit_writes(cx, class, policy == WritePolicy::RefuseData);
             self.allowances.spend(view.uncommitted() - before);
         }
+        if policy == WritePolicy::RefuseData {
+            self.check_leases(cx);
+        }
     }
 
     pub(super) fn take_resync_turn(&mut self, cx: &mut Cx) {

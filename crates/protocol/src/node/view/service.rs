@@ -4,7 +4,7 @@
 //! **admitted**: sent to the log, and answered when it commits.
 //!
 //! A read waits for a [check](crate::connections) of the leases that began after it arrived, and so
-//! does a write in a group that needs both sites. A read then gets a **barrier**, the index of the last uncommitted
+//! does a write that is refused or whose group needs both sites. A read then gets a **barrier**, the index of the last uncommitted
 //! entry that overlaps it, and is answered from the store once that entry has committed. Another
 //! member may already have acknowledged that entry, so answering sooner could return stale data.
 
@@ -65,6 +65,8 @@ struct QueuedWrite {
     volume: VolumeId,
     entry: Entry,
     expires: Instant,
+    /// Whether a lease check has passed since it arrived.
+    is_checked: bool,
 }
 
 impl Admitted {
@@ -280,11 +282,14 @@ impl OpenView {
             }
         };
         match needs_check {
-            true => {
-                unchecked.push_back((cx.shared.connections.begin_check(), cx.now, caller, request))
-            }
-            false => self.enqueue(cx, caller, request),
+            true => self.await_check(cx, caller, request),
+            false => self.enqueue(cx, caller, request, false),
         }
+    }
+
+    fn await_check(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
+        let check = cx.shared.connections.begin_check();
+        self.service.unchecked.push_back((check, cx.now, caller, request));
     }
 
     /// The lease check that the oldest request waits for.
@@ -295,18 +300,19 @@ impl OpenView {
     pub(in crate::node) fn pass_check(&mut self, cx: &mut Cx) {
         if let Some((_, arrived, mut caller, request)) = self.service.unchecked.pop_front() {
             caller.peer_wait += cx.now.since(arrived);
-            self.enqueue(cx, caller, request);
+            self.enqueue(cx, caller, request, true);
         }
     }
 
-    fn enqueue(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
+    fn enqueue(&mut self, cx: &mut Cx, caller: Caller, request: Request, is_checked: bool) {
         let Service { new_writes, new_reads, .. } = &mut self.service;
         let mut enqueue = |volume, entry: Entry, expires| {
             if entry.validate().is_err() {
                 return cx.reply(caller, Reply::Failed(Failure::OutOfRange));
             }
             let class = Class::of(entry.payload());
-            new_writes[class].push(volume, QueuedWrite { caller, volume, entry, expires });
+            new_writes[class]
+                .push(volume, QueuedWrite { caller, volume, entry, expires, is_checked });
         };
         match request {
             Request::Write { write, expires } => {
@@ -393,7 +399,7 @@ impl OpenView {
     }
 
     /// Admits about [`BULK_PART`] bytes of writes of one class, and then lets other shards have a
-    /// turn. With `refuse_data`, writes that carry data fail for lack of space.
+    /// turn. With `refuse_data`, writes that carry data fail for lack of space, after a lease check.
     pub(in crate::node) fn admit_writes(&mut self, cx: &mut Cx, class: Class, refuse_data: bool) {
         // Each view has windows of its own, so they bound the tail only if it starts empty.
         if cx.durable.log.unapplied().next().is_some_and(|(first, _)| first.view < self.id) {
@@ -413,7 +419,7 @@ impl OpenView {
             if admitted_bytes >= BULK_PART || !room {
                 return cx.shared.writes.waiting[class].push(cx.group);
             }
-            let Some(QueuedWrite { caller, volume, entry, expires }) =
+            let Some(QueuedWrite { caller, volume, entry, expires, is_checked }) =
                 self.service.next_unexpired_write(cx, class)
             else {
                 continue;
@@ -423,7 +429,13 @@ impl OpenView {
             {
                 cx.reply(caller, Reply::Failed(Failure::OutOfRange));
             } else if refuse_data && entry.payload() > 0 {
-                cx.reply(caller, Reply::Failed(Failure::NoSpace));
+                match entry {
+                    // This refusal is not logged either, and the others may have gone on with room.
+                    Entry::Write(write) if !is_checked => {
+                        self.await_check(cx, caller, Request::Write { write, expires })
+                    }
+                    _ => cx.reply(caller, Reply::Failed(Failure::NoSpace)),
+                }
             } else {
                 let cost = crate::window::cost(entry.payload());
                 admitted_bytes += cost;
