@@ -97,6 +97,24 @@ fn what_it_committed_with_the_standby_is_not_lost_in_silence() {
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
 }
 
+/// The answer of the witness that it last used counts only while that witness is within reach.
+#[test]
+#[should_panic = "it has heard every recorder"]
+fn known_issue_a_restarted_survivor_needs_both_witnesses_at_once() {
+    let mut cluster = split(2);
+    commit(&mut cluster);
+    cluster.stop(STANDBY);
+    cluster.restart(A, cluster.disk(A));
+    cluster.run_for(5000);
+    cluster.stop(WITNESS);
+    cluster.run_for(5000);
+    cluster.restart_witness(STANDBY, cluster.witness_disk(STANDBY));
+    let state = state_after_a_while(&mut cluster);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+    assert_eq!(state, ReplicaState::Serving, "it has heard every recorder");
+}
+
 /// Neither site's disk shows the split, and nor does the first witness's.
 #[test]
 fn a_split_that_only_the_standby_knows_of_is_not_forgotten() {
