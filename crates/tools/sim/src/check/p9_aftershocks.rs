@@ -22,6 +22,10 @@ pub(crate) struct Situation {
     reached: BTreeSet<(NodeId, Peer)>,
     /// The same, at any time since the node last reached every witness. One may still list that copy.
     listed: BTreeSet<(NodeId, Peer)>,
+    /// The copies whose node has stopped, and that have not served since.
+    restarted: BTreeSet<(GroupId, NodeId)>,
+    /// The witnesses that each copy has promised since it last served with a witness that decides.
+    used: BTreeSet<(GroupId, NodeId, WitnessId)>,
     is_link_up: bool,
     /// For each group, its configuration and whether every member serves.
     groups: Vec<(Config, bool)>,
@@ -49,19 +53,40 @@ impl Situation {
             .flat_map(|it| &it.listed)
             .filter(|(node, _)| running.contains(node) && !has_told_all(*node));
         let listed = listed.chain(&reached).copied().collect();
+        let serves = |group, node| {
+            evidence.copy(group, node).is_some_and(|it| it.state == ReplicaState::Serving)
+        };
+        let mut restarted = before.map(|it| it.restarted.clone()).unwrap_or_default();
+        let mut used = before.map(|it| it.used.clone()).unwrap_or_default();
+        for (group, node) in evidence.groups().flat_map(|it| topology.nodes().map(move |n| (it, n)))
+        {
+            if !running.contains(&node) {
+                restarted.insert((group, node));
+            } else if serves(group, node) {
+                restarted.remove(&(group, node));
+            }
+            let in_reach =
+                topology.witnesses().filter(|id| reached.contains(&(node, Peer::Witness(*id))));
+            let verdicts: Vec<_> =
+                in_reach.filter_map(|id| Some((id, evidence.verdict(group, id)?))).collect();
+            if serves(group, node) && verdicts.iter().any(|(_, it)| it.is_ready()) {
+                used.retain(|it| (it.0, it.1) != (group, node));
+            }
+            let promised = verdicts.iter().filter(|(_, it)| !it.waiting_for.contains(&node));
+            used.extend(promised.map(|(id, _)| (group, node, *id)));
+        }
         let link = Route { from: Peer::Node(NodeId(0)), to: Peer::Node(NodeId(1)) };
         let standing = |group| {
             let config = evidence.membership(group).newest();
-            let serves = |node| {
-                evidence.copy(group, node).is_some_and(|it| it.state == ReplicaState::Serving)
-            };
-            (config.clone(), config.members.iter().all(|it| serves(it.node)))
+            (config.clone(), config.members.iter().all(|it| serves(group, it.node)))
         };
         Situation {
             topology,
             unmet: &unmet - &reached,
             reached,
             listed,
+            restarted,
+            used,
             running,
             is_link_up: !world.is_cut(link),
             groups: evidence.groups().map(standing).collect(),
@@ -81,21 +106,26 @@ impl Situation {
 
     /// Whether members have restarted, and wait for a process that may know of later writes. These are
     /// the known issues L12, for a survivor, and S8, for a site.
-    fn awaits_a_recorder(&self, config: &Config) -> bool {
-        let misses = |node, peer| self.unmet.contains(&(node, peer));
-        let misses_a_witness =
-            |it: Placement| self.topology.witnesses().any(|id| misses(it.node, Peer::Witness(id)));
+    fn awaits_a_recorder(&self, group: GroupId, config: &Config) -> bool {
+        let has_restarted = |node| self.restarted.contains(&(group, node));
+        let misses = |node, peer| has_restarted(node) && self.unmet.contains(&(node, peer));
+        let misses_its_witness = |it: Placement| {
+            let is_away =
+                |id| self.used.contains(&(group, it.node, id)) && !self.hears(id, it.node);
+            has_restarted(it.node) && self.topology.witnesses().any(is_away)
+        };
         config.members.iter().any(|member| match config.exposure_of(member.shard) {
             Some(_) => {
-                let mut stale = config.absent.iter().filter(|it| it.shard == member.shard);
-                misses_a_witness(*member)
-                    || stale.any(|it| misses(member.node, Peer::Node(it.node)))
+                let stale = config.absent.iter().filter(|it| it.shard == member.shard);
+                let witnesses = self.topology.witnesses().map(Peer::Witness);
+                let mut recorders = witnesses.chain(stale.map(|it| Peer::Node(it.node)));
+                misses_its_witness(*member) || recorders.any(|peer| misses(member.node, peer))
             }
             // They may have gone on alone under that witness, if they are a site's members or any two.
             None => {
                 let members = || config.members_of(member.shard);
-                members().filter(|it| it.site == member.site).all(misses_a_witness)
-                    || members().filter(|it| misses_a_witness(*it)).count() >= 2
+                members().filter(|it| it.site == member.site).all(misses_its_witness)
+                    || members().filter(|it| misses_its_witness(*it)).count() >= 2
             }
         })
     }
@@ -139,7 +169,7 @@ fn check_group(
         );
         require!(
             is_served
-                || (now.awaits_a_recorder(config) && !evidence.is_strict)
+                || (now.awaits_a_recorder(group, config) && !evidence.is_strict)
                 || !(now.is_link_up || config.sole_site().is_some()),
             "P9 a witness hears every member, yet the group is down",
             "{group:?} {}",
