@@ -1,6 +1,9 @@
 //! Two witnesses that fail in turn.
 
+use twinsite_protocol::types::ids::{NodeId, Peer};
+
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
+use crate::common::layout;
 
 #[test]
 fn a_witness_that_comes_back_within_reach_takes_over_from_a_dead_standby() {
@@ -55,4 +58,25 @@ fn known_issue_a_node_that_dies_as_a_standby_takes_over_stops_the_group() {
     cluster.stop(B0);
     cluster.run_for(10_000);
     assert_eq!(cluster.serving_nodes(), [A0, A1, B1], "three members serve");
+}
+
+/// Site b cannot ask its last witness whether site a went on alone. Site a has asked, which does not count.
+#[test]
+#[should_panic = "both serve with the cut"]
+fn known_issue_a_restarted_site_waits_until_the_other_reaches_its_last_witness() {
+    let (a, b) = (Peer::Node(NodeId(0)), Peer::Node(NodeId(1)));
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    cluster.stop(STANDBY);
+    cluster.cut(&[b], &[WITNESS]);
+    cluster.run_for(5000);
+    cluster.stop(a);
+    cluster.restart_witness(STANDBY, cluster.witness_disk(STANDBY));
+    cluster.run_for(5000);
+    cluster.restart(a, cluster.disk(a));
+    cluster.run_for(10_000);
+    let serving = cluster.serving_nodes();
+    cluster.heal(&[b], &[WITNESS]);
+    cluster.run_until("the cut has healed, and both serve", |it| it.serving_nodes() == [a, b]);
+    assert_eq!(serving, [a, b], "both serve with the cut");
 }
