@@ -284,7 +284,9 @@ impl Gateway {
             return;
         };
         match message {
-            GroupMessage::Route(route, absence) => {
+            GroupMessage::Route(route, absence, held) => {
+                // Our placements may be old, and the node may have another shard by now.
+                let route = if held == Some(id.1) { route } else { Route::Closed };
                 shard.set_route(now, node, Some(route));
                 if matches!(route, Route::Open(_)) {
                     shard.set_absence(absence);

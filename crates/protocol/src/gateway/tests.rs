@@ -104,7 +104,7 @@ impl Fixture {
             connections.handle::<()>(self.now, Event::Connected(GATEWAY));
             self.gateway.handle(self.now, Event::Connected(peer));
         }
-        connections.send(GATEWAY, GROUP, GroupMessage::Route(route, None));
+        connections.send(GATEWAY, GROUP, GroupMessage::Route(route, None, Some(ShardIndex(0))));
         let mut effects = Vec::<Effect<()>>::new();
         connections.flush(&mut effects);
         for effect in effects {

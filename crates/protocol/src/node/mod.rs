@@ -208,7 +208,7 @@ impl Node {
                 }
                 match known {
                     true => self.wake(now, group),
-                    false => self.shared.announce_routes(group, |_| (Route::Closed, None)),
+                    false => self.shared.announce_routes(group, None, |_| (Route::Closed, None)),
                 }
             }
             (Peer::Gateway(_), GroupMessage::Request(id, _)) if !known => {

@@ -73,7 +73,8 @@ pub enum GroupMessage {
     /// The furthest write of a shard that the gateway has had acknowledged. It goes before the `Watch`.
     Acknowledged(ShardIndex, LogPoint),
     /// The absence is given if the gateway's site has no member, and the group resumes only by hand.
-    Route(Route, Option<Absence>),
+    /// The shard is that of the node's copy, if it has one.
+    Route(Route, Option<Absence>, Option<ShardIndex>),
     Request(RequestId, Request),
     /// The duration is the request's **peer wait**: how long it waited at the node for a lease check
     /// or a recorder. Fewer requests in flight would not shorten it, so it is no sign of a queue.

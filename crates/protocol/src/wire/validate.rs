@@ -179,7 +179,6 @@ impl Validate for GroupMessage {
     fn validate(&self) -> Validity {
         match self {
             GroupMessage::Watch { site: _, cut_off_in: _ }
-            | GroupMessage::Route(_, _)
             | GroupMessage::Receipt
             | GroupMessage::Probe => Ok(()),
             // A host may ask for a range that no volume has, so a node answers such a request with
@@ -204,6 +203,7 @@ impl Validate for GroupMessage {
                     position.validate().and(at_most(recorders.len(), SHARD_MEMBERS_MAX))
                 })
             }
+            GroupMessage::Route(_, _, shard) => shard.validate(),
             GroupMessage::Acknowledged(shard, point) => shard.validate().and(point.validate()),
             GroupMessage::Watermark(watermark) => {
                 let Watermark {

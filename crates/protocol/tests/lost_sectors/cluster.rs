@@ -148,6 +148,14 @@ impl Cluster {
         }
     }
 
+    /// Adds a second shard on these nodes. The gateways do not hear of it.
+    pub(crate) fn add_shard(&mut self, nodes: &[NodeId]) {
+        let added = nodes.iter().map(|it| Placement { shard: ShardIndex(1), ..placement(*it) });
+        self.layout.revision += 1;
+        self.layout.placements.extend(added);
+        NODES.into_iter().for_each(|node| self.tell(node, NodeInput::Layout(self.layout.clone())));
+    }
+
     /// Gives [`A`] and [`B`] a changed layout.
     pub(crate) fn change_layout(&mut self, change: impl FnOnce(&mut Layout)) {
         change(&mut self.layout);

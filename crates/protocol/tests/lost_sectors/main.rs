@@ -9,6 +9,7 @@ mod gateways_remember;
 mod given_up;
 mod maintenance;
 mod moves;
+mod old_placements;
 mod pacing;
 mod refill;
 mod resync;

@@ -137,7 +137,7 @@ impl Replica {
                 false => route,
             });
         let routing = |site: Site| (self.routes[site.index()], absence_of(cx.durable, site));
-        cx.shared.announce_routes(cx.group, routing);
+        cx.shared.announce_routes(cx.group, Some(cx.durable.placement.shard), routing);
     }
 
     fn route(&mut self, cx: &mut Cx) -> Route {

@@ -371,7 +371,7 @@ impl Replica {
         self.sources.stop(cx);
         self.other_shards.connect(cx, false);
         self.peers.part_with(cx, |_| true);
-        cx.shared.announce_routes(cx.group, |_| (Route::Closed, None));
+        cx.shared.announce_routes(cx.group, None, |_| (Route::Closed, None));
     }
 
     /// Returns whether the change concerns this replica.

@@ -20,7 +20,9 @@ use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
 use crate::pace::DiskVerdict;
 use crate::types::config::Config;
-use crate::types::ids::{GroupId, Incarnation, Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
+use crate::types::ids::{
+    GroupId, Incarnation, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
+};
 use crate::types::layout::ResyncLimit;
 use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
@@ -145,12 +147,17 @@ impl Shared {
     }
 
     /// Tells each gateway that watches `group` its route, if that has changed.
-    pub(super) fn announce_routes(&mut self, group: GroupId, route: impl Fn(Site) -> Routing) {
+    pub(super) fn announce_routes(
+        &mut self,
+        group: GroupId,
+        shard: Option<ShardIndex>,
+        route: impl Fn(Site) -> Routing,
+    ) {
         for (gateway, (route, absence)) in self.clients.reroute(group, route) {
             self.connections.send(
                 Peer::Gateway(gateway),
                 group,
-                GroupMessage::Route(route, absence),
+                GroupMessage::Route(route, absence, shard),
             );
         }
     }
