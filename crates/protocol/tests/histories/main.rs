@@ -4,6 +4,7 @@
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
+mod crossed;
 mod dropped_replica;
 mod hung_recorder;
 mod old_lease;
