@@ -25,6 +25,7 @@ mod placement;
 mod promotion;
 mod resync;
 mod resync_bench;
+mod rollbacks;
 mod rolling_restart;
 mod rotation;
 mod scrub;
