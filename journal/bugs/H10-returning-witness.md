@@ -14,3 +14,5 @@
 
 A later one found a relative. Site b had turned to the standby, which could not take over without site a. When site a came within reach, its promise deposed the standby, and site b had no new report to send.
 A promise now deposes a witness only if no member's report shows it already. The test is `a_standby_takes_over_once_it_hears_the_members_that_have_not_turned_to_it`.
+
+An independent review read that change, saw its test fail without it, and found nothing.

@@ -13,3 +13,5 @@ An independent review staged 360 such histories with real nodes: either site fai
 
 **Review.** An independent review found that the fix could stop a group. If only the member with no witness suspected a peer, that peer did not apply the rule to itself, and the others stopped applying it once they had omitted the accuser.
 No three members then agreed on whom to omit. Every member now applies it, before and after the omission. The test is `three_members_go_on_without_one_that_has_no_witness_and_alone_suspects_a_peer`.
+
+A second review read that change, and saw its test fail without either half of it. It found nothing more.

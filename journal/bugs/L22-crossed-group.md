@@ -33,3 +33,7 @@ An operator who gives `--accept-older-image` gets those images joined, and is to
 `borrowed_image_breaks_write_order` and the promise check's `crossed_shards_one_after_other` show it.
 
 **Review.** An independent review read the fix and reran the script for the first cause, and found nothing more.
+
+A second review looked at the hold on writes. `histories/crossed.rs` stops, wipes, shuts down and cuts off the nodes of groups with two and three shards. In 3,000 seeds of each of its tests, one fault at a time never held writes,
+and every hold ended with the faults. CI runs 60 of them. By reading, a drain, a move or a resync cannot start a hold either, since none takes a site's last member of a shard. A restart can, while the other site is still being rebuilt after a lost disk.
+A write to a shard that has no complement would spoil nothing. It is refused all the same, since part of a group is of no use to a database that spans it.

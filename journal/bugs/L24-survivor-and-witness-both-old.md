@@ -13,7 +13,7 @@
   and if no other member has more, it waits for a promotion. This also covers a group in sync whose two sites both lose their last writes. A member that may have been omitted ignores it.
 
 **Test.** `the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten` and `a_split_that_only_the_standby_knows_of_is_not_forgotten`. The simulator's scenario `rollbacks` harms both disks together, and catches the planted bugs `IgnoreRecall` and `SkipRecallWait`.
-The last two parts have `the_manager_shows_that_the_survivor_and_the_witness_have_both_gone_back`, `a_witness_that_starts_is_told_the_highest_watermark_that_it_has_reported` and `tests/lost_sectors/gateways_remember.rs`. They only withhold trust, so the model is unchanged.
+The last two parts have `the_manager_shows_that_the_survivor_and_the_witness_have_both_gone_back`, `a_witness_that_starts_is_told_the_highest_watermark_that_it_has_reported` and `tests/lost_sectors/gateways_remember.rs`. `end_to_end/rollbacks.rs` stages three such losses on real processes. These parts only withhold trust, so the model is unchanged.
 
 **Cost.** While the manager is down, a witness's start takes up to 3 s longer. If every copy restarts while the witness that they last used stays away, a standby is no longer enough.
 The answer to a write is about 12 bytes longer, and the protocol has one more message. A witness's status and the catalog have one more field. A thief with a gateway's credential, who can already overwrite volumes, can make a group wait for a promotion.
@@ -24,3 +24,7 @@ The answer to a write is about 12 bytes longer, and the protocol has one more me
 - Nobody waits for a gateway. Until one that knows better connects, the others are served, and if the log grows past its point meanwhile, nothing is noticed.
 
 **Review.** An independent review found [two more histories](new-standby-forgets-a-split.md) in which a witness that was out of touch brought back the losing side. Both are fixed.
+
+A second review looked for a healthy group that the last two parts could stop, and found none. Both compare positions only within one timeline and one shard, and a group that is created again has a new id.
+In 2,400 random histories of pauses, restarts, cuts and moves with real gateways, no copy concluded that its log had gone back, and every group recovered. Each part's tests fail without it.
+Any gateway may speak of any group, so a thief with a gateway's credential can stop every group, as [the limits](../../docs/limits.md) say.

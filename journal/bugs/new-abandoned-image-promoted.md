@@ -10,3 +10,5 @@ But it brought back the writes that had been given up. One more promotion, of si
 **Test.** `an_image_that_a_promotion_gave_up_is_promoted_only_as_an_older_one`.
 
 **Cost.** To undo a promotion, the operator needs that flag too.
+
+**Review.** An independent review saw the test fail without the fix, and found no wrong statement by reading. The flag is also needed if the earlier promotion happened to lose nothing.

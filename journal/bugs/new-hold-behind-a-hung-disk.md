@@ -9,3 +9,5 @@
 **Test.** `a_witness_whose_disk_has_hung_starts_no_hold`.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix, saw its test fail without it, and found nothing.

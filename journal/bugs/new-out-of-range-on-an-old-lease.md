@@ -12,4 +12,4 @@
 
 **What remains.** Nothing that we know of. A refusal for lack of space [had the same fault](new-no-space-on-an-old-lease.md).
 
-**Review.** It has had none.
+**Review.** An independent review saw the test fail without the fix, and found nothing against it. It found [another cause](new-request-to-the-wrong-shard.md) of the same wrong answer.

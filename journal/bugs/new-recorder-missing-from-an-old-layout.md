@@ -10,3 +10,6 @@ The survivor then returned on a disk from before that copy was placed. It served
 **Test.** `a_listed_recorder_that_its_old_layout_lacks_is_waited_for`.
 
 **Cost.** A survivor whose layout is older than the list waits for the manager, or for `group promote`. A request to a recorder, its answer and the witness's record each have one more field.
+
+**Review.** An independent review saw the test fail without the fix, and found no lost write by reading. A sound disk can have an older layout too, if only its sibling heard of a move before the manager stopped.
+The cost then applies if both restart.

@@ -27,3 +27,5 @@ To everybody within reach, that looks like the second history. A takeover costs 
 The tests are `a_loser_that_has_just_restarted_does_not_vouch_for_the_winners_old_disk` and `an_answer_from_before_the_split_does_not_clear_a_former_witness`. Both rules only make a witness wait, so the model is unchanged.
 
 A witness that waited for this reason lacked no member's promise, so `status` showed it as ready. Its status now says that it waits. The test is `a_witness_that_may_have_missed_a_split_does_not_look_ready`.
+
+A second review read these changes, and saw a test fail without each of them. It found no single fault that makes a witness wait.
