@@ -84,3 +84,6 @@ A client also passed once its third byte had been sent, answered or not. It must
 It also found that TCP's tail loss probe sends a write again within milliseconds. With a cut of about 15 ms the old write still landed in 25 runs of 60, and with one of 0.13 s in none. Only a probe for every write would prevent that.
 It could not refute either pair of histories: a segment that is sent again carries the latest acknowledgement and timestamp, so TCP does not show when a write was issued.
 `nbdcopy`, `fio`, QEMU with TLS and a client of simple replies had no error beside new writers while a node was killed and restarted. The kernel's client was not run.
+
+A third review tried those two fixes, and found that the second had caused a bug. A client that passed by an old acknowledgement of its third byte counted as seen at that moment, so for 0.1 s its next writes were taken from a silent machine.
+Such a check no longer counts as a sighting (`a_check_that_sends_nothing_does_not_vouch_for_the_next_write`). No second probe follows if the late answer was to the third byte, or if the second answer is late too, so two cuts in a row can still let a write through.

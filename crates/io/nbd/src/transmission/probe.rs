@@ -94,8 +94,10 @@ impl ClientProbe {
             }
             let is_followed =
                 |socket: &ClientSocket| socket.has_newer_connection_since(self.0.sightings.last());
-            if !self.check(self.0.sent_ahead() < ROUTINE_BYTES_MAX, is_followed).await {
-                return false;
+            let may_send = self.0.sent_ahead() < ROUTINE_BYTES_MAX;
+            let has_passed = self.check(may_send, is_followed).await;
+            if !has_passed || !may_send {
+                return has_passed;
             }
         }
         self.0.sightings.note_seen(Instant::now());
@@ -130,7 +132,10 @@ impl ClientProbe {
         while let Some(socket) = self.0.socket().filter(|_| !self.is_gone()) {
             let waited = check.began.elapsed();
             if check.has_passed(&socket) {
-                self.0.sightings.note_seen(check.began);
+                // The answer to an earlier byte does not show that the client is there now.
+                if may_send {
+                    self.0.sightings.note_seen(check.began);
+                }
                 return true;
             }
             if waited > PROBE_TIMEOUT && may_give_up(&socket) {

@@ -413,6 +413,28 @@ fn a_client_must_answer_its_last_routine_check_too() {
     });
 }
 
+#[test]
+fn a_check_that_sends_nothing_does_not_vouch_for_the_next_write() {
+    with_server(async |recorder, address| {
+        let mut client = connect(address).await;
+        client.write_all(&request(WRITE, OLD)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        let probe = recorder.probe.take().unwrap();
+        while probe.checks_since_reply() < 3 {
+            assert!(probe.is_present().await);
+        }
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        drop_all_that_arrives(&client, true);
+        client.write_all(&request(WRITE, NEW)).await.unwrap();
+        assert!(probe.is_still_there().await);
+        recorder.held.take().into_iter().for_each(|reply| reply.send(Ok(Answer::Written)));
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        assert_eq!(*recorder.writes.borrow(), [OLD], "it was taken from a silent machine");
+        drop_all_that_arrives(&client, false);
+        recorder.until(|writes| writes == [OLD, NEW]).await;
+    });
+}
+
 /// For all that the server knows, the client's machine answered at once, a cut held the answer up,
 /// and the client has closed since.
 #[test]
