@@ -32,3 +32,6 @@ It found two more costs, in which the log cannot tell one host from two. A lone 
 connection is lost is taken for that source, whose next write fences it.
 The two histories hold only while one client may write by several connections, which [the documents promise](../../docs/attaching.md). If each connection were a client, and exclusive volumes did not offer `NBD_FLAG_CAN_MULTI_CONN`,
 the second host would fence the first. A host that is set up with several connections would then fence itself.
+
+A third review read both fixes, and found no way for a host that has written and been replaced to write again. It found one more cost: a host that had not become the writer, and whose lost session a full table has dropped, can come back with the newest rank
+once the host that covered for it has reconnected.

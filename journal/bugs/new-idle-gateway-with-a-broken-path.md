@@ -13,4 +13,4 @@ which hosts will come, so it does the same for every attached volume. The status
 
 **What remains.** A gateway on loopback that only offers TLS does not dial for a volume that is attached to a host's certificate and not to the gateway, until that host comes.
 
-**Review.** An independent review found that the first fix left out the volumes of hosts with certificates, and added them. It saw each test fail without its fix.
+**Review.** An independent review found that the first fix left out the volumes of hosts with certificates, and added them. It saw each test fail without its fix. A second review read that addition and found no fault: it only opens connections to the nodes of the gateway's own site, and admits no host that was refused before.
