@@ -9,11 +9,11 @@ A stall of the machine that runs the lab is a fault that no case has drawn, and 
 was 0.4 s late at some time from 10 s before the claim onwards. That excuse could hide a false claim, so it is limited in three ways:
 
 - The advice must still recover every write that was acknowledged up to 3 s before the claim.
-- The case is run again, up to three times in all, and the first run that is not excused decides.
+- With the case's faults still in place, the site must take over by itself within 20 s of the last stall, unless `status` shows that the group had split.
 - The default seeds fail unless some site has taken over in time while faults lasted, and another after they were mended.
 
-An independent review stopped every process for up to 2 s every few seconds, and the default seeds passed twice. With a fix removed, the same stalls excused the false claim in two runs, and it failed in the third, after they had ended.
-So a machine that never stops stalling can still hide a site that is late, but no write that is lost.
+No case is run twice. An excused case used to have its faults lifted and to be run again, so a site that would never have served could pass in the next run, or by being excused in all three.
+A stall can still hide a site that is late, but no write that is lost, and no site that stays down although the group had not split.
 
 ## What it does not show
 It draws no fault of the manager's own process or disk, and no host has a certificate. A promotion that is said to give up the writes since a split is held only to keep those from before the faults.

@@ -5,6 +5,8 @@ use serde_json::Value;
 use super::Case;
 use crate::harness::{Expect, eventually};
 
+pub(super) const LOSES_NOTHING: &str = "That loses nothing";
+
 impl Case {
     /// Each command that `status` advises now, with the advice that it is part of.
     fn advised(&self) -> Vec<(String, String)> {
@@ -64,12 +66,16 @@ impl Case {
         }
     }
 
+    pub(super) fn advised_promotion(&self, group: &str) -> Option<(String, String)> {
+        let prefix = format!("group promote {group} ");
+        self.advised().into_iter().find(|it| it.0.starts_with(&prefix))
+    }
+
     /// Previews and then orders the promotion, which may take effect even if the command fails.
     fn promote_if_advised(&self, group: &str, site: &str) -> Option<Loss> {
-        let prefix = format!("group promote {group} ");
-        let (command, text) = self.advised().into_iter().find(|it| it.0.starts_with(&prefix))?;
+        let (command, text) = self.advised_promotion(group)?;
         self.note(&text);
-        let preview = format!("{prefix}--site {site}");
+        let preview = format!("group promote {group} --site {site}");
         // The manager takes a moment to miss the nodes that were destroyed.
         let nodes = self.status()["nodes"].take();
         let is_as_it_is = |node: &Value| node["reachable"] == (node["site"] == site);
@@ -85,7 +91,7 @@ impl Case {
         let flags = error.rsplit_once("repeat this with").unwrap().1;
         let output = self.lab.admin(&format!("{preview} {flags}")).output().unwrap();
         self.note(&format!("{said}{}", String::from_utf8_lossy(&output.stderr)));
-        let loses_nothing = text.contains("That loses nothing") || said.contains("loses no write");
+        let loses_nothing = text.contains(LOSES_NOTHING) || said.contains("loses no write");
         Some(if loses_nothing { Loss::Nothing } else { Loss::SinceTheSplit })
     }
 }

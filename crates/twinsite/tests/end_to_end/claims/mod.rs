@@ -27,8 +27,6 @@ const SEEDS: Range<u64> = 0..16;
 /// Its lab has one copy at each site, and hosts at site a only.
 const PLAIN_SEED: u64 = 5;
 const CASES_AT_ONCE: usize = 4;
-/// A case that a stall has overtaken proves little, so it is run up to this many times.
-const RUNS_MAX: usize = 3;
 
 /// The time that the faults have to show themselves. A slow disk takes the longest.
 const DETECTION: Duration = Duration::from_secs(10);
@@ -82,8 +80,7 @@ fn no_false_claim_is_made_while_the_disk_of_every_witness_is_slow() {
 
 /// Runs the seed's case, with its random faults or else with the `given` one.
 fn run_case(seed: u64, given: Option<Fault>) -> Outcome {
-    let mut outcomes = (0..RUNS_MAX).map(|_| Case::start(seed).run(given.clone()));
-    outcomes.find(|it| *it != Outcome::Overtaken).unwrap_or(Outcome::Overtaken)
+    Case::start(seed).run(given)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,7 +92,7 @@ enum Outcome {
     /// `doctor` failed, a site was destroyed all the same, and the advice brought the groups back.
     Recovered,
     /// The machine stalled after the claim, or too shortly before it to be detected. So the other
-    /// site owed no service in time, but it had the writes that the claim had vouched for.
+    /// site was late or had to be promoted, but it had the writes that the claim had vouched for.
     Overtaken,
 }
 
@@ -220,6 +217,7 @@ impl Case {
             // A stall keeps a copy or a witness in doubt for some time after its end.
             let has_stalled = self.stalls.any_since(asked - DETECTION);
             assert!(has_stalled, "site {left} did not take over within {PROMISE:?}");
+            self.hosts.iter().for_each(|hosts| self.await_late_takeover(hosts, left));
             self.safe_until = self.safe_until.max(asked - REPORT_AGE_MAX);
             self.recover_without(site);
             return Outcome::Overtaken;
@@ -229,6 +227,25 @@ impl Case {
             assert_eq!(hosts.missing_at(&self.lab, left, hosts.acknowledged()), [0; 0]);
         }
         outcome
+    }
+
+    /// A stall can delay a takeover, or split a group so that it needs a promotion. It does not
+    /// excuse a site that the case's own faults keep from serving, so those stay in place.
+    fn await_late_takeover(&self, hosts: &Hosts, site: &str) {
+        eventually(&format!("site {site} has taken over after a stall"), || {
+            let is_excused = self.stalls.any_since(Instant::now() - DETECTION - PROMISE);
+            self.follow_harmless_advice();
+            // A promotion that loses nothing is advised during any takeover that has not ended.
+            let promotion = self.advised_promotion(hosts.volume);
+            let has_split =
+                promotion.is_some_and(|(_, text)| !text.contains(advice::LOSES_NOTHING));
+            let is_settled = has_split || hosts.is_served_at(&self.lab, site);
+            assert!(
+                is_settled || is_excused,
+                "site {site} did not take over once the stalls ended"
+            );
+            is_settled
+        });
     }
 
     fn destroy(&self, site: &str) {
