@@ -58,3 +58,5 @@ An earlier figure of 0.0, after a pause for the first save, proved nothing, beca
 
 The review also added three random tests. One has long ranges in two maps that share and diverge, and one has forged maps. The third has three groups with trims, deletions and copies that leave at different times, while checkpoints crash or find the disk full,
 reads fail in passing, and one file is old, missing, short, rotten or another node's. In the original case, 1,000 scattered trims of 4 MiB a second beside the writes gave no error and no stall above 0.1 s, with 0.8 GiB of memory and 655 MiB in each file.
+
+A second review compared the full-size test with the older case, and found it as strict. It subtracts the files' final size from the heap's peak, so a peak that comes before they are written could reach 700 MB unnoticed, which is still under that case's limit.
