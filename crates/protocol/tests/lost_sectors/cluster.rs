@@ -274,6 +274,12 @@ impl Cluster {
         image.range_mut(sectors).for_each(|(_, value)| *value = None);
     }
 
+    /// As in the real store, this takes the sectors of the block that were never written too.
+    pub(crate) fn rot_block(&mut self, node: NodeId, first_sector: u64) {
+        let image = &mut self.hosts[node.0 as usize].store.image;
+        image.extend((first_sector..first_sector + 8).map(|sector| (sector, None)));
+    }
+
     /// Whether the node's own store has `value` in all these sectors.
     pub(crate) fn holds(&self, node: NodeId, mut sectors: Range<u64>, value: u8) -> bool {
         let image = &self.hosts[node.0 as usize].store.image;

@@ -7,6 +7,7 @@ mod common;
 mod distant_witness;
 mod gateways_remember;
 mod given_up;
+mod growth;
 mod maintenance;
 mod moves;
 mod old_placements;
