@@ -147,7 +147,8 @@ Seeds 8206013530 and 8206006582 showed that a copy kept an old mark of damage wh
   harmed while one member could be omitted, so the sound member could not prove that it was current. The simulated operator orders no promotion, so the run does not show that one would recover the group.
 - **8205036495.** A site left the group without being held for `group resume`, and the checker found no clean stop or full disk to excuse that. We have not found whether the system or the checker is wrong.
 
-These seeds of `2757b8d` are not fixed either, nor are 8305014470 and 8321020784 of `db2c2bb`, which did not converge and were not traced.
+These seeds of `2757b8d` were not fixed at the time either, nor were 8305014470 and 8321020784 of `db2c2bb`, which did not converge.
+They have since been traced: see [H11](bugs/H11-two-witnesses-wait.md), [H12](bugs/H12-sound-members-stay-down.md), [T3](bugs/T3-faults-of-the-simulator.md) and [lost sectors](bugs/new-lost-sectors-not-asked-again.md).
 - **8411036389.** Two witnesses each have a proposal that only one restarted member denies, so each waits for the other to void its own. The [rule for a standby](two-faults.md#a-standby-witness-and-one-old-disk) causes this.
   The likely cure is to take a proposal for void once a later term has made another.
 - **8416001526, with `--scenario bad-files`.** A copy was admitted with a sector marked as lost that another member could read.
@@ -186,7 +187,29 @@ The new faults are in the mixed seeds too, apart from the aftershocks, and each 
 
 `--strict` turns off the excuses of the first and the last, which is how their known issues are tested. The simulator's hosts still use no stamps.
 
-These seeds failed in the last runs, and are neither fixed nor excused. None lost data. Any change reshuffles a seed, so replay them on the commit "Let two restarted members wait in the simulator for the witness that they last used".
-- **`aftershocks`, 7100652 and 7100996.** A node died as soon as all seemed well after a storm, and the group stayed down. They look like [a takeover under way](bugs/new-node-dies-as-a-standby-takes-over.md), but were not traced. The first has one copy a site.
-- **`aftershocks`, 7101984.** A survivor restarted, and then reached each of two witnesses, but never both at once. It went on waiting.
-- **`stopped-clocks`, 1812.** A write got `NoSpace` when no member had lately been full. That refusal [rests on a lease](bugs/new-out-of-range-on-an-old-lease.md), which is the likely cause.
+An independent review narrowed the excuse of the aftershocks. It had covered a restart while any witness was away, even a standby that was never used, and had lasted after the copy served again.
+It now takes a copy that has not served since its restart and, unless that is a survivor, a witness that it had promised. The review also let a survivor wait for a witness that it has met and then lost again.
+Which stale copies a witness lists is still guessed from who could reach whom, so that part excuses somewhat more than the known issue.
+
+## Runs after the last fixes
+These runs took fresh seeds from all thirteen families in turn, in batches of 400 to 4,000 that began 10,000 apart. They are a tenth of the size of one long run for 0.3, so they would miss most failures that are rarer than 1 in 100,000.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| `38b6adc5` | 9,000,000 | 38,600 | 2 |
+| `d84c743c`, with the fix for `NoSpace` and the narrower excuse | 9,100,000 | 78,000 | 1 |
+| The same, `aftershocks` alone | 9,500,000 | 3,000 | 3 |
+| `7819d7d7` | 9,600,000 | 31,600 | 1 |
+
+None lost a write or read wrong data. The table gives the cause of each failure, and of five from earlier runs, which are the seeds below 9,000,000. Any change reshuffles a seed.
+
+| Seeds | Cause | State |
+|---|---|---|
+| `stopped-clocks` 1812 and 9020556 | [`NoSpace` rested on an old lease](bugs/new-no-space-on-an-old-lease.md). We traced the first, and the second passes with the same fix. | Fixed |
+| `aftershocks` 7100652, 7100996 and 9502537 | [A node dies as a standby takes over](bugs/new-node-dies-as-a-standby-takes-over.md). | Open, and not excused |
+| `aftershocks` 9110385, 9501007 and 9501424 | [A restarted site waits for the other site's path to a witness](bugs/new-restarted-site-waits-for-the-others-witness.md). | Open, and not excused |
+| `aftershocks` 7101984 and 9000236 | [A restarted survivor needs both witnesses at once](bugs/new-survivor-needs-both-witnesses-at-once.md). | Open, and excused |
+| `aftershocks` 400 | Two of four members restart while the witness that they last used is away ([L12](bugs/L12-survivor-loses-newest-writes.md)). | Open, and excused |
+| `bad-files` 9610697 | [A volume grows over the lost end of its last block](bugs/new-growth-over-a-lost-block.md). | Open, and not excused |
+
+The two outages that are not excused failed 4 of 6,600 seeds of `aftershocks`. The tests run 200, so about one in nine of the changes that reshuffle those seeds will meet one.
