@@ -11,6 +11,7 @@ position names the view that numbered the entry, so a different entry with the s
 
 **Cost.** One more round trip to the witness before a survivor serves.
 
-**What remains.** Two processes with one credential that run at the same time, and that each reach a different recorder, can both serve.
+**What remains.** Two processes with one credential that run at the same time, and that each reach a different recorder, can both serve. So can a process that wakes after its clone has written, if it reaches only a recorder that the clone had lost.
+`known_issue_a_replaced_process_serves_if_it_reaches_only_a_witness_that_its_clone_did_not` shows that. No fix has been tried. A recorder could refuse a run of a node once it has heard a later run, since a clone hears every recorder before it serves.
 
 **Review.** An independent review read the fix and reran its script, and found nothing.

@@ -155,6 +155,22 @@ fn a_process_that_was_replaced_does_not_serve_when_it_wakes() {
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
 }
 
+#[test]
+#[should_panic = "it lacks what its clone acknowledged"]
+fn known_issue_a_replaced_process_serves_if_it_reaches_only_a_witness_that_its_clone_did_not() {
+    let mut cluster = split(2);
+    commit(&mut cluster);
+    let sleeper = cluster.replace_by_clone(A);
+    cluster.run_until("the clone serves", |it| it.serving_nodes() == [A]);
+    cluster.cut(&[A], &[STANDBY]);
+    commit(&mut cluster);
+    cluster.cut(&[A], &[WITNESS]);
+    cluster.wake(A, sleeper);
+    cluster.heal(&[A], &[STANDBY]);
+    let state = state_after_a_while(&mut cluster);
+    assert_ne!(state, ReplicaState::Serving, "it lacks what its clone acknowledged");
+}
+
 /// The deliberate bug must end in a wrong state that a checker can see, and not in an endless loop.
 #[cfg(debug_assertions)]
 #[test]
