@@ -7,9 +7,12 @@ use twinsite_api::Name;
 use twinsite_api::sync::Listing;
 use twinsite_protocol::types::fence::AttachmentEpoch;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, VolumeId};
-use twinsite_protocol::wire::validate;
 
 use super::wanted::Wanted;
+
+/// No attachment with this epoch or a higher one is adopted. Detachments raise the epoch, and a
+/// copy's status is valid only below twice this value.
+const EPOCH_BOUND: AttachmentEpoch = AttachmentEpoch(1 << 61);
 
 /// Each gateway is asked for its directory when it first calls, and again for an adoption.
 #[derive(Default)]
@@ -80,8 +83,7 @@ impl<'a> Recollections<'a> {
     pub(crate) fn hosts(&self, volume: VolumeId) -> Hosts {
         let mut hosts = Hosts::new();
         let all = self.of(volume).flat_map(|(_, listing)| &listing.hosts);
-        // A detachment needs a higher epoch.
-        for (host, epoch) in all.filter(|(_, epoch)| validate::counters([epoch.0]).is_ok()) {
+        for (host, epoch) in all.filter(|(_, epoch)| **epoch < EPOCH_BOUND) {
             let latest = hosts.entry(host.clone()).or_default();
             *latest = (*latest).max(*epoch);
         }

@@ -432,6 +432,21 @@ fn an_attachment_that_cannot_rise_is_not_adopted() {
 }
 
 #[test]
+fn an_adopted_attachment_leaves_room_for_later_detachments() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.gateway = None;
+    let mut listing = lab.world().directory.volumes[&name("v")].clone();
+    listing.hosts.insert(name("thief"), AttachmentEpoch((1 << 62) - 1));
+    listing.hosts.insert(name("host"), AttachmentEpoch((1 << 61) - 1));
+    lab.world().directory.volumes.insert(name("v"), listing);
+    lab.lose_catalog(SHORT);
+    lab.start_gateway();
+    lab.await_roles();
+    lab.client.adopt_unlisted().unwrap();
+    assert_eq!(lab.client.detach(&name("v"), &name("host")).unwrap().hosts, []);
+}
+
+#[test]
 fn a_node_can_make_up_only_so_many_large_groups() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.nodes.remove(&A0);
