@@ -6,11 +6,11 @@ created in any group.
 **Cause.** Since [L6](L6-forgotten-groups.md) the manager describes the groups that its catalog lacks, in time that is quadratic in their copies. While there is one, it gives out no name, takes no backup and drains none of
 that group's nodes.
 
-**Fix.** The manager refuses a node's report if the squares of the copies of its large unlisted groups add up to more than 2^26.
+**Fix.** The manager refuses a node's or a witness's report if the squares of the copies of its large unlisted groups add up to more than 2^26.
 
 **Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. What remains is shown by `known_issue_a_group_that_one_node_invents_blocks_new_volumes`, beside it.
 
-**Cost.** A node with copies of more than 64 groups of 1,024 copies, or 16,384 groups of 64, is not heard by a manager that has lost them until a backup is restored.
+**Cost.** A node with copies of more than 64 groups of 1,024 copies, or 16,384 groups of 64, is not heard by a manager that has lost them until a backup is restored. Neither is a witness of that many.
 
 **What remains.** The commands stay blocked for as long as the thief reports. The manager hears the same in these two histories:
 1. A thief invents a key and a group with one volume, and reports its own copy.
@@ -19,4 +19,5 @@ that group's nodes.
 In the second, a new volume could take the name of one that holds data, and a backup would replace a better one. So the manager refuses in both. Only a manager's signature of each group's creation, which its nodes
 would keep, could tell them apart. That changes every layout and status, and has not been tried. The refusal names the group, and `group show` names its nodes. I/O and failover go on.
 
-**Review.** Nobody else has reviewed the fix.
+**Review.** An independent review did the same with a witness's credential, which the bound did not cover. With one node unheard, 3,000 invented groups kept `status` from answering for 15 s.
+The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change.

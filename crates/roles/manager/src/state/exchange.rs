@@ -12,7 +12,7 @@ use twinsite_api::sync::wire::{
 };
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::types::status::{Arbitration, ReplicaStatus, Rule};
+use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus, Rule};
 use twinsite_protocol::witness::Recollection;
 
 use super::State;
@@ -173,7 +173,11 @@ impl Role for Witnesses {
         let invalid = groups.changed.extract_if(.., |it| validate_group(it).is_err());
         groups.gone.extend(invalid.map(|it| it.group));
         notices.retain(|(_, notice)| validate_notice(notice).is_ok());
+        let has_large = groups.changed.iter().any(|status| square_at_witness(status) > 0);
         let changed = report_cache.merge(groups, |status| status.group)?;
+        if has_large {
+            state.limit_unlisted_groups_of_witness(call.id)?;
+        }
         for group in &changed {
             state.update_last_known(*group);
             state.track_serving_sites(*group);
@@ -218,13 +222,20 @@ pub(crate) fn make_printable(text: &mut String) {
 /// A group with at most this many copies costs little to describe.
 const SMALL_COPIES_MAX: usize = 16;
 
-/// The most that the [squares](square_of) of one node's unlisted groups may add up to.
+/// The most that the [squares](square_of) of one process's unlisted groups may add up to.
 const UNLISTED_SQUARES_MAX: usize = 1 << 26;
 
 /// The square of the number of a large group's copies, with which the time to describe it grows.
 fn square_of(copy: &ReplicaStatus) -> usize {
     let in_layout = copy.settings.placements.len() + copy.settings.vacating.len();
-    let copies = in_layout.max(copy.config.as_ref().map_or(0, |it| it.placements().count()));
+    square_if_large(in_layout.max(copy.config.as_ref().map_or(0, |it| it.placements().count())))
+}
+
+fn square_at_witness(status: &GroupStatus) -> usize {
+    square_if_large(status.config.placements().count())
+}
+
+fn square_if_large(copies: usize) -> usize {
     if copies > SMALL_COPIES_MAX { copies * copies } else { 0 }
 }
 
@@ -238,6 +249,19 @@ impl State {
         if unlisted.map(square_of).sum::<usize>() > UNLISTED_SQUARES_MAX {
             self.reports.nodes.swap_remove(&node);
             self.reports.applied.swap_remove(&node);
+            return Err(too_much());
+        }
+        Ok(())
+    }
+
+    /// The same for a witness.
+    fn limit_unlisted_groups_of_witness(&mut self, witness: WitnessId) -> Result<(), Error> {
+        let report = self.reports.witnesses.get(&witness);
+        let statuses = report.into_iter().flat_map(|it| it.groups.values());
+        let unlisted =
+            statuses.filter(|it| self.wanted.get(it.group).is_none() && !self.is_deleted(it.group));
+        if unlisted.map(square_at_witness).sum::<usize>() > UNLISTED_SQUARES_MAX {
+            self.reports.witnesses.insert(witness, Default::default());
             return Err(too_much());
         }
         Ok(())

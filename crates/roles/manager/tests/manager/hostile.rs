@@ -446,24 +446,43 @@ fn an_adopted_attachment_leaves_room_for_later_detachments() {
     assert_eq!(lab.client.detach(&name("v"), &name("host")).unwrap().hosts, []);
 }
 
-#[test]
-fn a_node_can_make_up_only_so_many_large_groups() {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    lab.nodes.remove(&A0);
-    let mut copy = lab.world().node_status(A0).remove(0);
+fn largest_config(key: GroupKey) -> Config {
     let placement = |node: u32| Placement {
         shard: ShardIndex((node / 8) as u16),
         site: Site::BOTH[node as usize / 4 % 2],
         node: NodeId(node),
     };
     let placements = (0..1024).map(placement).collect();
-    copy.config = Some(Config::first(&Layout { placements, ..invented(copy.key, VolumeId(1)) }));
+    Config::first(&Layout { placements, ..invented(key, VolumeId(1)) })
+}
+
+#[test]
+fn a_node_can_make_up_only_so_many_large_groups() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&A0);
+    let mut copy = lab.world().node_status(A0).remove(0);
+    copy.config = Some(largest_config(copy.key));
     for (count, expected) in [(10_u128, (200, 11)), (1000, (400, 1))] {
         let keys = (0..count).map(|it| GroupKey(it.to_le_bytes()));
         let copies = keys.map(|key| ReplicaStatus { group: group_id_of(key), key, ..copy.clone() });
         let call = report(&lab, NODE, A0, node_report(copies.collect(), Vec::new()));
         let status = post(&lab, NODE, &call).0;
         assert_eq!((status, lab.client.status().unwrap().groups.len()), expected);
+    }
+}
+
+#[test]
+fn a_witness_can_make_up_only_so_many_large_groups() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let mut status = lab.world().witness_status().remove(0);
+    status.config = largest_config(GroupKey([7; 16]));
+    for (count, expected) in [(10_u128, 200), (100, 400), (10, 200)] {
+        let groups = (0..count).map(|it| group_id_of(GroupKey(it.to_le_bytes())));
+        let changed = groups.map(|group| GroupStatus { group, ..status.clone() }).collect();
+        let groups = Changes { changed, gone: Vec::new() };
+        let body = WitnessReport { groups, notices: Vec::new() };
+        assert_eq!(post(&lab, WITNESS, &report(&lab, WITNESS, WitnessId(7), body)).0, expected);
+        assert_eq!(lab.client.status().unwrap().groups.len(), 1);
     }
 }
 
