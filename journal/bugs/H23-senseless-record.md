@@ -20,4 +20,5 @@ forged messages. Six hundred fresh seeds found no record that a peer can make a 
   `long_trims_keep_a_dirty_map_small` tests it. Shorter trims cost what writes do, which is at most two bytes for each block.
   **Review.** An independent review repeated the run on real processes: 32,768 trims of almost 4 GiB took the survivor to 147 MiB, where they had taken it to 1.29 GB. As many trims of 16 MiB still took it to 397 MiB,
   because only longer ones were compacted, so the limit was lowered, and they now take it to 75 MiB. The random test `long_and_scattered_ranges_lose_no_block` found no lost block in 1,500 seeds.
+  Another review only read the change of the limit, which alters how a set is stored and not what it holds.
 - **Leases were lost at 1,034 nodes, and stalls were seen once.** These were not tried. The first needs 100 machines, and the others left no seed or log.

@@ -17,6 +17,8 @@ signed count towards the agreement. A manager includes a caller's signed entries
 **Cost.** A manager on an old catalog learns of a removal a moment later, when a second process has called. The three sync routes have new versions, and `removed-nodes` has a new format; an old file counts as empty.
 Once a node has been removed, each call is about 700 bytes longer, and each process saves its list again after a change of manager.
 
-**What remains.** A process that was off for the whole replacement of the authority cannot prove its list until a manager has signed it again. It still enforces the list.
+**What remains.** A process that was off for the whole replacement of the authority ignores its list, and is given the manager's. The certificates of the old authority are void by then.
+A signature outlasts its certificate, so a stolen manager's key that has expired can still sign a list until the authority is replaced. The thief also needs a witness's credential, and a node's or a gateway's.
 
-**Review.** An independent review found no way to remove a node with one credential. A second one added the signatures, and nobody else has reviewed those.
+**Review.** An independent review found no way to remove a node with one credential. A second one added the signatures. A third only read those, following each step of a
+replacement of the authority and a renewal of the manager's credential. It found no way for a removed node to return, or for a process to fail to start. No test replaces the authority after a removal.

@@ -13,4 +13,4 @@ had the victim's name pointing at the invented group, so its hosts would have re
 
 **What remains.** If the catalog is lost, and neither a gateway nor a node of the rightful group is heard, a false claim cannot be told from a true one and is adopted. Start the gateways before you adopt.
 
-**Review.** Nobody else has reviewed the fix.
+**Review.** An independent review only read the change, and found no other way to adopt a volume into a second group.

@@ -13,4 +13,4 @@ issued two seconds after its removal. Every member had room.
 
 **What remains.** Nothing that we know of.
 
-**Review.** It has had none.
+**Review.** An independent review only read the change. It found no write that is left unanswered or checked without end, and no refusal without a check.

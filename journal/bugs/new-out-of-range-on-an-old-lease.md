@@ -13,3 +13,4 @@
 **What remains.** Nothing that we know of. A refusal for lack of space [had the same fault](new-no-space-on-an-old-lease.md).
 
 **Review.** An independent review saw the test fail without the fix, and found nothing against it. It found [another cause](new-request-to-the-wrong-shard.md) of the same wrong answer.
+A later review only read the change. The refusals that still need no check are of malformed writes and of deleted volumes, which no later configuration would accept.

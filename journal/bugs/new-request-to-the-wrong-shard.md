@@ -12,4 +12,4 @@
 
 **What remains.** A gateway that knows of none of a shard's present copies serves it only once it has heard from the manager.
 
-**Review.** It has had none.
+**Review.** An independent review only read the change. It followed a gateway whose placements are older or newer than the node's, and a shard that returns to a node, and found no route that stays wrongly open or closed.

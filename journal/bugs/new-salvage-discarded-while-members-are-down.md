@@ -13,4 +13,4 @@ ordered the node to delete them.
 
 **What remains.** Nothing that is known.
 
-**Review.** Nobody else has reviewed the fix.
+**Review.** An independent review only read the change, and found no fault in it.
