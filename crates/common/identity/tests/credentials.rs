@@ -135,6 +135,27 @@ fn holders_one_step_of_a_rotation_apart_accept_each_other() {
 }
 
 #[test]
+fn a_signature_outlasts_a_renewal_and_ends_with_its_authority() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    let after = |args| {
+        certificates(dir, args).unwrap();
+        Credential::load(&dir.join("manager.pem")).unwrap()
+    };
+    let first = ["manager=manager", "--renew manager=manager", "--rotate begin"].map(after);
+    let last = ["--rotate switch", "--rotate finish"].map(after);
+    let believes = |reader: &Credential, signer: &Credential| {
+        let (certificate, signature) = signer.sign(b"list");
+        reader.signer_of(b"list", &certificate, &signature).is_some()
+    };
+    assert_eq!(first.each_ref().map(|reader| believes(reader, &first[0])), [true; 3]);
+    assert_eq!(last.each_ref().map(|reader| believes(reader, &first[0])), [true, false]);
+    // A new certificate makes the manager sign again, before the old authority ends.
+    assert_ne!(first[2].certificate(), last[0].certificate());
+    assert!(believes(&first[2], &last[0]) && believes(&last[1], &last[0]));
+}
+
+#[test]
 fn etcds_old_authority_is_void_although_it_has_certified_the_new_one() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();
