@@ -190,7 +190,8 @@ The new faults are in the mixed seeds too, apart from the aftershocks, and each 
 An independent review narrowed the excuse of the aftershocks. It had covered a restart while any witness was away, even a standby that was never used, and had lasted after the copy served again.
 It now takes a copy that has not served since its restart and, unless that is a survivor, a witness that it had promised. The review also let a survivor wait for a witness that it has met and then lost again.
 Which stale copies a witness lists is still guessed from who could reach whom, so that part excuses somewhat more than the known issue.
-A second review only read the change. The one wider case is a listed known issue with a test of its own, and the excuse covers outages only.
+A second review only read the change. The excuse covers outages only, and the survivor's wider case is a known issue with a test of its own. Restarted members of a mirrored shard
+are now also excused if they met their witness and lost it again before they could serve, which the known issues do not spell out.
 
 ## Runs after the last fixes
 These runs took fresh seeds from all thirteen families in turn, in batches of 400 to 4,000 that began 10,000 apart. They are a tenth of the size of one long run for 0.3, so they would miss most failures that are rarer than 1 in 100,000.
