@@ -187,38 +187,41 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [T3](bugs/T3-faults-of-the-simulator.md): Five seeds failed through faults of the simulator, and any change could bring one like them into CI.
 - [New](bugs/new-a-wait-for-each-bad-sector.md): A range of bad sectors held up a node's writes for two seconds a block.
 - [New](bugs/new-abandoned-image-promoted.md): An image that a promotion had given up was offered as one from the split.
+- [New](bugs/new-acknowledged-after-a-promotion.md): A paused gateway acknowledged a write that a promotion had given up.
 - [New](bugs/new-adoption-takes-another-groups-volume.md): An adoption could give one group the volume of another.
 - [New](bugs/new-allowance-outlives-its-resync.md): Writes waited for up to a second after a resync had ended.
 - [New](bugs/new-chunk-with-too-many-pieces.md): A resync could stop at a range that had been trimmed block by block.
 - [New](bugs/new-counter-spoils-backups.md): One node or gateway could make every later backup impossible to restore.
 - [New](bugs/new-cut-of-a-new-group.md): For three seconds after a group was created, `status` gave no advice about a cut.
-- [New](bugs/new-distant-witness-closes-the-windows.md): New: Large reads and writes failed at a survivor whose witness was far away.
+- [New](bugs/new-distant-witness-closes-the-windows.md): Large reads and writes failed at a survivor whose witness was far away.
+- [New](bugs/new-diverged-data-lacks-a-write.md): The diverged data of a crossed promotion lacked an acknowledged write.
 - [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
 - [New](bugs/new-dropped-replica-forgot.md): A node that dropped its copy forgot its promise and its configuration.
 - [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
 - [New](bugs/new-folder-stays-locked.md): A folder could stay locked for a moment after it had been let go.
 - [New](bugs/new-given-up-writes-stay-queued.md): A survivor that could not commit kept every write that its gateways had given up.
-- [New](bugs/new-growth-over-a-lost-block.md): New: A volume grew over the lost end of its last block.
+- [New](bugs/new-growth-over-a-lost-block.md): A volume grew over the lost end of its last block.
 - [New](bugs/new-hold-behind-a-hung-disk.md): A witness with a hung disk stopped a survivor by proposing a hold.
 - [New](bugs/new-idle-gateway-with-a-broken-path.md): `status` and `doctor` passed while an idle gateway could not reach its own site's node.
 - [New](bugs/new-invented-group-blocks-commands.md): A group that one node invents could stall the manager, and still blocks some commands.
+- [New](bugs/new-joiner-lacks-a-recovered-block.md): A joiner was admitted without a block that its source could read again.
 - [New](bugs/new-late-takeover.md): A lost survivor's takeover that arrives late fences the new writer.
-- [New](bugs/new-lost-blocks-need-room.md): New: a resync asked for room for blocks that its source had lost, and stopped at `no-room`.
+- [New](bugs/new-lost-blocks-need-room.md): A resync asked for room for blocks that its source had lost, and stopped at `no-room`.
 - [New](bugs/new-lost-sectors-not-asked-again.md): Sectors that no member could read were not repaired when a copy that had them returned.
 - [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
 - [New](bugs/new-name-given-out-again.md): A manager with an old catalog gave the name of a live volume to an empty one.
 - [New](bugs/new-no-alert-for-advice.md): No metric or alert followed most of the faults for which `status` is not OK.
-- [New](bugs/new-no-space-on-an-old-lease.md): New: After its clock had stood still, a removed node refused a write for lack of space.
-- [New](bugs/new-node-dies-as-a-standby-takes-over.md): New: A node that dies just as a standby takes over stops the group.
-- [New](bugs/new-out-of-range-on-an-old-lease.md): New: After its clock had stood still, a removed node refused a valid write as out of range.
+- [New](bugs/new-no-space-on-an-old-lease.md): After its clock had stood still, a removed node refused a write for lack of space.
+- [New](bugs/new-node-dies-as-a-standby-takes-over.md): A node that dies just as a standby takes over stops the group.
+- [New](bugs/new-out-of-range-on-an-old-lease.md): After its clock had stood still, a removed node refused a valid write as out of range.
 - [New](bugs/new-overflowed-record-never-clears.md): A record of lost sectors that had overflowed stayed so after every block had been written again.
 - [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
 - [New](bugs/new-planted-bug-never-settles.md): A deliberate bug made a copy loop until the simulator had used all memory.
 - [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
 - [New](bugs/new-recorder-missing-from-an-old-layout.md): A survivor on an old disk did not wait for a recorder that was placed later.
-- [New](bugs/new-request-to-the-wrong-shard.md): New: A gateway with old placements sent a shard's requests to a copy of another shard.
+- [New](bugs/new-request-to-the-wrong-shard.md): A gateway with old placements sent a shard's requests to a copy of another shard.
 - [New](bugs/new-reset-at-the-host.md): A reset that reaches only the host lets a fenced client take its volume back.
-- [New](bugs/new-restarted-site-waits-for-the-others-witness.md): New: A site that has restarted waits until the other site reaches its last witness.
+- [New](bugs/new-restarted-site-waits-for-the-others-witness.md): A site that has restarted waits until the other site reaches its last witness.
 - [New](bugs/new-salvage-discarded-while-members-are-down.md): The last copy of lost blocks could be discarded while the members were down.
 - [New](bugs/new-salvage-misses-the-log.md): A copy saved older data in place of an acknowledged write that it had only in its log.
 - [New](bugs/new-slow-disks-that-nobody-timed.md): `status` and `doctor` passed while every node's disk was slow, or an idle one had hung.
@@ -226,7 +229,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-standby-forgets-a-split.md): A witness that had missed a split still brought back the losing side.
 - [New](bugs/new-status-ok-where-doctor-failed.md): `status` said OK for three faults for which `doctor` failed.
 - [New](bugs/new-stuck-saver-queue-grows.md): Each new attempt added to the queue of a node that could not save diverged data.
-- [New](bugs/new-survivor-needs-both-witnesses-at-once.md): New: A survivor that has restarted needs both witnesses at once.
+- [New](bugs/new-survivor-needs-both-witnesses-at-once.md): A survivor that has restarted needs both witnesses at once.
 - [New](bugs/new-tail-grows-with-each-view.md): A survivor's uncommitted tail could grow until no view could open.
 - [New](bugs/new-trims-overflow-the-count-at-risk.md): A host that trimmed without end could keep its group on one site for good.
 - [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.

@@ -215,3 +215,12 @@ None lost a write or read wrong data. The table gives the cause of each failure,
 | `bad-files` 9610697 | [A volume grows over the lost end of its last block](bugs/new-growth-over-a-lost-block.md). | Open, and not excused |
 
 The two outages that are not excused failed 4 of 6,600 seeds of `aftershocks`. The tests run 200, so about one in nine of the changes that reshuffle those seeds will meet one.
+
+A further 365,000 seeds ran on `0949e7ec`, from 11,000,000 up, in batches of 5,000. They came from `mixed`, `decay`, `bad-files`, `rollbacks`, `stopped-clocks`, `crossed-shards`, `counterexamples` and `witness-storms`. Five failed, and all are open and not excused.
+
+| Seeds | Cause |
+|---|---|
+| `mixed` 11363829 | [A paused gateway acknowledges a write that a promotion gave up](bugs/new-acknowledged-after-a-promotion.md). |
+| `decay` 11194764 | [A joiner lacks a block that can be read again](bugs/new-joiner-lacks-a-recovered-block.md). |
+| `crossed-shards` 11121440 and 11124091 | [Diverged data lacks a write](bugs/new-diverged-data-lacks-a-write.md). |
+| `bad-files` 11150026 | It looks like [the growth over a lost block](bugs/new-growth-over-a-lost-block.md) again. |

@@ -1,4 +1,4 @@
-# New: Large reads and writes failed at a survivor whose witness was far away
+# Large reads and writes failed at a survivor whose witness was far away
 
 **How it showed.** With the witness 150 ms away, 56 of 96 pipelined reads of 1 MiB got errors after 8 s, where `74beba3` answered all in 0.8 s. Pipelined writes of 1 MiB failed too. The fixes of [L13](L13-paused-machine-reads-stale.md) and
 [L12](L12-survivor-loses-newest-writes.md) had caused it.

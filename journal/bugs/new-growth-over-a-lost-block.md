@@ -1,4 +1,4 @@
-# New: A volume grew over the lost end of its last block
+# A volume grew over the lost end of its last block
 
 **How it showed.** In seed 9610697 of the simulator's `bad-files`, on `c4dc17ee`. A volume ended in the middle of a block, which rotted in the only sound copy. Hosts wrote every sector of it that they could reach. The volume then grew,
 and a read of its first new sectors failed as lost, although they should be zeros.

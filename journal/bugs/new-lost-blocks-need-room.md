@@ -1,4 +1,4 @@
-# New: a resync asked for room for blocks that its source had lost, and stopped at `no-room`
+# A resync asked for room for blocks that its source had lost, and stopped at `no-room`
 
 **How it showed.** A thin volume held 2 MiB, and 256 of its index pages had rotted. A refill stopped at `no-room` on a file system with 122 GiB free, so the group kept one copy.
 

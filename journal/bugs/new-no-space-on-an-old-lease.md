@@ -1,4 +1,4 @@
-# New: After its clock had stood still, a removed node refused a write for lack of space
+# After its clock had stood still, a removed node refused a write for lack of space
 
 **How it showed.** In seed 1812 of the simulator's `stopped-clocks`, on `38b6adc5`. A node was paused together with its clock, was removed, and became full. When it resumed, it answered `NoSpace` to a write that was
 issued two seconds after its removal. Every member had room.

@@ -1,4 +1,4 @@
-# New: A node that dies just as a standby takes over stops the group
+# A node that dies just as a standby takes over stops the group
 
 **How it showed.** In 1 of about 11,000 seeds of the simulator's `aftershocks`, with two copies a site. The paths to both witnesses had just healed, and a node died within milliseconds. The other three did not go on, with both witnesses in reach.
 On `38b6adc5`, seed 7100996 shows that, and seed 7100652 shows the same with one copy a site.

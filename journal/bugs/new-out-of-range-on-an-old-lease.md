@@ -1,4 +1,4 @@
-# New: After its clock had stood still, a removed node refused a valid write as out of range
+# After its clock had stood still, a removed node refused a valid write as out of range
 
 **How it showed.** In 12 of 10,000 seeds of the simulator's `stopped-clocks`. A node was paused together with its clock, and the others went on and grew a volume or created one. The node resumed, and answered a write to the new part with `OutOfRange`.
 

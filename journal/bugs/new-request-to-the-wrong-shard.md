@@ -1,4 +1,4 @@
-# New: A gateway with old placements sent a shard's requests to a copy of another shard
+# A gateway with old placements sent a shard's requests to a copy of another shard
 
 **How it showed.** An independent review moved a shard off a node, and then gave that node a copy of another shard of the same group. A gateway that had not heard of this from the manager failed a valid write, although the shard's other copies were within its reach.
 

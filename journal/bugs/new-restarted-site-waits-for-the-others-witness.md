@@ -1,4 +1,4 @@
-# New: A site that has restarted waits until the other site reaches its last witness
+# A site that has restarted waits until the other site reaches its last witness
 
 **How it showed.** In seeds 9110385, 9501007 and 9501424 of the simulator's `aftershocks`. Site b was cut off from the deciding witness, and site a's members of a shard stopped, which stops the group.
 They returned, and reached site b and both witnesses. The standby heard every member and took over, and the group stayed down.

@@ -1,4 +1,4 @@
-# New: A survivor that has restarted needs both witnesses at once
+# A survivor that has restarted needs both witnesses at once
 
 **How it showed.** In seeds 7101984 and 9000236 of the simulator's `aftershocks`, on `38b6adc5`. A survivor restarted while one of two witnesses was away, and heard the other. That one then went away, and the first returned.
 The survivor had now heard every [recorder](L12-survivor-loses-newest-writes.md), and went on waiting.
