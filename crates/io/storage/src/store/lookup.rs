@@ -200,7 +200,7 @@ impl<'a> Lookup<'a> {
         Ok(())
     }
 
-    /// Reads adjacent blocks, and marks those that are unreadable or fail their checksum as lost.
+    /// Reads adjacent blocks, and marks those that fail their checksum as lost.
     fn read_blocks(
         &mut self,
         disk: &mut impl ReadDisk,
@@ -208,9 +208,8 @@ impl<'a> Lookup<'a> {
     ) -> Result<Bytes, DiskError> {
         let (file, position) = self.snapshot.data.locate(entries[0].address);
         let mut data = vec![0; entries.len() * BLOCK as usize];
-        for at in salvage(disk, file, position, &mut data, BLOCK as usize, self.patience)? {
-            (entries[at].lost, self.met_damage) = (u8::MAX, true);
-        }
+        // What cannot be read is left as zeros, which pass the checksum only if the block had zeros.
+        salvage(disk, file, position, &mut data, BLOCK as usize, self.patience)?;
         for (entry, bytes) in entries.iter_mut().zip(data.as_chunks().0) {
             if checksum::of_block(bytes) != entry.sum {
                 (entry.lost, self.met_damage) = (u8::MAX, true);

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use twinsite_protocol::types::extent::Extent;
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
+use twinsite_protocol::types::store::Change;
 use twinsite_storage::{
     Disk, DiskError, FileId, FileKind, Geometry, OpenError, ReadFault, Shape, SimDisk,
 };
 
-use crate::model::{Model, Op, SECTORS, Sector, VOLUMES, any_op, read};
+use crate::model::{Model, Op, SECTORS, Sector, VOLUMES, any_op, image_id, read};
 use crate::rig::{Rig, rng};
 
 const GEOMETRY: Geometry = Geometry { journal_bytes: 1 << 20, ..Geometry::TINY };
@@ -202,6 +203,22 @@ fn what_a_checkpoint_could_not_read_is_served_once_it_can_be_read_again() {
         mend(&mut rig, places);
         assert_eq!(rig.image(), Model::of(&rig.ops).image, "{kind:?}");
     }
+}
+
+#[test]
+fn an_unreadable_block_of_zeros_reads_the_same_whatever_else_fails_in_passing() {
+    at_every_read(|reads| {
+        let (mut rig, extent) = (Rig::new(GEOMETRY), Extent::of_blocks(0..1));
+        let piece = Piece { offset: 0, content: Content::Data(vec![0; 4096].into()) };
+        rig.store.apply(Change::Write { volume: image_id(0), piece });
+        rig.run([write(64..72, 1)]);
+        rig.checkpoint();
+        fail_blocks(&mut rig, |file| file.kind() == FileKind::Data);
+        rig.disk.fail_reads_after(reads, ReadFault::Sector { times: 2 });
+        let pieces = read(&rig.store, &mut rig.disk, 0, &[extent], u64::MAX);
+        assert!(!pieces.iter().any(Piece::is_lost), "after {reads} reads");
+        rig.disk.end_read_fault()
+    });
 }
 
 #[test]
