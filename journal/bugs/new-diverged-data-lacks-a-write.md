@@ -1,12 +1,16 @@
-# The diverged data of a crossed promotion lacked an acknowledged write
+# The checker wanted a sector in the diverged data that a write in doubt had replaced
 
 **How it showed.** In seeds 11121440 and 11124091 of the simulator's `crossed-shards`, on `0949e7ec`. A survivor was killed, the group was promoted, and the survivor returned. One sector of a write that it had acknowledged was not in its diverged data.
 
-**Cause.** It is not confirmed. In the second seed, a later write to that sector was in the survivor's log and not yet committed, and its gateway sent it again after the promotion. If the survivor applied it, both images have the same
-contents there, nothing is saved, and the checker is what is wrong. We have not traced the first seed.
+**Cause.** The checker was wrong, in the same way in both seeds. The survivor was killed after it had written a later write to that sector to its journal, and before it had synced it. The checker took what was owed from the disk as a power loss
+would leave it, without that record. The node recovered the record, and saved the later write's sector. That is right: the write was in doubt, so the sector may hold either value, and the node cannot know that it was never acknowledged.
 
-**Fix.** None has been tried.
+**Fix.** At a promotion the checker notes the owed sectors that an unsynced record would replace. When the node restarts, it drops those that the node's image no longer has. If the record is lost, the sector is still owed.
 
-**Test.** `known_issue_diverged_data_lacks_an_acknowledged_write`, which replays the first seed. The simulator does not excuse it.
+**Test.** Both seeds pass on `47284706` with this change. `diverged_data_is_the_survivors_image_with_its_write_in_doubt` stages the history, and checks every sector that is saved.
 
-**What remains.** All of it. It has had no review.
+**Cost.** None.
+
+**What remains.** Nothing that is known.
+
+**Review.** It has had none.

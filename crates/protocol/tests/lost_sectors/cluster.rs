@@ -18,6 +18,7 @@ use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message};
+use twinsite_protocol::witness::Promotion;
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
@@ -262,6 +263,12 @@ impl Cluster {
         self.witness.handle(self.now, Event::Local(input));
     }
 
+    pub(crate) fn promote(&mut self, site: Site) {
+        let (known, emptied) = Default::default();
+        let promotion = Promotion { site, known, accept_older: false, emptied };
+        self.tell_witness(WitnessInput::Promote(self.layout.group, promotion));
+    }
+
     /// Restarts a node that has lost its data file, and whose recovery has noticed.
     pub(crate) fn restart_without_data(&mut self, node: NodeId) {
         self.rot(node, 0..u64::MAX);
@@ -272,6 +279,11 @@ impl Cluster {
     pub(crate) fn rot(&mut self, node: NodeId, sectors: Range<u64>) {
         let image = &mut self.hosts[node.0 as usize].store.image;
         image.range_mut(sectors).for_each(|(_, value)| *value = None);
+    }
+
+    /// Makes sectors readable again, with the value that they had.
+    pub(crate) fn mend(&mut self, node: NodeId, sectors: Range<u64>, value: u8) {
+        self.hosts[node.0 as usize].store.image.extend(sectors.map(|it| (it, Some(value))));
     }
 
     /// As in the real store, this takes the sectors of the block that were never written too.

@@ -138,3 +138,38 @@ fn long_trims_keep_a_dirty_map_small() {
         assert!(map.encoded_len() < 64 << 10, "{blocks} blocks: {}", map.encoded_len());
     }
 }
+
+#[test]
+fn a_joiner_fetches_a_block_that_its_source_can_read_again_after_it_was_sent_as_lost() {
+    let mut cluster = split();
+    cluster.write(Site::A, 0..16_384, 2);
+    cluster.run_for(100);
+    cluster.rot(A, 0..8);
+    cluster.heal_link();
+    let copied = |it: &Cluster| it.status(A).unwrap().resyncs[0].copied_bytes;
+    cluster.run_until("some chunks are staged", |it| copied(it) > 1 << 20);
+    cluster.mend(A, 0..8, 2);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(B, 0..16_384, 2));
+}
+
+/// Nothing in the survivor's log says which of its last writes were acknowledged.
+#[test]
+fn diverged_data_is_the_survivors_image_with_its_write_in_doubt() {
+    let mut cluster = split();
+    cluster.write(Site::A, 0..8, 2);
+    cluster.run_for(100);
+    let before = cluster.journal_len(A);
+    let in_doubt = cluster.submit(Site::A, 6..7, 3);
+    cluster.run_until("the write is logged", |it| it.journal_len(A) > before);
+    cluster.stop(A);
+    cluster.run_for(12_000);
+    assert_eq!(cluster.outcome(in_doubt), Some(false));
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+    cluster.heal_link();
+    cluster.restart(A);
+    cluster.await_whole(&[A, B]);
+    let value = |sector| Some(if sector == 6 { 3 } else { 2 });
+    assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, value(sector)))));
+}

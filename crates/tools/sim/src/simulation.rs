@@ -281,6 +281,7 @@ impl Simulation {
             Notice::Resumed(peer) => referee.on_resume(world, peer),
             Notice::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
             Notice::Recovered { node, before, last, damaged } => {
+                referee.diverged.on_recovery(world, evidence, node);
                 p9_recovery::on_recovery(node, &before, last, damaged)?
             }
             Notice::Granted(group, grant) => {

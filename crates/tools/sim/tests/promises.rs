@@ -190,18 +190,6 @@ fn known_issue_a_paused_gateway_acknowledges_a_write_that_a_promotion_gave_up() 
     replay(Family::Mixed, 11_363_829);
 }
 
-#[test]
-#[should_panic = "P9 resync passed rot on"]
-fn known_issue_a_joiner_is_admitted_without_a_block_that_can_be_read_again() {
-    replay(Family::Decay, 11_194_764);
-}
-
-#[test]
-#[should_panic = "P2 diverged data was not saved"]
-fn known_issue_diverged_data_lacks_an_acknowledged_write() {
-    replay(Family::CrossedShards, 11_121_440);
-}
-
 #[cfg(debug_assertions)]
 #[test]
 fn every_deliberate_bug_is_caught() {

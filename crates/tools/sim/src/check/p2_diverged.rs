@@ -28,6 +28,8 @@ struct Held {
 pub(crate) struct DivergedData {
     owed: BTreeSet<Held>,
     saved: BTreeSet<Held>,
+    /// Those that a later write replaces, if the node keeps a record that it had yet to sync.
+    beneath_unsynced: BTreeSet<Held>,
     /// The promoted copies that have not served yet, with what clients knew before the promotion.
     unseen: BTreeMap<(NodeId, GroupId), (Timeline, History)>,
 }
@@ -46,6 +48,9 @@ impl DivergedData {
         let nodes = membership.newest().placements().map(|placement| placement.node);
         for node in nodes.filter(|it| !promoted.has(*it) && is_sound(evidence, group, *it)) {
             let left = membership.absent_since(node).unwrap_or(NEVER);
+            let placement = evidence.placement(group, node);
+            let written = Image::of(&mut world.salvage_unsynced(node), group, placement, history);
+            let written = BTreeSet::from_iter(writes_in(&written));
             for held in writes_in(&evidence.image(world, group, node)) {
                 let write = history.request(held.write);
                 let register = &history.volume(held.volume).registers[held.sector];
@@ -54,12 +59,23 @@ impl DivergedData {
                     && register.is_current(Value::Written(held.write), NEVER).is_ok()
                 {
                     self.owed.insert(held);
+                    self.beneath_unsynced.extend((!written.contains(&held)).then_some(held));
                 }
             }
         }
         for placement in &promoted.members {
             self.forgive(history, &evidence.image(world, group, placement.node));
             self.unseen.insert((placement.node, group), (promoted.id.timeline, history.clone()));
+        }
+    }
+
+    /// A node that was only killed recovers its unsynced records too. It cannot save a sector that
+    /// one of those has replaced.
+    pub(crate) fn on_recovery(&mut self, world: &mut World, evidence: &Evidence, node: NodeId) {
+        for held in Vec::from_iter(self.beneath_unsynced.extract_if(.., |it| it.node == node)) {
+            if !writes_in(&evidence.image(world, held.group, node)).any(|it| it == held) {
+                self.owed.remove(&held);
+            }
         }
     }
 

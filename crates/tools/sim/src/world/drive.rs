@@ -277,6 +277,15 @@ impl World {
         Salvage::new(self.copy_disk(node), self.drives[node.0 as usize].geometry, node)
     }
 
+    /// The disk with all that has been written to it, as a node finds it that was only killed.
+    pub(crate) fn salvage_unsynced(&self, node: NodeId) -> Salvage {
+        let Drive { disk, geometry, .. } = &self.drives[node.0 as usize];
+        let mut disk = disk.clone();
+        disk.set_full(false);
+        disk.revive();
+        Salvage::new(disk, *geometry, node)
+    }
+
     pub(crate) fn log_end_on(&self, disk: &SimDisk, node: NodeId, group: GroupId) -> Option<Index> {
         Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).log_end(group)
     }
