@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Command, Failure, GatewayOutput, Outcome, ShardId, Tag};
 use crate::types::class::BULK_PART;
+use crate::types::config::Timeline;
 use crate::types::extent::{Content, Extent, Piece};
 use crate::types::fence::WriterStamp;
 use crate::types::log::RequestId;
@@ -34,6 +35,8 @@ struct Job {
     unconfirmed: Vec<RequestId>,
     /// The longest that a part has waited at its node for a lease check or a recorder.
     peer_wait: Duration,
+    /// The timeline in which a part first committed.
+    timeline: Option<Timeline>,
 }
 
 /// The requests that are not yet answered, and the answers that the driver has yet to take.
@@ -61,6 +64,7 @@ impl Jobs {
             host_seen: arrived,
             unconfirmed: Vec::new(),
             peer_wait: Duration::ZERO,
+            timeline: None,
         };
         assert!(self.open.insert(tag, job).is_none(), "a tag is in use twice");
         let part = move |(n, command)| Part { tag, command, first: n == 0 };
@@ -121,6 +125,13 @@ impl Jobs {
 
     pub(super) fn note_peer_wait(&mut self, tag: Tag, wait: Duration) {
         self.open.entry(tag).and_modify(|job| job.peer_wait = job.peer_wait.max(wait));
+    }
+
+    /// A write fails if a promotion falls between its parts, since that may have given up the first.
+    pub(super) fn commit_part(&mut self, tag: Tag, timeline: Timeline) {
+        let job = self.open.get_mut(&tag).expect("a part without a job");
+        let is_whole = *job.timeline.get_or_insert(timeline) == timeline;
+        self.finish_part(tag, is_whole.then_some(Outcome::Written).ok_or(Failure::Unavailable));
     }
 
     /// Records the result of one part. The request is answered only when all its parts have

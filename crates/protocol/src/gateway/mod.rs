@@ -42,7 +42,7 @@ use crate::types::store::ImageId;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
-use crate::wire::message::{GroupMessage, Route};
+use crate::wire::message::{GroupMessage, Reply, Route};
 use crate::wire::validate::{Validity, require};
 use crate::{Effect, Event, Machine};
 
@@ -279,6 +279,7 @@ impl Gateway {
         group: GroupId,
         message: GroupMessage,
     ) {
+        let timeline = self.shards.of(group).map(|(_, shard)| shard.timeline()).max();
         let mut shards = self.shards.of(group);
         let Some((id, shard)) = shards.find(|(_, shard)| shard.has_replica_on(node)) else {
             return;
@@ -293,6 +294,16 @@ impl Gateway {
                 }
             }
             GroupMessage::Reply(request, reply, peer_wait) => {
+                let is_leased = self.context.connections.holds_lease(now, Peer::Node(node));
+                // A promotion may have given the write up. None becomes active within a lease of the
+                // survivor's end, but a reply can wait for longer in the socket of a paused gateway.
+                let reply = match reply {
+                    Reply::Committed(point) if Some(point.timeline) < timeline => {
+                        Reply::Failed(Failure::Unavailable)
+                    }
+                    Reply::Committed(_) if !is_leased => Reply::Retry,
+                    reply => reply,
+                };
                 let reply = (reply, peer_wait);
                 shard.handle_reply(now, &mut self.context, &mut self.jobs, node, request, reply);
             }

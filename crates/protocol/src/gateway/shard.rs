@@ -10,7 +10,7 @@ use super::job::{Jobs, Part};
 use super::{Command, Failure, Outcome, ShardId};
 use crate::connections::Connections;
 use crate::types::class::Class;
-use crate::types::config::LogPoint;
+use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Content;
 use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
@@ -226,6 +226,11 @@ impl Shard {
 
     pub(super) fn has_replica_on(&self, node: NodeId) -> bool {
         self.routes.iter().any(|(replica, _)| *replica == node)
+    }
+
+    /// The newest timeline in which a write has been acknowledged.
+    pub(super) fn timeline(&self) -> Timeline {
+        self.acknowledged.unwrap_or_default().timeline
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -493,7 +498,7 @@ impl Shard {
             }
             Reply::Committed(point) => {
                 self.acknowledged = self.acknowledged.max(Some(point));
-                jobs.finish_part(pending.part.tag, Ok(Outcome::Written));
+                jobs.commit_part(pending.part.tag, point.timeline);
                 self.pending.remove(&id);
             }
             // The log refuses every duplicate of this write too, so there is no need to wait for

@@ -1,10 +1,11 @@
 //! A gateway whose two nodes are scripted by the test.
 
 use super::*;
+use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Content;
 use crate::types::log::{Applied, Entry, Log, Origin, RequestId, SessionUpdate, Write};
 use crate::types::time::TICK;
-use crate::wire::message::{Preference, Reply, Request, Route};
+use crate::wire::message::{Preference, Request, Route};
 
 const GROUP: GroupId = GroupId(0);
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
@@ -35,6 +36,8 @@ struct Fixture {
     to_confirm: Option<WriterStamp>,
     /// How often it has asked to have a write's host checked.
     host_checks: usize,
+    /// How many promotions the timeline of each next commit has had. After these it has had none.
+    promotions: Vec<u32>,
 }
 
 impl Fixture {
@@ -59,6 +62,7 @@ impl Fixture {
             applied: Vec::new(),
             to_confirm: None,
             host_checks: 0,
+            promotions: Vec::new(),
         };
         fixture.apply(Entry::Resize { volume: VolumeId(0), size: 1 << 20 });
         fixture.read();
@@ -179,7 +183,9 @@ impl Fixture {
             Some(Applied::Write(_, write)) => self.applied.push(write.piece.offset),
             _ => {}
         }
-        Reply::Done(Outcome::Written)
+        let promotions = self.promotions.drain(..self.promotions.len().min(1)).sum();
+        let timeline = Timeline { promotions, ..Timeline::default() };
+        Reply::Committed(LogPoint { timeline, index: self.log.committed().index })
     }
 }
 
@@ -310,6 +316,26 @@ fn a_write_that_has_waited_through_an_outage_is_sent_only_if_its_host_is_still_t
             assert_eq!(fixture.run(IN_SYNC, 8300), Some(lands));
             assert_eq!(fixture.applied, if lands { vec![0, 32 << 10] } else { vec![] });
         }
+    }
+}
+
+#[test]
+fn a_write_fails_if_a_promotion_falls_between_its_parts() {
+    for (promotions, succeeds) in [([0, 1], false), ([1, 0], false), ([1, 1], true)] {
+        let mut fixture = writable();
+        fixture.promotions = promotions.into();
+        fixture.write(1, 64 << 10);
+        assert_eq!(fixture.run(IN_SYNC, 2000), Some(succeeds));
+    }
+}
+
+#[test]
+fn a_gateway_that_knows_of_a_promotion_acknowledges_no_write_of_an_older_timeline() {
+    let mut fixture = writable();
+    fixture.promotions = vec![1, 0];
+    for succeeds in [true, false] {
+        fixture.write(1, 512);
+        assert_eq!(fixture.run(IN_SYNC, 2000), Some(succeeds));
     }
 }
 

@@ -372,6 +372,24 @@ impl Cluster {
         sent
     }
 
+    /// Runs until a reply of `node` is on its way to the gateway of `site`. Returns that gateway and
+    /// what it has yet to read from the node. A new gateway takes its place.
+    pub(crate) fn take_gateway_with_reply(
+        &mut self,
+        site: Site,
+        node: NodeId,
+    ) -> (Gateway, VecDeque<Message>) {
+        let id = GatewayId(site.index() as u32);
+        let path = (Peer::Node(node), Peer::Gateway(id));
+        let is_reply = |it: &Message| matches!(it, Message::Group(_, GroupMessage::Reply(..)));
+        self.run_until("the node replies", |it| it.in_flight[&path].iter().any(is_reply));
+        let unread = self.in_flight[&path].clone();
+        let idle = Gateway::new(id, site, 0, self.now);
+        let gateway = std::mem::replace(&mut self.gateways[site.index()], idle);
+        self.restart_gateway(site);
+        (gateway, unread)
+    }
+
     pub(crate) fn deliver_from_gateway(&mut self, messages: VecDeque<Message>) {
         let path = (Peer::Gateway(GatewayId(0)), Peer::Node(A));
         messages.into_iter().for_each(|message| self.deliver(path, Some(message)));

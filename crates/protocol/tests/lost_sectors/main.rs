@@ -12,6 +12,7 @@ mod maintenance;
 mod moves;
 mod old_placements;
 mod pacing;
+mod paused_gateway;
 mod refill;
 mod resync;
 mod slowness;

@@ -46,7 +46,10 @@ impl Referee {
         require!(evidence.history.open.contains(&tag), "P9 an answer to no request", "{tag:?}");
         let (request, now) = (*evidence.history.request(tag), world.now);
         trace!(world, "answer", "{request} after {:.3?}: {}", now - request.issued, tell(result));
-        let spans_promotion = evidence.spans_promotion(&request);
+        // Only then may a write that a promotion gave up be acknowledged afterwards. It stands for an
+        // answer in the host's own socket: see `journal/bugs/new-acknowledged-after-a-promotion.md`.
+        let spans_promotion = evidence.spans_promotion(&request)
+            && world.was_held_up_since(Peer::Gateway(request.gateway), request.issued);
         evidence.history.answer(
             tag,
             result.as_ref().map(drop).map_err(|failure| *failure),

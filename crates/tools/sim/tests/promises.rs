@@ -177,19 +177,6 @@ fn known_issue_a_survivor_that_restarts_waits_for_every_recorder() {
     );
 }
 
-/// These bugs are too rare to search for. A change that reshuffles the seeds hides them too, so
-/// check the cause in the journal before you take one for fixed.
-fn replay(family: Family, seed: u64) {
-    let summary = sweep(seed..seed + 1, only(family), 1, 1);
-    assert_eq!(summary.failed(), 0, "{summary}");
-}
-
-#[test]
-#[should_panic = "P3 wrong read"]
-fn known_issue_a_paused_gateway_acknowledges_a_write_that_a_promotion_gave_up() {
-    replay(Family::Mixed, 11_363_829);
-}
-
 #[cfg(debug_assertions)]
 #[test]
 fn every_deliberate_bug_is_caught() {

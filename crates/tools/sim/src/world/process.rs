@@ -13,7 +13,7 @@ use twinsite_protocol::{Effect, Event};
 use super::clock::Clock;
 use super::program::{Input, Output, Program};
 use super::{Happening, Notice, Route, World};
-use crate::agenda::{ms, us};
+use crate::agenda::{Time, ms, us};
 use crate::coverage::Mark;
 use crate::topology::{Name, site_of_gateway};
 use crate::trace::trace;
@@ -39,6 +39,8 @@ pub(super) struct Process {
     pause: Pause,
     /// Whether its clock stands still during this pause, as that of a virtual machine can.
     stops_clock: bool,
+    /// When it last resumed from a pause in which its clock stood still or its outputs were waiting.
+    held_up_until: Time,
     /// What arrived while it was paused.
     inbox: VecDeque<Event<Input>>,
     batch: Batch,
@@ -77,6 +79,11 @@ impl World {
 
     pub(crate) fn is_awake(&self, peer: Peer) -> bool {
         self.is_up(peer) && self.processes[self.topology.index(peer)].pause != Pause::Yes
+    }
+
+    /// Whether an answer may have been held up since `time` where the process could not notice it.
+    pub(crate) fn was_held_up_since(&self, peer: Peer, time: Time) -> bool {
+        self.processes[self.topology.index(peer)].held_up_until > time
     }
 
     /// What a node would say of its copies at this very moment, even if it is paused.
@@ -156,8 +163,11 @@ impl World {
             return;
         }
         let now = self.now;
-        self.process(peer).stops_clock = false;
-        self.process(peer).clock.resume(now);
+        let process = self.process(peer);
+        if std::mem::take(&mut process.stops_clock) || process.batch.events > 0 {
+            process.held_up_until = now;
+        }
+        process.clock.resume(now);
         self.notices.push_back(Notice::Resumed(peer));
         self.unfreeze(peer);
         self.poll(peer);
@@ -264,8 +274,8 @@ impl World {
                     self.notices.push_back(Notice::Granted(*group, grant.clone()));
                 }
                 if let (Peer::Node(node), Peer::Gateway(gateway)) = (from, to)
-                    && let Message::Group(group, GroupMessage::Reply(_, Reply::Done(_), _)) =
-                        &message
+                    && let Message::Group(group, GroupMessage::Reply(_, reply, _)) = &message
+                    && matches!(reply, Reply::Done(_) | Reply::Committed(_))
                 {
                     self.notices.push_back(Notice::Served(node, gateway, *group));
                 }
