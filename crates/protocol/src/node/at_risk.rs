@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation};
-use crate::types::log::{Applied, Log, Origin, RequestId, View, Write};
+use crate::types::log::{Applied, Index, Log, Origin, RequestId, View, Write};
 use crate::types::status::Exposure;
 use crate::wire::validate::{COUNTER_MAX, Validate, Validity};
 
@@ -64,13 +64,14 @@ impl AtRisk {
         Exposure { writes: writes.max(u64::from(bytes > 0)), bytes }
     }
 
-    /// What the total will be once the tail of `log` has been applied.
-    pub(super) fn with_tail_of(&self, log: &Log) -> Exposure {
-        if !self.is_exposed() || log.unapplied().next().is_none() {
+    /// What the total will be once the tail of `log` has been applied up to `last`.
+    pub(super) fn with_tail_of(&self, log: &Log, last: Index) -> Exposure {
+        let last = last.min(log.end().index);
+        if !self.is_exposed() || last <= log.committed().index {
             return self.total();
         }
         let (mut at_risk, mut log) = (self.clone(), log.clone());
-        while log.committed().index < log.end().index {
+        while log.committed().index < last {
             if let Some(applied) = log.apply_next() {
                 at_risk.note_applied(&applied);
             }

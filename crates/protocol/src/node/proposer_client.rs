@@ -245,6 +245,17 @@ impl ProposerClient {
         self.progress = None;
     }
 
+    /// As a stale copy, tells the witnesses a member's count, which the member may not live to do.
+    pub(super) fn pass_on_count(&mut self, cx: &mut Cx, progress: Progress) {
+        if self.progress != Some(progress) && cx.has_passed(self.next_progress) {
+            (self.progress, self.next_progress) =
+                (Some(progress), cx.now + PROGRESS_PERIOD_EXPOSED);
+            for witness in cx.shared.witnesses.iter().copied().map(Peer::Witness) {
+                cx.shared.connections.send(witness, cx.group, GroupMessage::Progress(progress));
+            }
+        }
+    }
+
     /// Sends the shard's progress to every witness, so that a standby's figures stay true as well.
     ///
     /// A member that is not `trusted` reports only what is at risk. Even an old disk's count is a

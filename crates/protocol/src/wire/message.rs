@@ -225,6 +225,8 @@ pub struct Raise {
     pub recorders: SmallVec<NodeId>,
     /// The revision of the member's layout, which places those copies.
     pub layout_revision: u64,
+    /// What is at risk up to that position, so that the count outlives the member.
+    pub at_risk: Exposure,
 }
 
 /// What a recorder knows of a shard's log, in the timeline of the request.

@@ -199,8 +199,10 @@ impl Validate for GroupMessage {
             GroupMessage::Announcement(announcement) => announcement.validate(),
             GroupMessage::AskWatermark(_, request) => {
                 let WatermarkRequest { id: _, config: _, raise } = &**request;
-                raise.iter().try_for_each(|Raise { position, recorders, layout_revision: _ }| {
-                    position.validate().and(at_most(recorders.len(), SHARD_MEMBERS_MAX))
+                raise.iter().try_for_each(|raise| {
+                    let Raise { position, recorders, layout_revision: _, at_risk } = raise;
+                    at_most(recorders.len(), SHARD_MEMBERS_MAX)?;
+                    position.validate().and(at_risk.validate())
                 })
             }
             GroupMessage::Route(_, _, shard) => shard.validate(),

@@ -94,13 +94,16 @@ impl GroupRecord {
     }
 
     /// Records a member's report of its shard's progress. Returns false, and ignores it, unless it
-    /// comes from a member under the active configuration.
+    /// is of the active configuration. A stale copy that is a recorder is believed about the count.
     pub(super) fn note(&mut self, node: NodeId, progress: Progress) -> bool {
-        let current = progress.config == self.active_config.id && self.active_config.has(node);
-        let Some(shard) = self.shard_of(node).filter(|_| current) else { return false };
-        self.shards
-            .get_or_insert_with(shard, Default::default)
-            .raise(progress.committed, progress.at_risk);
+        let lists = |shard: &ShardProgress| shard.recorders.iter().any(|(copy, _)| *copy == node);
+        let (shard, committed) = match self.active_config.has(node) {
+            true => (self.shard_of(node), progress.committed),
+            false => (self.shards.iter().find(|(_, it)| lists(it)).map(|(shard, _)| shard), None),
+        };
+        let current = progress.config == self.active_config.id;
+        let Some(shard) = shard.filter(|_| current) else { return false };
+        self.shards.get_or_insert_with(shard, Default::default).raise(committed, progress.at_risk);
         true
     }
 
@@ -118,9 +121,9 @@ impl GroupRecord {
         let progress = self.shards.get_or_insert_with(shard, Default::default);
         let raise = raise.filter(|_| active_config.id == config && active_config.has(node));
         let is_raised = raise.is_some();
-        if let Some(Raise { position, recorders, layout_revision }) = raise {
+        if let Some(Raise { position, recorders, layout_revision, at_risk }) = raise {
             progress.layout_revision = progress.layout_revision.max(layout_revision);
-            progress.raise(Some(position.index), Exposure::default());
+            progress.raise(Some(position.index), at_risk);
             progress.position =
                 progress.position.into_iter().chain([position]).max_by_key(|it| it.index);
             // The position covers whatever a former member has committed.

@@ -307,6 +307,11 @@ impl Cluster {
         self.hosts[node.0 as usize].node.status(self.now).pop()
     }
 
+    /// The witness's count of the writes that only one site holds.
+    pub(crate) fn writes_at_risk(&self) -> u64 {
+        self.witness.status()[0].at_risk.writes
+    }
+
     pub(crate) fn completeness(&self, node: NodeId) -> Option<Completeness> {
         self.status(node).map(|status| status.completeness)
     }

@@ -8,6 +8,7 @@ mod distant_witness;
 mod gateways_remember;
 mod given_up;
 mod growth;
+mod last_count;
 mod maintenance;
 mod moves;
 mod old_placements;

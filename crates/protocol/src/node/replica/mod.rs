@@ -35,8 +35,8 @@ use crate::types::status::Exposure;
 use crate::types::store::Answer;
 use crate::types::time::{Instant, TICK};
 use crate::wire::message::{
-    Absence, Attempt, GroupMessage, MemberState, PeerStatus, Reply, Request, ResyncMessage, Route,
-    ViewMessage, ViewNonce,
+    Absence, Attempt, GroupMessage, MemberState, PeerStatus, Progress, Reply, Request,
+    ResyncMessage, Route, ViewMessage, ViewNonce,
 };
 
 /// How often a copy may work out its position again with no new event. A few rounds settle it. Two
@@ -64,6 +64,8 @@ pub(super) struct Replica {
     proposer_client: ProposerClient,
     recorders: Recorders,
     watermark_answers: Answers,
+    /// As a stale copy, the last count of writes at risk that a member sent with its position.
+    recorded_count: Option<Progress>,
     /// The furthest write that any gateway has said was acknowledged.
     acknowledged: Option<LogPoint>,
     omission: Omission,
@@ -114,6 +116,7 @@ impl Replica {
             proposer_client: ProposerClient::new(),
             recorders: Recorders::default(),
             watermark_answers: Answers::default(),
+            recorded_count: None,
             acknowledged: None,
             omission: Omission::default(),
             trust: Fitness::Unvouched,
@@ -168,6 +171,9 @@ impl Replica {
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.durable);
         self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+        if let Some(progress) = self.recorded_count.filter(|_| cx.membership().is_none()) {
+            self.proposer_client.pass_on_count(cx, progress);
+        }
         self.ask_recorders(cx);
         self.send_watermarks(cx);
     }
@@ -194,7 +200,7 @@ impl Replica {
 
     fn at_risk(&self, durable: &DurableReplica) -> Exposure {
         if self.tail_in_doubt {
-            durable.at_risk.with_tail_of(&durable.log)
+            durable.at_risk.with_tail_of(&durable.log, durable.log.end().index)
         } else {
             durable.at_risk.total()
         }

@@ -21,8 +21,11 @@ use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
 use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
 use crate::types::log::{Index, Log, Position};
+use crate::types::status::Exposure;
 use crate::util::tables::{SmallMap, SmallVec};
-use crate::wire::message::{GroupMessage, MemberState, Raise, Watermark, WatermarkRequest};
+use crate::wire::message::{
+    GroupMessage, MemberState, Progress, Raise, Watermark, WatermarkRequest,
+};
 
 /// What a member has asked of the recorders and heard from them, under one configuration.
 #[derive(Default)]
@@ -114,6 +117,11 @@ impl Recorders {
             recorder.allows.retain(|node| raise.recorders.contains(node));
             recorder.told = Some(raise.clone());
         }
+        // Counting is costly, so it waits until the request is sure to go out.
+        let raise = raise.map(|raise| Raise {
+            at_risk: cx.durable.at_risk.with_tail_of(&cx.durable.log, raise.position.index),
+            ..raise
+        });
         let request = WatermarkRequest { id: cx.shared.rng.next_u32(), config, raise };
         recorder.awaited = Some(request.clone());
         let message = GroupMessage::AskWatermark(cx.durable.layout.key, Box::new(request));
@@ -226,6 +234,7 @@ impl Replica {
                 position,
                 recorders: copies.clone(),
                 layout_revision,
+                at_risk: Exposure::default(),
             });
             self.recorders.ask(cx, peer, raise);
         }
@@ -264,6 +273,9 @@ impl Replica {
             Some(raise) => cx.record_and_wait(Step::Watermark(config.timeline, raise.position)),
             None => Lsn(0),
         };
+        if let Some(Raise { at_risk, .. }) = raise {
+            self.recorded_count = Some(Progress { config, committed: None, at_risk });
+        }
         let position = cx.durable.watermark.filter(|(timeline, _)| *timeline == config.timeline);
         let position = position.map(|(_, position)| position);
         let answer = Watermark {

@@ -1,0 +1,14 @@
+# The last writes of a survivor that died were never counted as at risk
+
+**How it showed.** A survivor acknowledged 20 writes and died. `status` and the promotion then spoke of "at least 18" for good. D20 of the saved list promises every write that is 5 s old, also after the survivor has gone.
+The audit excused a dead survivor's last 5 s, which hid it.
+
+**Cause.** The count went to the witness ten times a second, and no acknowledgement waited for it.
+
+**Fix.** The position that a [recorder](L12-survivor-loses-newest-writes.md) must save before a commit now comes with the count up to that position. A stale copy that is the recorder passes the count on to the witnesses.
+
+**Test.** `tests/lost_sectors/last_count.rs` in the protocol crate. The audit no longer has the excuse.
+
+**Cost.** A request to a recorder has one more field, and the survivor works through its uncommitted entries once more for each. The count can include writes that were about to be acknowledged.
+
+**What remains.** A stale copy keeps the count only in memory. If the survivor is lost and that copy restarts before it has reached a witness, the count is only what the witness or the manager last heard. It is still shown as "at least".
