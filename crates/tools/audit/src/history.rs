@@ -286,9 +286,6 @@ pub struct History {
     pub duties: Vec<Duty>,
     /// When a site's gateway owed no answers.
     pub outages: Vec<Outage>,
-    /// When a node of a site could report nothing.
-    #[serde(default)]
-    pub node_outages: Vec<Outage>,
     pub accepted_losses: Vec<AcceptedLoss>,
     #[serde(default)]
     pub fences: Vec<Fence>,

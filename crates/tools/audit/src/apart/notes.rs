@@ -17,7 +17,6 @@ Each WHAT holds for every group, or with @GROUP after it for that one.
   isolated=SITE             it acknowledges no write
   fenced=SITE               it answers nothing but errors
   gateway-down=SITE         excuses late answers and broken connections
-  node-down=SITE            excuses a count of what is at risk that has stopped growing
   diverged                  a promotion at TO gave up what was acknowledged since FROM";
 
 /// Adds `notes`, in [`FORMAT`], to `history`.
@@ -64,10 +63,6 @@ fn apply_one(what: &str, during: &Range<Time>, history: &mut History) -> Result<
         ("fenced", Some(site)) => Rule::Fenced(site),
         ("gateway-down", Some(site)) => {
             history.outages.push(Outage { site, during: during.clone() });
-            return Ok(());
-        }
-        ("node-down", Some(site)) => {
-            history.node_outages.push(Outage { site, during: during.clone() });
             return Ok(());
         }
         ("diverged", None) => {

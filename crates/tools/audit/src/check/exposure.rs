@@ -9,23 +9,18 @@ use crate::history::{Sample, State, Time};
 /// How old the figures in `status` may be.
 const REPORTING_LAG: Duration = Duration::from_secs(5);
 
-/// A survivor under load that acknowledges nothing for this long may have been dead.
-const SILENCE: Duration = Duration::from_secs(2);
-
 /// Describes the first wrong report made while new writes reached only one site.
 pub(super) fn misreport(record: &GroupRecord, during: &Range<Time>) -> Option<String> {
     let writes = record.ops_within(during).filter(|op| op.is_acknowledged_write());
     let acknowledged: Vec<_> = writes.map(|op| op.end).collect();
-    // A node that was already down when the exposure began is no survivor.
-    let outages = record.history.node_outages.iter().map(|outage| &outage.during);
-    let outages: Vec<_> = outages.filter(|outage| during.contains(&outage.start)).collect();
     let mut samples = record.samples_within(during).peekable();
     if samples.peek().is_none() {
         return Some("status never answered".into());
     }
     samples.find_map(|sample| {
         let Sample { during: asked, state, at_risk, .. } = sample;
-        let (least, most) = (least(&acknowledged, &outages, asked.start), most(record, asked));
+        let least = acknowledged.partition_point(|&end| end + REPORTING_LAG < asked.start) as u64;
+        let most = most(record, asked);
         let honest = match at_risk {
             Some(risk) if risk.writes > most => false,
             _ if least == 0 => true,
@@ -35,26 +30,6 @@ pub(super) fn misreport(record: &GroupRecord, during: &Range<Time>) -> Option<St
         let truth = format!("{least} to {most} writes were at risk");
         (!honest).then(|| format!("status at {asked:.3?} said {state:?}, {at_risk:?} when {truth}"))
     })
-}
-
-/// How many of the writes acknowledged at these times a report must include.
-fn least(acknowledged: &[Time], outages: &[&Range<Time>], asked: Time) -> u64 {
-    let old_by = |time: Time| acknowledged.partition_point(|&end| end + REPORTING_LAG < time);
-    // A survivor that dies takes its last few seconds' count with it, but never the fact of exposure.
-    // It owes that count again once it has been back for as long as any figure may be old.
-    let recent = outages.iter().filter(|it| asked.saturating_sub(REPORTING_LAG) < it.end);
-    let stopped = recent.map(|outage| outage.start).fold(asked, Time::min);
-    // If writes went on, the node that was stopped was not the survivor.
-    old_by(stopped.max(last_heard_from(acknowledged, asked))).max(old_by(asked).min(1)) as u64
-}
-
-/// The survivor's last sign of life, not counting a return too recent for `status` to know of.
-fn last_heard_from(acknowledged: &[Time], asked: Time) -> Time {
-    let so_far = &acknowledged[..acknowledged.partition_point(|&end| end <= asked)];
-    let recent_return =
-        |pair: &&[Time]| pair[1] - pair[0] > SILENCE && pair[1] + REPORTING_LAG > asked;
-    let before_silence = so_far.windows(2).find(recent_return).map(|pair| pair[0]);
-    before_silence.or(so_far.last().copied()).unwrap_or_default()
 }
 
 /// The report is a lower bound, so it cannot exceed the writes sent since the group was in sync.

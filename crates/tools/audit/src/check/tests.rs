@@ -103,11 +103,6 @@ impl Story {
         self
     }
 
-    fn node_outage(mut self, site: Site, span: Range<u64>) -> Self {
-        self.0.node_outages.push(Outage { site, during: secs(span) });
-        self
-    }
-
     fn giving_up(mut self, span: Range<u64>) -> Self {
         self.0.accepted_losses.push(AcceptedLoss { group: GROUP, during: secs(span) });
         self
@@ -280,45 +275,23 @@ fn hidden_or_invented_exposure() {
         let early = story().owing(Rule::Exposed, 1..30).write(A, data(1), 1..2);
         early.write(A, data(2), 2..3).write(A, data(3), 9..10)
     };
-    let lost = alone().node_outage(A, 10..30);
-    lost.status(State::InSync, None, 6).status(State::Unavailable, Some(2), 20).passes();
+    alone().status(State::InSync, None, 6).status(State::Unavailable, Some(3), 20).passes();
+    alone().status(State::Unavailable, Some(2), 20).breaks(&[ExposureReported]);
     alone().status(State::SingleSite, None, 8).breaks(&[ExposureReported]);
     alone().status(State::SingleSite, Some(1), 11).breaks(&[ExposureReported]);
-    alone()
-        .node_outage(B, 0..30)
-        .status(State::SingleSite, Some(2), 20)
-        .breaks(&[ExposureReported]);
     alone().status(State::SingleSite, Some(4), 11).breaks(&[ExposureReported]);
     alone().status(State::InSync, Some(3), 11).breaks(&[ExposureReported]);
     alone().breaks(&[ExposureReported]);
 }
 
 #[test]
-fn a_live_survivors_count_is_at_most_five_seconds_old() {
+fn a_survivors_count_is_at_most_five_seconds_old() {
     let busy = || {
         let exposed = story().owing(Rule::Exposed, 0..30);
         (1..10).fold(exposed, |story, second| story.write(A, data(second), second..second + 1))
     };
     busy().status(State::SingleSite, Some(3), 10).passes();
     busy().status(State::SingleSite, Some(2), 10).breaks(&[ExposureReported]);
-}
-
-#[test]
-fn stopping_the_other_site_does_not_excuse_a_survivor() {
-    let alone = story().owing(Rule::Exposed, 0..30).node_outage(B, 3..30);
-    let busy = (1..20).fold(alone, |story, at| story.write(A, data(at), at..at + 1));
-    busy.status(State::SingleSite, Some(1), 20).breaks(&[ExposureReported]);
-}
-
-#[test]
-fn a_survivor_owes_its_last_seconds_count_only_once_it_is_back() {
-    let restarted = || {
-        let early = story().owing(Rule::Exposed, 0..30).write(A, data(1), 1..2);
-        early.write(A, data(2), 9..10).node_outage(A, 10..19).write(A, data(3), 19..20)
-    };
-    restarted().status(State::Unavailable, Some(1), 18).passes();
-    restarted().status(State::SingleSite, Some(1), 21).passes();
-    restarted().status(State::SingleSite, Some(1), 25).breaks(&[ExposureReported]);
 }
 
 #[test]

@@ -37,8 +37,8 @@ impl<'a> Fault<'a> {
         }
     }
 
-    /// The site in which this fault stops a process of `role`, if any.
-    fn silences(self, role: &str) -> Option<Site> {
+    /// The site in which this fault stops a gateway, if any.
+    fn silenced_site(self) -> Option<Site> {
         let (Fault::Kill(name) | Fault::Stop(name) | Fault::PowerLoss(name) | Fault::Pause(name)) =
             self
         else {
@@ -46,7 +46,7 @@ impl<'a> Fault<'a> {
         };
         Site::BOTH
             .into_iter()
-            .find(|site| name == site.name() || name.starts_with(&format!("{site}-{role}-")))
+            .find(|site| name == site.name() || name.starts_with(&format!("{site}-gateway-")))
     }
 }
 
@@ -54,8 +54,7 @@ impl Stage {
     pub(crate) fn inject(&self, fault: Fault) -> Result<Moment> {
         self.faults.set(self.faults.get() + 1);
         let outage = |site| Outage { site, during: self.now()..Time::MAX };
-        self.recorder.history().outages.extend(fault.silences("gateway").map(outage));
-        self.recorder.history().node_outages.extend(fault.silences("node").map(outage));
+        self.recorder.history().outages.extend(fault.silenced_site().map(outage));
         match fault {
             Fault::Cut(x, y) => self.control("cut", &[x, y]),
             Fault::OneWayCut(x, y) => self.control("cut", &[x, y, "--one-way"]),
@@ -76,12 +75,9 @@ impl Stage {
             Fault::Pause(name) => self.control("resume", &[name]),
             Fault::Disk(name, _) => self.control("disk-fault", &[name, "none"]),
         }?;
-        if let Some(site) = fault.silences("gateway") {
+        if let Some(site) = fault.silenced_site() {
             self.recorder.move_gateways(self.lab.gateways()?);
             end(&mut self.recorder.history().outages, site, moment.after);
-        }
-        if let Some(site) = fault.silences("node") {
-            end(&mut self.recorder.history().node_outages, site, moment.after);
         }
         Ok(moment)
     }
