@@ -224,3 +224,13 @@ A further 365,000 seeds ran on `0949e7ec`, from 11,000,000 up, in batches of 5,0
 | `decay` 11194764 | [A joiner lacks a block that can be read again](bugs/new-joiner-lacks-a-recovered-block.md). |
 | `crossed-shards` 11121440 and 11124091 | [Diverged data lacks a write](bugs/new-diverged-data-lacks-a-write.md). |
 | `bad-files` 11150026 | It looks like [the growth over a lost block](bugs/new-growth-over-a-lost-block.md) again. |
+
+## Tests of real processes that were looser than their promise
+| Test | Before | Now |
+|---|---|---|
+| `overload::` | Every answer had 12 s. | It has the promised 10 s, and 12 s only if a probe saw the machine itself stall meanwhile. The slowest takes 9.15 s, on a very busy machine too. |
+| `rolling_restart::` | One handover in four was enough. | Each node must hand over, unless the machine stalled while it stopped. |
+| The audit's count of writes at risk | A dead survivor's last 5 s were excused. | They are not, which showed [a bug](bugs/new-last-writes-not-counted.md). |
+
+Three stay as they were. `idle_sockets::` repeats a round in which the idle sockets timed out before the caller came, since such a round shows nothing; a listener that locks callers out passes no round.
+A burst of 36 large writes may have errors, since how many fit into 8 s depends on the machine. The audit starts a request's 10 s again when its own gateway has been stopped or paused.

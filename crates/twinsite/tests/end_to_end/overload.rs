@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::harness::nbd::{Connection, EIO, ENOSPC, Failure, READ, TRIM, WRITE};
-use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
+use crate::harness::{Expect, KIB, Lab, MIB, Stalls, eventually, noise};
 
 /// `field` is `VmRSS:` for now, or `VmHWM:` for the peak.
 fn memory(pid: u64, field: &str) -> u64 {
@@ -15,8 +15,10 @@ fn memory(pid: u64, field: &str) -> u64 {
     size.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
 }
 
-/// The promised ten seconds, and some for a busy machine to run the test's own threads.
-const IN_TIME: Duration = Duration::from_secs(12);
+const PROMISED: Duration = Duration::from_secs(10);
+
+/// The limit for a write during which the machine itself was seen to stall.
+const AFTER_A_STALL: Duration = Duration::from_secs(12);
 
 /// No write of a single burst may fail sooner, however slow the machine is.
 const TOO_SOON: Duration = Duration::from_millis(7500);
@@ -26,6 +28,7 @@ const TOO_SOON: Duration = Duration::from_millis(7500);
 /// many failed.
 fn flood(lab: &Lab, hosts: usize, size: u64, depth: usize, count: usize) -> usize {
     let data = &noise(1, size);
+    let stalls = Stalls::watch(&lab.path("probe"));
     let connections: Vec<_> = (0..hosts).map(|_| lab.connect("a", "v")).collect();
     let host = |mut sender: Connection| {
         let mut receiver = sender.duplicate();
@@ -41,8 +44,10 @@ fn flood(lab: &Lab, hosts: usize, size: u64, depth: usize, count: usize) -> usiz
                     submit.send(()).unwrap();
                 }
                 let (cookie, error) = receiver.reply().unwrap();
-                let took = times[cookie as usize - 1].elapsed();
-                assert!(took < IN_TIME, "write {cookie} was answered after {took:?}");
+                let issued = times[cookie as usize - 1];
+                let took = issued.elapsed();
+                let limit = if stalls.any_since(issued) { AFTER_A_STALL } else { PROMISED };
+                assert!(took < limit, "write {cookie} was answered after {took:?}");
                 assert!(error == 0 || error == EIO && took > TOO_SOON, "{error} after {took:?}");
                 failed += usize::from(error != 0);
             }

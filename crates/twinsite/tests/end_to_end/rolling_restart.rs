@@ -1,8 +1,10 @@
 //! Stopping each node cleanly in turn, under verified load at both sites.
 
+use std::time::Instant;
+
 use serde_json::json;
 
-use crate::harness::{Expect, KIB, Lab, Load, SITES, eventually};
+use crate::harness::{Expect, KIB, Lab, Load, SITES, Stalls, eventually};
 
 fn stop_cleanly(lab: &Lab, node: &str) {
     lab.wait_in_sync();
@@ -18,15 +20,22 @@ fn a_node_that_is_told_to_stop_hands_over_and_no_host_gets_an_error() {
     lab.admin("volume create v --group g --size 64MiB").succeeds();
     let hosts = SITES.map(|site| Load::start(&lab, site, "v"));
 
+    let stalls = Stalls::watch(&lab.path("probe"));
+    let handovers = || lab.report("events").to_string().matches("handover").count();
+
     for node in ["a-node-0", "b-node-0", "a-node-1", "b-node-1"] {
+        lab.wait_in_sync();
+        let (before, began) = (handovers(), Instant::now());
         stop_cleanly(&lab, node);
         hosts.iter().for_each(Load::wait_for_writes);
+        // If the machine stalls, the node may run out of time and be missed instead.
+        let is_excused = stalls.any_since(began);
+        eventually(&format!("{node} has handed over"), || is_excused || handovers() > before);
         lab.control(&format!("start {node}")).succeeds();
     }
     lab.wait_in_sync();
 
-    // On a busy machine a node may run out of time and be missed instead, but hardly all four.
-    assert!(lab.report("events").to_string().contains("handover"));
+    assert!(handovers() > 0);
     for host in hosts {
         assert_eq!(host.errors(), 0);
         host.finish(&lab);

@@ -7,7 +7,6 @@
 mod advice;
 mod faults;
 mod hosts;
-mod stalls;
 
 use std::ops::Range;
 use std::sync::Mutex;
@@ -20,8 +19,7 @@ use serde_json::Value;
 
 use self::faults::Fault;
 use self::hosts::{Hosts, VOLUME_BYTES};
-use self::stalls::Stalls;
-use crate::harness::{Expect, Lab, SITES, SMALL_JOURNAL, eventually};
+use crate::harness::{Expect, Lab, SITES, SMALL_JOURNAL, Stalls, eventually};
 
 const SEEDS: Range<u64> = 0..16;
 /// Its lab has one copy at each site, and hosts at site a only.

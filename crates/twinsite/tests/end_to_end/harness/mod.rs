@@ -6,6 +6,7 @@ mod lab;
 mod load;
 pub(crate) mod nbd;
 mod shell;
+mod stalls;
 mod terminal;
 pub(crate) mod web;
 
@@ -16,6 +17,7 @@ pub(crate) use browser::Browser;
 pub(crate) use lab::{Lab, SMALL_JOURNAL, TWINSITE};
 pub(crate) use load::Load;
 pub(crate) use shell::{Expect, command};
+pub(crate) use stalls::Stalls;
 
 pub(crate) const KIB: u64 = 1 << 10;
 pub(crate) const MIB: u64 = 1 << 20;

@@ -1,4 +1,4 @@
-//! Notices when the machine itself stalls, which is a fault that no case has drawn.
+//! Notices when the machine itself stalls, which is a fault that no test has staged.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 const STALL: Duration = Duration::from_millis(400);
 const PERIOD: Duration = Duration::from_millis(50);
 
-pub(super) struct Stalls(Arc<Mutex<Probe>>);
+pub(crate) struct Stalls(Arc<Mutex<Probe>>);
 
 struct Probe {
     began: Instant,
@@ -19,7 +19,7 @@ struct Probe {
 
 impl Stalls {
     /// Sleeps and syncs the file in turn, and times both.
-    pub(super) fn watch(file: &Path) -> Stalls {
+    pub(crate) fn watch(file: &Path) -> Stalls {
         let file = File::create(file).unwrap();
         let probe = Arc::new(Mutex::new(Probe { began: Instant::now(), last_stall_ended: None }));
         let shared = Arc::downgrade(&probe);
@@ -36,7 +36,7 @@ impl Stalls {
         Stalls(probe)
     }
 
-    pub(super) fn any_since(&self, moment: Instant) -> bool {
+    pub(crate) fn any_since(&self, moment: Instant) -> bool {
         let probe = self.0.lock().unwrap();
         probe.last_stall_ended > Some(moment) || probe.began.elapsed() > PERIOD + STALL
     }
