@@ -38,5 +38,5 @@ pub use folder::{ClaimError, Folder};
 pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};
 pub use marker::Owner;
-pub use recovery::{Fold, OpenError, Recovered, recover, recover_as};
+pub use recovery::{Fold, OpenError, Recovered, Senseless, recover, recover_as};
 pub use store::{Hole, PendingRead, Store};

@@ -10,7 +10,8 @@
 //! does not read the store's blocks.
 //!
 //! A batch that cannot be read may yet be intact. It ends the journal only if every shard has another
-//! member, or the operator has said so. Otherwise recovery fails, and the next start tries again.
+//! member, or the operator has said so. Otherwise recovery fails, and the next start tries again. The
+//! same holds for a record that passes its checksum and [makes no sense](Senseless).
 //!
 //! The exception is a journal that has lost only its last batches, if a power loss has also taken
 //! the file that says where it ends back to before them. That file is synced whenever the journal
@@ -27,6 +28,7 @@ use twinsite_protocol::node::{DurableState, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::{Change, EncodedState, Part};
+use twinsite_protocol::wire::validate::{Invalid, Validity};
 
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, DiskError, FileId};
@@ -56,6 +58,11 @@ pub trait Fold: Default + Serialize + DeserializeOwned {
     /// The record that recovery appends in place of any that were lost.
     fn damaged() -> Self::Record;
 
+    /// Checks that a record can be applied next.
+    fn check(&self, _record: &Self::Record) -> Validity {
+        Ok(())
+    }
+
     fn apply(&mut self, record: &Self::Record, changes: &mut Vec<Change>);
 
     /// By default a state has no parts.
@@ -83,6 +90,10 @@ impl Fold for DurableState {
 
     fn damaged() -> Record {
         Record::Damaged
+    }
+
+    fn check(&self, record: &Record) -> Validity {
+        DurableState::check(self, record)
     }
 
     fn apply(&mut self, record: &Record, changes: &mut Vec<Change>) {
@@ -131,12 +142,27 @@ pub enum OpenError {
     UnreadableJournal { after: Lsn },
     #[error("its checkpoint passes its checksum but makes no sense")]
     NoCheckpoint,
-    #[error("record {} is intact, but this version cannot decode it: {reason}", lsn.0)]
+    #[error("the checkpoint of record {} is intact, but this version cannot decode it: {reason}", lsn.0)]
     Undecodable { lsn: Lsn, reason: postcard::Error },
-    #[error("the batch after record {} passes its checksum but makes no sense", after.0)]
-    BadBatch { after: Lsn },
+    #[error(
+        "its journal makes no sense after record {} ({reason}), and may hold writes that no other node has; create the file {} in the folder to give those writes up",
+        after.0,
+        FileId::GiveUpJournal
+    )]
+    SenselessJournal { after: Lsn, reason: Senseless },
     #[error(transparent)]
     Disk(#[from] DiskError),
+}
+
+/// What is wrong with a part of the journal that passes its checksum.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Senseless {
+    #[error("a batch does not hold the records that come next")]
+    Batch,
+    #[error("a record cannot be decoded: {0}")]
+    Encoding(#[from] postcard::Error),
+    #[error(transparent)]
+    Record(#[from] Invalid),
 }
 
 /// Formats an empty folder, or recovers a used one. `seed` must be drawn at random for each call,
@@ -183,17 +209,15 @@ pub fn recover_as<L: Fold>(
     let mut store = Store::restore(snapshot, chain);
     store.filed_parts = Arc::new(filed_parts);
     let mut replay = Replay::new(point);
-    while let Some((lsn, encoded)) = replay.next_record(disk)? {
-        let record = postcard::from_bytes(&encoded);
-        let record = record.map_err(|reason| OpenError::Undecodable { lsn, reason })?;
+    while let Some(record) = replay.next_record(disk, |it| decode(it, &durable_state))? {
         apply(&record, &mut durable_state, &mut store);
     }
     let may_give_up = disk.size(FileId::GiveUpJournal)?.is_some();
-    if replay.stopped_at_unreadable()
+    if let Some(obstacle) = replay.obstacle()
         && !may_give_up
         && (durable_state.has_lone_copy() || replay.rest_may_leave_alone(disk)?)
     {
-        return Err(OpenError::UnreadableJournal { after: replay.last() });
+        return Err(obstacle);
     }
     let unchecked = [Mutant::IgnoreSuperblock, Mutant::TrustFirstCheckpoint].map(mutants::active);
     let damaged = !(superblock.names(&point) || unchecked.contains(&true))
@@ -223,6 +247,12 @@ pub fn recover_as<L: Fold>(
     }
     let journal = Journal::start(disk, point)?;
     Ok(Recovered { durable_state, last, damaged, losses, journal, store })
+}
+
+fn decode<L: Fold>(encoded: &[u8], durable_state: &L) -> Result<L::Record, Senseless> {
+    let record = postcard::from_bytes(encoded)?;
+    durable_state.check(&record)?;
+    Ok(record)
 }
 
 fn apply<L: Fold>(record: &L::Record, durable_state: &mut L, store: &mut Store) {

@@ -16,6 +16,7 @@ mod lacking;
 mod other_shards;
 mod peers;
 mod proposer_client;
+mod record_check;
 mod replica;
 mod resync;
 mod shared;
@@ -151,6 +152,7 @@ impl Node {
     }
 
     fn record(&mut self, record: Record) {
+        self.durable_state.check(&record).expect("recovery would refuse this record");
         let mut changes = Vec::new();
         self.durable_state.apply(&record, &mut changes);
         self.shared.journal.append(record, &mut changes);

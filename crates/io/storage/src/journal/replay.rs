@@ -13,7 +13,7 @@ use super::end;
 use super::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, ReplayPoint};
 use super::superblock::{SUPERBLOCK_LEN, Superblock};
 use crate::disk::{Disk, DiskError, FileId, Patience, salvage};
-use crate::recovery::OpenError;
+use crate::recovery::{OpenError, Senseless};
 
 /// The bytes read at a time when searching for headers.
 const SCAN_STEP: u64 = 4 << 20;
@@ -33,6 +33,8 @@ pub(crate) struct Replay {
     at_start: bool,
     /// Whether the next batch might be in a sector that cannot be read.
     unreadable: bool,
+    /// Set if replay has stopped at something that passes its checksum.
+    senseless: Option<Senseless>,
 }
 
 impl Replay {
@@ -45,6 +47,7 @@ impl Replay {
             body_after: lsn,
             at_start: true,
             unreadable: false,
+            senseless: None,
         }
     }
 
@@ -52,18 +55,35 @@ impl Replay {
         self.last
     }
 
-    pub(crate) fn next_record(
+    /// Replay ends at a record that `decode` refuses, as it does at the end of the journal.
+    pub(crate) fn next_record<R>(
         &mut self,
         disk: &mut impl Disk,
-    ) -> Result<Option<(Lsn, Bytes)>, OpenError> {
+        decode: impl Fn(&[u8]) -> Result<R, Senseless>,
+    ) -> Result<Option<R>, DiskError> {
+        match self.next_encoded(disk)?.map(|encoded| decode(&encoded?)).transpose() {
+            Ok(record) => {
+                self.last.0 += u64::from(record.is_some());
+                Ok(record)
+            }
+            Err(reason) => {
+                self.senseless = Some(reason);
+                Ok(None)
+            }
+        }
+    }
+
+    fn next_encoded(
+        &mut self,
+        disk: &mut impl Disk,
+    ) -> Result<Option<Result<Bytes, Senseless>>, DiskError> {
         loop {
             while !self.body.is_empty() {
-                let record = self.take_record().ok_or(OpenError::BadBatch { after: self.last })?;
+                let record = self.take_record().ok_or(Senseless::Batch);
                 self.body_after.0 += 1;
                 // A checkpoint may fall in the middle of a batch.
-                if self.body_after > self.last {
-                    self.last = self.body_after;
-                    return Ok(Some((self.last, record)));
+                if self.body_after > self.last || record.is_err() {
+                    return Ok(Some(record));
                 }
             }
             self.unreadable = false;
@@ -75,7 +95,7 @@ impl Replay {
             let may_overlap =
                 std::mem::take(&mut self.at_start) || mutants::active(Mutant::PredictableSalt);
             if self.body_after > self.last || self.body_after < self.last && !may_overlap {
-                return Err(OpenError::BadBatch { after: self.last });
+                return Ok(Some(Err(Senseless::Batch)));
             }
         }
     }
@@ -85,9 +105,13 @@ impl Replay {
         (len <= self.body.len()).then(|| self.body.split_to(len))
     }
 
-    /// Whether replay stopped at a sector that cannot be read. Call this after the last record.
-    pub(crate) fn stopped_at_unreadable(&self) -> bool {
-        self.unreadable
+    /// What has stopped replay, if the records after it may be intact. Call this after the last record.
+    pub(crate) fn obstacle(&self) -> Option<OpenError> {
+        let after = self.last;
+        match self.senseless.clone() {
+            Some(reason) => Some(OpenError::SenselessJournal { after, reason }),
+            None => self.unreadable.then_some(OpenError::UnreadableJournal { after }),
+        }
     }
 
     /// Whether a record that replay has not reached may have left a copy alone.
@@ -104,7 +128,7 @@ impl Replay {
     ) -> Result<bool, DiskError> {
         let ring_end = SUPERBLOCK_LEN + self.incarnation.geometry.journal_bytes;
         let spill_len = disk.size(FileId::Spill)?.unwrap_or(0);
-        Ok(self.unreadable
+        Ok(self.obstacle().is_some()
             || end::read(disk, &self.incarnation)?.is_some_and(|end| self.last < end.last && !mutants::active(Mutant::IgnoreJournalEnd))
             || disk.size(FileId::Ring)?.unwrap_or(0) < ring_end
             || self.cursor.spill < superblock.spilled(&self.incarnation)

@@ -268,7 +268,7 @@ proptest! {
             Ok(Rig { ops, .. }) => {
                 prop_assert!(rig.ops.starts_with(ops.strip_suffix(&[Op::Damaged]).unwrap_or(&ops)));
             }
-            Err(error) => prop_assert!(!matches!(error, OpenError::Undecodable { .. }), "{error}"),
+            Err(error) => prop_assert!(!matches!(error, OpenError::Undecodable { .. } | OpenError::SenselessJournal { .. }), "{error}"),
         }
     }
 }

@@ -1,11 +1,13 @@
-//! A journal that cannot be read is not cut while it may hold the only copy of a write.
+//! A journal that cannot be read, or that makes no sense, is not cut while it may hold the only copy of a write.
 
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::node::{Record, Step};
+use twinsite_protocol::node::{DirtyLogStep, Record, StagingStep, Step};
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site};
+use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
-use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::log::{Index, Position, Tail, View};
+use twinsite_protocol::wire::message::{ChunkId, StagingId};
 use twinsite_storage::{Disk, FileId, Geometry, OpenError, Recovered, SimDisk};
 
 use crate::rig::rng;
@@ -115,13 +117,48 @@ fn a_node_whose_shards_have_other_members_starts_without_it() {
     assert!(recover(&mut disk).unwrap().damaged);
 }
 
-/// A running node applies a record before it journals it, so only faulty memory can write this one.
+/// Records that only faulty memory can have written.
+fn senseless_records() -> impl Iterator<Item = Record> {
+    let (id, volume, view) = (ChunkId(1), VolumeId(1), View::default());
+    let tail = Tail { base: Position { view, index: Index(9) }, ..Tail::default() };
+    let unaligned = Piece { offset: 1, content: Content::Zero(512) };
+    let steps = [
+        Step::Commit(Index(9)),
+        Step::Enter(view, Box::new(tail)),
+        Step::Acceptor(Box::new(AcceptorStep::Readmit)),
+        Step::Repair(volume, vec![unaligned]),
+        Step::DirtyLog(OTHER.node, DirtyLogStep::Unsent { id, volume, extents: Vec::new() }),
+        Step::Staging(StagingStep::Delete(volume)),
+        Step::Staging(StagingStep::Begin { id: StagingId(1), committed: Index(9) }),
+    ];
+    let without_copies = Layout { placements: Vec::new(), ..layout() };
+    let steps = steps.into_iter().map(|step| Record::Step(GROUP, step));
+    steps.chain([Record::Layout(ME.node, Box::new(without_copies))])
+}
+
 #[test]
-#[should_panic(expected = "committed beyond the log")]
-fn known_issue_a_record_that_breaks_an_invariant_aborts_each_start() {
-    let mut disk = in_sync();
-    run(&mut disk, [Record::Step(GROUP, Step::Commit(Index(9)))]);
-    recover(&mut disk).ok();
+fn a_record_that_breaks_an_invariant_is_damage() {
+    for record in senseless_records() {
+        let mut disk = in_sync();
+        let last = run(&mut disk, [Record::Flush, record.clone(), Record::Flush]);
+        let Recovered { last: replaced, damaged, .. } = recover(&mut disk).unwrap();
+        assert_eq!((replaced.0, damaged), (last.0 - 1, true), "{record:?}");
+        assert!(!recover(&mut disk).unwrap().damaged, "{record:?}");
+    }
+}
+
+#[test]
+fn a_lone_copy_keeps_a_journal_with_such_a_record_until_the_operator_gives_it_up() {
+    for (record, at) in senseless_records().flat_map(|it| [(it.clone(), 0), (it, 2)]) {
+        let (mut disk, mut records) = (in_sync(), going_on_alone().to_vec());
+        records.insert(at, record);
+        run(&mut disk, records);
+        for _ in 0..2 {
+            assert!(matches!(recover(&mut disk), Err(OpenError::SenselessJournal { .. })));
+        }
+        disk.write_at(FileId::GiveUpJournal, 0, b"\n").unwrap();
+        assert!(recover(&mut disk).unwrap().damaged);
+    }
 }
 
 #[test]

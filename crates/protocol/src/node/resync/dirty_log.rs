@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
 use crate::mutants::{self, Mutant};
+use crate::node::record_check::in_range;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Applied, Log};
@@ -88,6 +89,26 @@ fn total(extents: &[Extent]) -> u64 {
 }
 
 impl DirtyLogStep {
+    /// Checks that the step can be applied to a dirty log, or to a new one.
+    pub(in crate::node) fn check(&self, dirty_log: Option<&DirtyLog>) -> Validity {
+        match self {
+            DirtyLogStep::Compared { differing, .. } => in_range(differing.iter().map(|it| it.1)),
+            DirtyLogStep::Sent { extents, .. } | DirtyLogStep::SentLost(_, extents) => {
+                in_range(extents.iter().copied())
+            }
+            DirtyLogStep::Unsent { id, extents, .. } => {
+                in_range(extents.iter().copied())?;
+                let chunk = dirty_log.and_then(|it| it.in_flight.get(id));
+                let was_sent = chunk.is_some_and(|chunk| total(extents) <= chunk.bytes);
+                require(was_sent, "the blocks are not in flight")
+            }
+            DirtyLogStep::Staged { payload, .. } => {
+                require(*payload <= SPAN_MAX, "a chunk has too much data")
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether the step may be journalled without a sync. Losing such a step only causes blocks to
     /// be copied again. Every 32nd chunk is synced, to limit how many.
     pub(in crate::node) fn is_lazy(&self) -> bool {

@@ -17,6 +17,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::at_risk::AtRisk;
 use crate::node::durable_state::DurableReplica;
 use crate::node::lacking::Lacking;
+use crate::node::record_check::in_range;
 use crate::types::config::{LogPoint, Seal, Timeline};
 use crate::types::extent::Piece;
 use crate::types::ids::{NodeId, VolumeId};
@@ -24,7 +25,7 @@ use crate::types::log::{Index, Log};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, ImageId};
 use crate::wire::message::{Attempt, ChunkId, ResumePoint, StagingId};
-use crate::wire::validate::{Validate, Validity, per_copy};
+use crate::wire::validate::{Validate, Validity, per_copy, require};
 
 /// A journalled change to the staged layer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,6 +116,17 @@ impl Staging {
 }
 
 impl DurableReplica {
+    pub(in crate::node) fn check_staging(&self, step: &StagingStep) -> Validity {
+        match step {
+            StagingStep::Begin { committed, .. } => return self.check_commit(*committed),
+            StagingStep::Chunk { pieces, .. } => in_range(pieces.iter().map(Piece::extent))?,
+            StagingStep::MapPart(part) => part.validate()?,
+            StagingStep::Seal(_, snapshot) => snapshot.validate()?,
+            StagingStep::Delete(_) => {}
+        }
+        require(self.staging.is_some(), "staging has not begun")
+    }
+
     pub(in crate::node) fn stage(&mut self, step: &StagingStep, changes: &mut Vec<Change>) {
         let group = self.layout.group;
         let image = |volume: &VolumeId| ImageId { group, volume: *volume };

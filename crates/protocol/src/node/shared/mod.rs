@@ -174,6 +174,7 @@ pub(super) struct Cx<'a> {
 impl Cx<'_> {
     /// Applies a step to the durable state in memory, and queues it for the journal.
     pub(super) fn record(&mut self, step: Step) -> Lsn {
+        self.durable.check(&step).expect("recovery would refuse this record");
         self.durable.apply(&step, &mut self.shared.changes);
         self.shared.journal.append(Record::Step(self.group, step), &mut self.shared.changes)
     }

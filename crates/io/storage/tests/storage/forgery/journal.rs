@@ -26,6 +26,11 @@ impl Fold for Count {
     fn apply(&mut self, _: &u16, _: &mut Vec<Change>) {
         self.0 += 1;
     }
+
+    /// Recovery then says what is wrong with a batch, and does not end the journal there.
+    fn has_lone_copy(&self) -> bool {
+        true
+    }
 }
 
 /// Recovery may refuse. If it does not, it has applied each record once, and will again.

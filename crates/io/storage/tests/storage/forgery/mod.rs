@@ -4,13 +4,16 @@
 mod checkpoint;
 mod journal;
 
-use twinsite_storage::OpenError;
+use twinsite_storage::{OpenError, Senseless};
 
 #[test]
 fn the_forgers_get_past_the_checksums() {
     // The record in this batch is the start of a number, and no more.
     let unfinished = journal::recover_from(&[0, 0, 5, 1, 0, 0, 0, 0xff]);
-    assert!(matches!(unfinished, Err(OpenError::Undecodable { .. })));
+    assert!(matches!(
+        unfinished,
+        Err(OpenError::SenselessJournal { reason: Senseless::Encoding(_), .. })
+    ));
     journal::recover_from(&[0, 0, 5, 1, 0, 0, 0, 7]).unwrap();
     checkpoint::recover_from(&[]).unwrap();
 }
@@ -24,7 +27,11 @@ fn an_invalid_batch_is_refused() {
         ("it follows a gap", &[0, 5, 5, 1, 0, 0, 0, 7]),
     ];
     for (why, input) in inputs {
-        assert!(matches!(journal::recover_from(input), Err(OpenError::BadBatch { .. })), "{why}");
+        let outcome = journal::recover_from(input);
+        assert!(
+            matches!(outcome, Err(OpenError::SenselessJournal { reason: Senseless::Batch, .. })),
+            "{why}"
+        );
     }
 }
 
