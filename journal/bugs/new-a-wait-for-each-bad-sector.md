@@ -11,6 +11,6 @@ A checkpoint that met them took as long, and a query holds up the next checkpoin
 
 **Cost.** A query or a checkpoint in which a read fails is done twice.
 
-**What remains.** A block that fails only in the second run has a wait of its own. Each step of the scrub or of a resync is a query, and waits two seconds if it meets a bad sector.
+**What remains.** A block that fails only in the second run has a wait of its own. Each step of the scrub or of a resync is a query, and waits two seconds if it meets a bad sector. Queued queries [share that wait](new-queries-wait-in-turn.md).
 
 **Review.** An independent review read this against the reads of index pages, their copies and the search for leaked blocks, and found no way for the zeros of a failed read to pass for data.

@@ -13,7 +13,7 @@ pub(crate) use file::DIRECT_ALIGN;
 pub use file::FileDisk;
 pub(crate) use health::Health;
 pub(crate) use retry::{Patience, salvage, try_read};
-pub(crate) use shared_wait::with_shared_wait;
+pub(crate) use shared_wait::{with_shared_wait, without_wait};
 pub use sim::{FileFault, ReadFault, SimDisk};
 
 /// Read access to a folder's files. A range that was never written reads as zeros, even beyond the

@@ -1,4 +1,4 @@
-//! Lets all the failing reads of one query or checkpoint share one wait.
+//! Lets all the failing reads of one checkpoint, or of several queries, share one wait.
 //!
 //! Bad sectors often come in ranges, and the blocks of a range are read one at a time if they are
 //! not adjacent in their volume. With a wait for each, one bad MiB would hold up a checkpoint, and
@@ -19,6 +19,16 @@ pub(crate) struct Tolerant<'a, D> {
     /// Whether every block that fails is added to `bad`. The result of such a run is used only if
     /// none does.
     is_surveying: bool,
+}
+
+/// Runs `work` as the first run of [`with_shared_wait`] does. Returns `None` if a read has failed.
+pub(crate) fn without_wait<D: ReadDisk, T>(
+    disk: &mut D,
+    work: impl Fn(&mut Tolerant<D>) -> Result<T, DiskError>,
+) -> Result<Option<T>, DiskError> {
+    let mut survey = Tolerant { disk, bad: BTreeSet::new(), is_surveying: true };
+    let result = work(&mut survey)?;
+    Ok(survey.bad.is_empty().then_some(result))
 }
 
 /// Runs `work`, which must read only whole blocks of the store, verify them, and be safe to repeat.

@@ -13,7 +13,7 @@ use super::patches::Patches;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
 use super::{Generation, Store};
-use crate::disk::{DiskError, Patience, ReadDisk, with_shared_wait};
+use crate::disk::{DiskError, Patience, ReadDisk, with_shared_wait, without_wait};
 
 /// The most spans that one `Query::Map` examines.
 const MAP_STEPS_MAX: usize = 4096;
@@ -78,6 +78,20 @@ impl PendingRead {
 
     pub fn answer(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         with_shared_wait(disk, self.patience, |disk| self.look_up(disk))
+    }
+
+    /// Like [`answer`](PendingRead::answer), but returns `None` at once if a read fails.
+    pub(crate) fn try_answer(&self, disk: &mut impl ReadDisk) -> Result<Option<Answer>, DiskError> {
+        without_wait(disk, |disk| self.look_up(disk))
+    }
+
+    /// Answers queries of one asker, with one wait for all their reads that fail.
+    pub(crate) fn answer_all(
+        all: &[PendingRead],
+        disk: &mut impl ReadDisk,
+    ) -> Result<Vec<Answer>, DiskError> {
+        let patience = all.first().map_or(Patience::Normal, |first| first.patience);
+        with_shared_wait(disk, patience, |disk| all.iter().map(|it| it.look_up(disk)).collect())
     }
 
     fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
