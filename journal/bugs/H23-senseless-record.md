@@ -4,14 +4,16 @@
 
 **Cause.** Recovery applies each record with the code that asserts the durable state's invariants.
 
-**Fix.** None in the storage. A running node applies a record before it journals it, so a record that breaks one of those assertions ends the process once and never reaches the disk.
-Values from peers that would break the store later, at a checkpoint, are now refused where a message enters.
+**Fix.** Recovery checks each record before it applies it (`node/record_check.rs`). A record that fails, one that cannot be decoded, and a batch that does not hold the next records are treated like a [batch that cannot be read](L5-read-error-in-recovery.md).
+If every shard has another member, the journal ends there and recovery reports damage. Otherwise the node does not start, says why, and changes nothing until the operator creates `give-up-journal`.
+The running node asserts the same check before it journals a record, so a sound record that the check would refuse ends the process once, and is never taken for damage.
 
-**What remains.** Memory that fails between applying a record and computing its batch's checksum can still write such a record, and so could a bug that makes replay differ from the running node.
-The node then aborts at each start, with its journal and checkpoints unchanged, and the other copies go on. Treating the record as damage would let the node start, but would discard every later record for good.
-If the cause were a bug, that would happen at every copy, so recovery does not do it.
-`known_issue_a_record_that_breaks_an_invariant_aborts_each_start` writes such a record directly. The simulator's hostile peers restart every node, with and without a checkpoint, after they have sent it
-forged messages. Six hundred fresh seeds found no record that a peer can make a node journal and that then aborts it.
+**Test.** `a_record_that_breaks_an_invariant_is_damage` and `a_lone_copy_keeps_a_journal_with_such_a_record_until_the_operator_gives_it_up`. In a temporary change to the simulator, the records of 3,200 seeds were also spoiled at random,
+checked, and applied with the 40 records after them. That found one overflow, which the check now refuses.
+
+**Cost.** A configuration, a layout, a seal and a part of a dirty map are validated once more.
+
+**What remains.** Faulty memory can also turn a record into another that makes sense, or change a host's data, and nothing in the folder can show that.
 
 ## The other suspicions under this number
 - **A refill stopped at `no-room` with room to spare.** This was real, and [is fixed](new-lost-blocks-need-room.md).
