@@ -9,7 +9,7 @@ If every shard has another member, the journal ends there and recovery reports d
 The running node asserts the same check before it journals a record, so a sound record that the check would refuse ends the process once, and is never taken for damage.
 
 **Test.** `a_record_that_breaks_an_invariant_is_damage` and `a_lone_copy_keeps_a_journal_with_such_a_record_until_the_operator_gives_it_up`. In a temporary change to the simulator, the records of 3,200 seeds were also spoiled at random,
-checked, and applied with the 40 records after them. That found one overflow, which the check now refuses.
+checked, and applied with the 40 records after them. That found two sums that could overflow, and now cannot.
 
 **Cost.** A configuration, a layout, a seal and a part of a dirty map are validated once more.
 

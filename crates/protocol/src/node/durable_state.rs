@@ -489,7 +489,8 @@ impl DurableReplica {
         }
         // No write clears a record that has overflowed. It is made anew once a pass finds no loss.
         let scrub = self.log.scrub();
-        let is_clean = scrub.last_pass.is_some_and(|it| it.blocks_lost + it.blocks_unrepaired == 0);
+        let is_clean =
+            scrub.last_pass.is_some_and(|it| it.blocks_lost == 0 && it.blocks_unrepaired == 0);
         if scrub.passes != passes && is_clean && self.rescrub == Rescrub::NotNeeded {
             self.scrub_if_overflowed();
         }
