@@ -7,11 +7,16 @@
 **Fix.** On each new connection a survivor asks its [recorder](L12-survivor-loses-newest-writes.md) what it has saved, and serves on that recorder's lease only after the answer. If its log lacks that entry, it is no longer trusted. The
 position names the view that numbered the entry, so a different entry with the same index does not pass.
 
-**Test.** `a_process_that_was_replaced_does_not_serve_when_it_wakes`. There is no planted bug, because neither the simulator nor the model can run a node twice.
+That left a process that reaches only a recorder which its clone had lost. So each run now has a numbered **claim** (`types/claim.rs`), which a recorder saves before it answers. A recorder refuses a run if it holds another run's claim
+with a number that is at least as high. A survivor that has started needs every recorder to save the same claim, and after that no earlier run can use any of them. "The run that a recorder heard last" would not do, because two recorders can hear two runs in opposite orders.
 
-**Cost.** One more round trip to the witness before a survivor serves.
+A refused run takes a higher number, loses its trust, and hears every recorder again as if it had just started. No clock is involved, and an old or empty disk holds only lower numbers, so nothing locks a node out for good.
 
-**What remains.** Two processes with one credential that run at the same time, and that each reach a different recorder, can both serve. So can a process that wakes after its clone has written, if it reaches only a recorder that the clone had lost.
-`known_issue_a_replaced_process_serves_if_it_reaches_only_a_witness_that_its_clone_did_not` shows that. No fix has been tried. A recorder could refuse a run of a node once it has heard a later run, since a clone hears every recorder before it serves.
+**Test.** `a_process_that_was_replaced_does_not_serve_when_it_wakes` and the tests after it in `tests/histories/survivor.rs`, which include restarts of the recorder and old disks. There is no planted bug, because neither the simulator nor the model can run a node twice.
 
-**Review.** An independent review read the fix and reran its script, and found nothing.
+**Cost.** One more round trip to the witness before a survivor serves. After a restart it waits for a save at each recorder, and for one more round if it has restarted before in that split. The wire's version is 14, and the folders' format 10.
+
+**What remains.** A clone that starts while both sites are current hears no recorder. If it later goes on alone, the first process can wake and serve with the copy that was left behind, for as long as neither reaches the witness.
+`known_issue_a_replaced_process_serves_with_a_peer_that_its_clone_went_on_without` shows that. A recorder whose disk goes back also forgets the clone's claim, as in [L24](L24-survivor-and-witness-both-old.md).
+
+**Review.** An independent review read the first fix and reran its script, and found nothing.

@@ -17,6 +17,7 @@ use super::lacking::Lacking;
 use super::resync::{DirtyLog, DirtyLogStep, Staging, StagingStep};
 use crate::gateway::Failure;
 use crate::membership::{Acceptor, AcceptorStep, Image};
+use crate::types::claim::{Claim, Claims};
 use crate::types::config::{Config, Timeline};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
@@ -75,6 +76,8 @@ pub enum Step {
     ForgetFormerWitnesses,
     /// The store has lost blocks of this copy, so the copy is owed a pass of the scrub.
     BlocksLost,
+    /// This copy is a recorder, and saves which run of a member may use it.
+    Claim(NodeId, Claim),
 }
 
 impl Record {
@@ -308,6 +311,7 @@ pub(super) struct DurableReplica {
     pub(super) promised_view: u32,
     /// The furthest position that a survivor has had this copy save.
     pub(super) watermark: Option<(Timeline, Position)>,
+    pub(super) claims: Claims,
     /// The witnesses that this member has turned from since it was last trusted. Any of them may have
     /// let the other members go on alone, so a further restart must not end the wait for them.
     pub(super) former_witnesses: SmallVec<WitnessId>,
@@ -339,6 +343,7 @@ impl DurableReplica {
             omitted: SmallVec::new(),
             promised_view: 0,
             watermark: None,
+            claims: Claims::default(),
             former_witnesses: SmallVec::new(),
             staging: None,
             refused: Vec::new(),
@@ -382,6 +387,7 @@ impl DurableReplica {
                 self.watermark =
                     both.max_by_key(|(timeline, position)| (*timeline, position.index));
             }
+            Step::Claim(node, claim) => self.claims.insert(*node, *claim),
             Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAcceptance),
             Step::Vouched => self.damage = LogDamage::None,
             Step::Repair(volume, pieces) => {

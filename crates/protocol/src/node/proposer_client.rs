@@ -262,11 +262,13 @@ impl ProposerClient {
     /// lower bound, and a survivor whose witness has lost the count may not be trusted for a long
     /// time.
     pub(super) fn report_progress(&mut self, cx: &mut Cx, trusted: bool, at_risk: Exposure) {
-        let has_something_to_tell = trusted || at_risk != Exposure::default();
-        let Some(config) = cx.membership().filter(|_| has_something_to_tell) else { return };
-        let period = config
-            .exposure_of(cx.durable.placement.shard)
-            .map_or(PROGRESS_PERIOD, |_| PROGRESS_PERIOD_EXPOSED);
+        let Some(config) = cx.membership() else { return };
+        // A witness can save a survivor's claim only once it has been told the configuration.
+        let is_exposed = config.exposure_of(cx.durable.placement.shard).is_some();
+        if !trusted && !is_exposed && at_risk == Exposure::default() {
+            return;
+        }
+        let period = if is_exposed { PROGRESS_PERIOD_EXPOSED } else { PROGRESS_PERIOD };
         let committed = trusted.then(|| cx.durable.log.committed().index);
         let progress = Progress { config: config.id, committed, at_risk };
         let urgent = self

@@ -1,5 +1,6 @@
 //! The types that the machines share. They import none of the machines.
 
+pub mod claim;
 pub mod class;
 pub mod config;
 pub mod extent;

@@ -13,6 +13,7 @@ use crate::connections::Heartbeat;
 use crate::gateway::{Failure, Outcome};
 use crate::membership::{Announcement, Report};
 use crate::node::{MapPart, ReplicaSnapshot};
+use crate::types::claim::Claim;
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term, Timeline};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::FencePolicy;
@@ -213,6 +214,8 @@ pub struct Progress {
 pub struct WatermarkRequest {
     pub id: u32,
     pub config: ConfigId,
+    /// It is given while the shard's members lie in one site.
+    pub claim: Option<Claim>,
     /// What to save first, if anything.
     pub raise: Option<Raise>,
 }
@@ -237,6 +240,8 @@ pub struct Watermark {
     pub is_raised: bool,
     /// A witness's configuration, if it is newer than the request's.
     pub newer: Option<Config>,
+    /// The number of another run's [`Claim`], if the request is refused because of it.
+    pub rival: Option<u64>,
     /// How far every member's log must reach.
     pub index: Option<Index>,
     /// The last position that was saved by a [`Raise`].

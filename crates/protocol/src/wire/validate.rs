@@ -198,7 +198,8 @@ impl Validate for GroupMessage {
             }
             GroupMessage::Announcement(announcement) => announcement.validate(),
             GroupMessage::AskWatermark(_, request) => {
-                let WatermarkRequest { id: _, config: _, raise } = &**request;
+                let WatermarkRequest { id: _, config: _, claim, raise } = &**request;
+                counters([claim.map_or(0, |it| it.number)])?;
                 raise.iter().try_for_each(|raise| {
                     let Raise { position, recorders, layout_revision: _, at_risk } = raise;
                     at_most(recorders.len(), SHARD_MEMBERS_MAX)?;
@@ -212,12 +213,14 @@ impl Validate for GroupMessage {
                     id: _,
                     is_raised: _,
                     newer,
+                    rival,
                     index,
                     position,
                     recorders,
                     layout_revision: _,
                 } = &**watermark;
                 per_copy(recorders).and(newer.validate())?;
+                counters([rival.unwrap_or(0)])?;
                 index.validate().and(position.validate())
             }
             GroupMessage::PeerStatus { peer_status, asks: _ } => peer_status.validate(),

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Proposer;
+use crate::types::claim::{Claim, Claims};
 use crate::types::config::{Config, LogPoint, Timeline};
 use crate::types::ids::{GroupKey, NodeId, ShardIndex};
 use crate::types::log::{Index, Position};
@@ -30,6 +31,7 @@ struct ShardProgress {
     recorders: SmallVec<(NodeId, NodeId), 1>,
     /// The newest layout under which a member has listed those.
     layout_revision: u64,
+    claims: Claims,
     at_risk: Exposure,
 }
 
@@ -86,6 +88,9 @@ impl GroupRecord {
             let at_risk = if exposed { old.at_risk } else { Exposure::default() };
             let progress = self.shards.get_or_insert_with(shard, Default::default);
             progress.raise(old.committed, at_risk);
+            for (node, claim) in old.claims.iter().filter(|(it, _)| self.active_config.has(*it)) {
+                progress.claims.insert(node, claim);
+            }
             if exposed && progress.position.is_none() {
                 (progress.position, progress.recorders) = (old.position, old.recorders.clone());
                 progress.layout_revision = old.layout_revision;
@@ -109,7 +114,7 @@ impl GroupRecord {
 
     /// Carries out a member's request in memory. Its answer may go out once this record is durable.
     pub(super) fn answer(&mut self, node: NodeId, request: WatermarkRequest) -> Watermark {
-        let WatermarkRequest { id, config, raise } = request;
+        let WatermarkRequest { id, config, claim, raise } = request;
         let active_config = &self.active_config;
         if active_config.id > config {
             return Watermark { id, newer: Some(active_config.clone()), ..Watermark::default() };
@@ -119,6 +124,12 @@ impl GroupRecord {
             return Watermark { id, ..Watermark::default() };
         };
         let progress = self.shards.get_or_insert_with(shard, Default::default);
+        if let Some(claim) = claim {
+            if let rival @ Some(_) = progress.claims.rival_of(node, claim) {
+                return Watermark { id, rival, ..Watermark::default() };
+            }
+            progress.claims.insert(node, claim);
+        }
         let raise = raise.filter(|_| active_config.id == config && active_config.has(node));
         let is_raised = raise.is_some();
         if let Some(Raise { position, recorders, layout_revision, at_risk }) = raise {
@@ -134,7 +145,12 @@ impl GroupRecord {
         recorders.sort();
         recorders.dedup();
         let ShardProgress { committed: index, position, layout_revision, .. } = *progress;
-        Watermark { id, is_raised, newer: None, index, position, recorders, layout_revision }
+        let (newer, rival) = (None, None);
+        Watermark { id, is_raised, newer, rival, index, position, recorders, layout_revision }
+    }
+
+    pub(super) fn claim_of(&self, node: NodeId) -> Option<Claim> {
+        self.shards.get(self.shard_of(node)?)?.claims.get(node)
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.

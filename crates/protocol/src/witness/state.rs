@@ -8,6 +8,7 @@ use super::saves::Saves;
 use super::{GroupRecord, SaveId};
 use crate::connections::Connections;
 use crate::membership::{Announcement, HealthCheck, Proposer, Timeout};
+use crate::types::claim::Claim;
 use crate::types::config::Term;
 use crate::types::ids::{GroupId, GroupKey, NodeId, Peer};
 use crate::types::time::Instant;
@@ -92,17 +93,22 @@ impl GroupState {
                 let message = GroupMessage::Watermark(Box::new(answer.clone()));
                 connections.send(Peer::Node(node), group, message);
             }
+            let mut needs_save = false;
             for (node, request) in std::mem::take(&mut self.requests).iter() {
                 let nothing = Watermark { id: request.id, ..Watermark::default() };
                 let record = self.group_record.as_mut();
-                self.answers
-                    .insert(node, record.map_or(nothing, |it| it.answer(node, request.clone())));
+                let held = record.as_ref().and_then(|it| it.claim_of(node));
+                let answer = record.map_or(nothing, |it| it.answer(node, request.clone()));
+                let claim = self.group_record.as_ref().and_then(|it| it.claim_of(node));
+                needs_save |= answer.is_raised
+                    || claim != held && claim.is_some_and(Claim::supersedes_others);
+                self.answers.insert(node, answer);
             }
             if self.answers.values().next().is_none() {
                 return;
             }
             // An answer may also reveal a configuration, which must be durable first.
-            self.answers_due = match self.answers.values().any(|answer| answer.is_raised) {
+            self.answers_due = match needs_save {
                 true => disk.save_awaited(now, group, self.group_record.clone(), None),
                 false => self.save,
             };

@@ -156,8 +156,7 @@ fn a_process_that_was_replaced_does_not_serve_when_it_wakes() {
 }
 
 #[test]
-#[should_panic = "it lacks what its clone acknowledged"]
-fn known_issue_a_replaced_process_serves_if_it_reaches_only_a_witness_that_its_clone_did_not() {
+fn a_replaced_process_does_not_serve_through_a_witness_that_its_clone_had_lost() {
     let mut cluster = split(2);
     commit(&mut cluster);
     let sleeper = cluster.replace_by_clone(A);
@@ -169,6 +168,122 @@ fn known_issue_a_replaced_process_serves_if_it_reaches_only_a_witness_that_its_c
     cluster.heal(&[A], &[STANDBY]);
     let state = state_after_a_while(&mut cluster);
     assert_ne!(state, ReplicaState::Serving, "it lacks what its clone acknowledged");
+}
+
+/// The sleeper has itself been refused before, so its number is not the lowest.
+#[test]
+fn a_witness_that_restarts_still_refuses_a_replaced_process() {
+    for restarts in 0..3 {
+        let mut cluster = split(2);
+        for _ in 0..restarts {
+            cluster.restart(A, cluster.disk(A));
+            cluster.run_until("it serves again", |it| it.serving_nodes() == [A]);
+        }
+        commit(&mut cluster);
+        let sleeper = cluster.replace_by_clone(A);
+        cluster.run_until("the clone serves", |it| it.serving_nodes() == [A]);
+        cluster.cut(&[A], &[STANDBY]);
+        cluster.restart_witness(STANDBY, cluster.witness_disk(STANDBY));
+        commit(&mut cluster);
+        cluster.cut(&[A], &[WITNESS]);
+        cluster.run_for(1000);
+        cluster.wake(A, sleeper);
+        cluster.heal(&[A], &[STANDBY]);
+        assert_never_serves(&mut cluster, A);
+    }
+}
+
+#[track_caller]
+fn assert_never_serves(cluster: &mut Cluster, node: Peer) {
+    for _ in 0..1600 {
+        cluster.run_for(5);
+        assert!(!cluster.serving_nodes().contains(&node), "it lacks what its clone acknowledged");
+    }
+}
+
+#[test]
+fn a_replaced_process_does_not_serve_through_a_stale_copy_that_its_clone_had_lost() {
+    let mut cluster = split(1);
+    cluster.heal(&[A], &[B]);
+    cluster.run_for(1000);
+    commit(&mut cluster);
+    let sleeper = cluster.replace_by_clone(A);
+    cluster.run_until("the clone serves", |it| it.serving_nodes() == [A]);
+    cluster.cut(&[A], &[B]);
+    cluster.restart(B, cluster.disk(B));
+    commit(&mut cluster);
+    cluster.cut(&[A], &[WITNESS]);
+    cluster.run_for(1000);
+    cluster.wake(A, sleeper);
+    cluster.heal(&[A], &[B]);
+    assert_never_serves(&mut cluster, A);
+}
+
+#[test]
+fn a_witness_that_knew_nothing_of_the_group_refuses_a_replaced_process() {
+    let mut cluster = split(2);
+    let sleeper = cluster.replace_by_clone(A);
+    cluster.restart_witness(STANDBY, Default::default());
+    cluster.run_until("the clone serves", |it| it.serving_nodes() == [A]);
+    cluster.cut(&[A], &[STANDBY]);
+    commit(&mut cluster);
+    cluster.cut(&[A], &[WITNESS]);
+    cluster.run_for(1000);
+    cluster.wake(A, sleeper);
+    cluster.heal(&[A], &[STANDBY]);
+    assert_never_serves(&mut cluster, A);
+}
+
+#[test]
+fn a_replaced_process_serves_again_if_its_clone_has_written_nothing() {
+    let mut cluster = split(2);
+    commit(&mut cluster);
+    let sleeper = cluster.replace_by_clone(A);
+    cluster.run_until("the clone serves", |it| it.serving_nodes() == [A]);
+    cluster.wake(A, sleeper);
+    assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+}
+
+#[test]
+fn no_old_disk_of_a_witness_locks_a_survivor_out() {
+    let mut cluster = split(2);
+    let mut disks = vec![Default::default()];
+    for _ in 0..3 {
+        cluster.restart(A, cluster.disk(A));
+        cluster.run_until("it serves again", |it| it.serving_nodes() == [A]);
+        disks.push(cluster.witness_disk(WITNESS));
+    }
+    for disk in disks {
+        // The next run takes a low number, and then meets the higher one of an earlier run.
+        [WITNESS, STANDBY]
+            .into_iter()
+            .for_each(|it| cluster.restart_witness(it, Default::default()));
+        cluster.restart(A, cluster.disk(A));
+        cluster.run_until("it serves again", |it| it.serving_nodes() == [A]);
+        cluster.restart_witness(WITNESS, disk);
+        assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+        commit(&mut cluster);
+    }
+}
+
+/// The clone starts while both sites are current, so it needs no recorder.
+#[test]
+#[should_panic = "it lacks what its clone acknowledged"]
+fn known_issue_a_replaced_process_serves_with_a_peer_that_its_clone_went_on_without() {
+    let mut cluster = Cluster::new(&layout(), 1);
+    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+    commit(&mut cluster);
+    cluster.run_for(1000);
+    let sleeper = cluster.replace_by_clone(A);
+    cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
+    cluster.cut(&[B], &[A, WITNESS]);
+    cluster.run_for(3000);
+    commit(&mut cluster);
+    cluster.cut(&[A], &[WITNESS]);
+    cluster.run_for(1000);
+    cluster.wake(A, sleeper);
+    cluster.heal(&[A], &[B]);
+    assert_never_serves(&mut cluster, A);
 }
 
 /// The deliberate bug must end in a wrong state that a checker can see, and not in an endless loop.

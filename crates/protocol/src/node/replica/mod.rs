@@ -26,6 +26,7 @@ use super::shared::{Caller, Cx, Shared};
 use super::view::{Damage, OpenView, ViewQuery};
 use crate::connections::Change;
 use crate::membership::Fitness;
+use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
 use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId};
@@ -63,6 +64,8 @@ pub(super) struct Replica {
     other_shards: OtherShards,
     proposer_client: ProposerClient,
     recorders: Recorders,
+    /// This run's claim, while it is a member of a shard whose members lie in one site.
+    claim: Option<Claim>,
     watermark_answers: Answers,
     /// As a stale copy, the last count of writes at risk that a member sent with its position.
     recorded_count: Option<Progress>,
@@ -115,6 +118,7 @@ impl Replica {
             other_shards: OtherShards::default(),
             proposer_client: ProposerClient::new(),
             recorders: Recorders::default(),
+            claim: None,
             watermark_answers: Answers::default(),
             recorded_count: None,
             acknowledged: None,

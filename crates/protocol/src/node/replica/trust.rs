@@ -62,7 +62,7 @@ enum Evidence {
 }
 
 impl Replica {
-    fn is_promoted(&self, cx: &Cx) -> bool {
+    pub(super) fn is_promoted(&self, cx: &Cx) -> bool {
         let timeline = cx.membership().map(|config| config.id.timeline);
         self.promotion.is_some_and(|(id, _)| Some(id.timeline) == timeline)
     }

@@ -11,6 +11,9 @@
 //! only the copies that a witness has saved as its recorders, and has them taken off that list when it
 //! loses them.
 //!
+//! A recorder also saves each member's [claim](crate::types::claim), so that two runs of one node cannot
+//! serve through different recorders.
+//!
 //! `journal/bugs/L12-survivor-loses-newest-writes.md` shows why the list is needed.
 
 use super::Replica;
@@ -19,6 +22,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
+use crate::types::claim::Claim;
 use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
 use crate::types::log::{Index, Log, Position};
 use crate::types::status::Exposure;
@@ -106,7 +110,7 @@ impl Recorders {
     }
 
     /// Asks `peer` for its watermark on a new connection, and after that to save `raise` if it is news.
-    fn ask(&mut self, cx: &mut Cx, peer: Peer, raise: Option<Raise>) {
+    fn ask(&mut self, cx: &mut Cx, peer: Peer, claim: Option<Claim>, raise: Option<Raise>) {
         let Some(config) = cx.membership().map(|config| config.id) else { return };
         let recorder = self.all.get_or_insert_with(peer, Recorder::default);
         let raise = raise.filter(|it| recorder.is_in_touch && recorder.told.as_ref() != Some(it));
@@ -122,7 +126,7 @@ impl Recorders {
             at_risk: cx.durable.at_risk.with_tail_of(&cx.durable.log, raise.position.index),
             ..raise
         });
-        let request = WatermarkRequest { id: cx.shared.rng.next_u32(), config, raise };
+        let request = WatermarkRequest { id: cx.shared.rng.next_u32(), config, claim, raise };
         recorder.awaited = Some(request.clone());
         let message = GroupMessage::AskWatermark(cx.durable.layout.key, Box::new(request));
         cx.shared.connections.send(peer, cx.group, message);
@@ -203,13 +207,42 @@ impl Replica {
         }
     }
 
+    /// Begins a claim with each period in which the shard's members lie in one site.
+    fn update_claim(&mut self, cx: &Cx) {
+        let exposure = cx.membership().and_then(|config| {
+            Some((config.id.timeline, config.exposure_of(cx.durable.placement.shard)?.began))
+        });
+        if self.claim.map(|it| it.exposure) != exposure {
+            let (number, incarnation) =
+                (u64::from(self.trust != Fitness::Trusted), cx.shared.incarnation);
+            self.claim = exposure.map(|exposure| Claim { exposure, number, incarnation });
+        }
+    }
+
+    /// A recorder has heard another run of this node, which may have served since. This run is now as
+    /// if it had just started, and must hear every recorder under a higher number.
+    fn supersede(&mut self, cx: &mut Cx, rival: u64) {
+        let Some(claim) = &mut self.claim else { return };
+        claim.number = claim.number.max(rival) + 1;
+        self.recorders = Recorders { highest: self.recorders.highest, ..Recorders::default() };
+        if self.is_promoted(cx) {
+            self.promotion = None;
+        }
+        if self.trust == Fitness::Trusted {
+            self.trust = Fitness::Unvouched;
+            self.leave_view(cx);
+        }
+        self.request_reconcile();
+    }
+
     /// Sends each recorder that is within reach what it should be asked next.
     pub(super) fn ask_recorders(&mut self, cx: &mut Cx) {
+        self.update_claim(cx);
         let is_trusted = self.trust == Fitness::Trusted;
         let is_needed = is_exposed(cx.durable) || (!is_trusted && cx.shared.witnesses.len() > 1);
         for witness in cx.durable.former_witnesses.clone().into_iter().map(Peer::Witness) {
             if !is_needed && cx.shared.connections.is_up(witness) {
-                self.recorders.ask(cx, witness, None);
+                self.recorders.ask(cx, witness, None, None);
             }
         }
         let Some(config) = cx.membership().filter(|_| is_needed) else { return };
@@ -236,7 +269,7 @@ impl Replica {
                 layout_revision,
                 at_risk: Exposure::default(),
             });
-            self.recorders.ask(cx, peer, raise);
+            self.recorders.ask(cx, peer, self.claim, raise);
         }
     }
 
@@ -245,6 +278,9 @@ impl Replica {
         let Some(request) = recorder.awaited.take_if(|it| it.id == answer.id) else { return };
         if let Some(config) = answer.newer.take() {
             return self.learn(cx, &config);
+        }
+        if let Some(rival) = answer.rival.filter(|_| request.claim.is_some()) {
+            return self.supersede(cx, rival);
         }
         self.needs_reconcile |= !std::mem::replace(&mut recorder.is_in_touch, true);
         if let Some(raise) = request.raise.filter(|_| answer.is_raised) {
@@ -265,13 +301,20 @@ impl Replica {
         from: NodeId,
         request: WatermarkRequest,
     ) {
-        let WatermarkRequest { id, config, raise } = request;
+        let WatermarkRequest { id, config, claim, raise } = request;
+        if let rival @ Some(_) = claim.and_then(|it| cx.durable.claims.rival_of(from, it)) {
+            let refusal = Watermark { id, rival, ..Watermark::default() };
+            return self.watermark_answers.insert(from, (Lsn(0), refusal));
+        }
+        // A connection's first request has nothing to raise. Its claim may be known but not yet durable.
+        let claim = claim.filter(|_| raise.is_none());
+        let claimed = claim.map_or(Lsn(0), |it| cx.record_and_wait(Step::Claim(from, it)));
         let known = cx.durable.acceptor.active_config.as_ref();
         let is_from_member = known.is_some_and(|it| it.id == config && it.has(from));
         let raise = raise.filter(|_| is_from_member && cx.membership().is_none());
         let lsn = match &raise {
             Some(raise) => cx.record_and_wait(Step::Watermark(config.timeline, raise.position)),
-            None => Lsn(0),
+            None => claimed,
         };
         if let Some(Raise { at_risk, .. }) = raise {
             self.recorded_count = Some(Progress { config, committed: None, at_risk });
