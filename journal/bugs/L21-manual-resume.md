@@ -10,13 +10,18 @@ for that site, which holds it as a lost arbitration does. This also covers a sit
 A member may see no silence, because it restarts or because the cut resets its connections. So with each open route it tells that site's gateways the site's count of losses. A gateway that has reached no member for 0.8 s
 returns the count when it connects again. If the count is still the same, the cut has led to no hold, and the member acts as above before it takes any request.
 
-**Test.** `a_site_that_is_cut_off_during_its_maintenance_is_held_each_time` in `crates/twinsite/tests/end_to_end/rolling_restart.rs`, and `tests/lost_sectors/maintenance.rs` in the protocol crate.
+The gateway saves such a cut in its folder until a route opens again, so its own restart does not lose it. A gateway that has never had a route does not know the count. If it reaches no member for 1.6 s after a host first asks, or fails a request for that reason,
+it reports a cut without one, and the member assumes the present count. A plain restart of a gateway reports nothing.
+
+**Test.** `a_site_that_is_cut_off_during_its_maintenance_is_held_each_time` and the test after it in `crates/twinsite/tests/end_to_end/rolling_restart.rs`, and `tests/lost_sectors/maintenance.rs` in the protocol crate.
 
 **Cost.** During a site's maintenance, one of its gateways that is cut off or frozen for 0.8 s costs the whole site a `group resume`. So does an outage of all a shard's members for that long, which the gateway cannot tell from a cut.
 While no witness can be reached, that site is refused, and `status` does not show it as held. A report, a route and a gateway's request for routes each have one more field.
+A gateway that is cut off before it has had a route can cost its site a second `group resume`, if the first was given before the gateway reached a member.
 
-**What remains.** Members and gateways keep the fact only in memory until the witness has acted. So the site is not held if no member remembers a silence and the gateway restarts before the link heals, which
-`known_issue_a_cut_is_forgotten_if_the_members_and_the_gateway_restart` shows. Nor is it held if the cut begins before the site's gateways have used the group.
+**What remains.** If no member saw the cut, and the gateway loses its folder and starts again only as the link heals, nobody knows of the cut. `known_issue_a_cut_that_no_member_saw_is_lost_with_the_gateways_folder` shows that.
+No fix is possible, because every process sees the same as when that gateway's machine was simply reinstalled, with no cut. A gateway's outage holds no site at any other time either.
+The same goes for a gateway that is down throughout such a cut, and for a cut during which no host at that site has yet opened a volume of the group.
 
 **Review.** An independent review found that a cut which resets the connections held nobody. The gateway's report mends that, and the case in which the members restart. It also found two needless holds, each of which cost the site its service.
 A member that had been paused took every gateway for silent, and now ignores a silence for 0.4 s after a pause. A member that had been cut off and removed held the site when it was admitted again, however much later, and now forgets the silence when it leaves.

@@ -11,6 +11,7 @@
 //! was cut off may hold such writes too, and their hosts' closes may have been lost. So a write that
 //! has waited through an outage is sent only once the driver has checked its host.
 
+mod cuts;
 mod job;
 mod shard;
 mod shards;
@@ -23,6 +24,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::cuts::Cuts;
+use self::cuts::UnreportedCuts;
 use self::job::Jobs;
 pub use self::shard::SEND_DEADLINE;
 use self::shard::{Context, SendOutcome, Shard, WindowWait};
@@ -181,6 +184,8 @@ pub enum GatewayOutput {
     /// This write has waited through an outage. It waits for [`GatewayInput::HostChecked`] or
     /// [`GatewayInput::Abandon`], or else fails in time. See [`Gateway::with_host_checks`].
     CheckHost(Tag),
+    /// Save these in place of the last, for [`Gateway::with_cuts`]. Nothing waits for that.
+    SaveCuts(Cuts),
 }
 
 type ShardId = (GroupId, ShardIndex);
@@ -204,6 +209,7 @@ pub struct Gateway {
     placements: BTreeMap<GroupId, Vec<Placement>>,
     kept_connected: BTreeSet<NodeId>,
     shards: Shards,
+    cuts: UnreportedCuts,
     /// The shards that have requests outstanding.
     busy: TimeoutScan<ShardId>,
     /// The queues that may have something to send.
@@ -213,7 +219,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// The driver must pass a new `seed` at every start. A gateway keeps nothing on disk, so it
+    /// The driver must pass a new `seed` at every start. A gateway keeps no request on disk, so it
     /// sends no write until all the writes of its previous incarnation have expired.
     pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {
         let context = Context {
@@ -233,6 +239,7 @@ impl Gateway {
             placements: BTreeMap::new(),
             kept_connected: BTreeSet::new(),
             shards: Shards::default(),
+            cuts: UnreportedCuts::default(),
             busy: TimeoutScan::default(),
             ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
@@ -242,6 +249,12 @@ impl Gateway {
     /// For a driver whose hosts can leave unnoticed, and which answers [`GatewayOutput::CheckHost`].
     pub fn with_host_checks(mut self) -> Gateway {
         self.context.checks_hosts = true;
+        self
+    }
+
+    /// Takes the last [`GatewayOutput::SaveCuts`] of an earlier run.
+    pub fn with_cuts(mut self, cuts: Cuts) -> Gateway {
+        self.cuts.all = cuts;
         self
     }
 
@@ -291,6 +304,7 @@ impl Gateway {
                 shard.set_route(now, node, Some(route));
                 if matches!(route, Route::Open(_)) {
                     shard.set_absence(absence);
+                    self.cuts.note_open_route(id, absence.is_some());
                 }
             }
             GroupMessage::Reply(request, reply, peer_wait) => {
@@ -332,7 +346,8 @@ impl Gateway {
                 let shard = self.shards.get_or_insert_with(id, || {
                     let placements =
                         self.placements.get(&address.group).map_or(&[][..], Vec::as_slice);
-                    let mut shard = Shard::new(now, (address.group, address.shard));
+                    self.cuts.watch(id);
+                    let mut shard = Shard::new(now, id, self.cuts.all.get(&id).copied());
                     shard.set_placements(
                         now,
                         &mut self.context,
@@ -424,6 +439,8 @@ impl Machine for Gateway {
             }
         }
         self.context.connections.flush(effects);
+        let cuts = self.cuts.scan(now, &mut self.shards);
+        effects.extend(cuts.map(GatewayOutput::SaveCuts).map(Effect::Local));
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }
 

@@ -19,7 +19,9 @@ use crate::types::layout::Placement;
 use crate::types::log::{Fingerprint, Origin, RequestId, SessionUpdate, Write};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
-use crate::wire::message::{Absence, GroupMessage, PART_MAX, Preference, Reply, Request, Route};
+use crate::wire::message::{
+    Absence, CutOffIn, GroupMessage, PART_MAX, Preference, Reply, Request, Route,
+};
 
 /// The latest time after its arrival at which a request is sent. It leaves time for the request to
 /// expire and fail within the promised 10 s.
@@ -163,8 +165,8 @@ pub(super) struct Shard {
     grace_until: Instant,
     /// When a replica was last known to serve this gateway, or to be about to.
     reached_until: Instant,
-    /// The absence of the gateway's site that came with the last open route.
-    absence: Option<Absence>,
+    /// What a cut would be reported as. It is the absence that came with the last open route, if any.
+    absence: Option<CutOffIn>,
     /// Whether no such replica has been reached for a lease since then.
     was_cut_off: bool,
     /// When a route last opened, or a connection was lost with requests in flight.
@@ -175,7 +177,8 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub(super) fn new(now: Instant, (group, index): ShardId) -> Shard {
+    /// `cut` is what an earlier run of the gateway has left unreported.
+    pub(super) fn new(now: Instant, (group, index): ShardId, cut: Option<CutOffIn>) -> Shard {
         Shard {
             group,
             index,
@@ -185,9 +188,10 @@ impl Shard {
             routed_until: now,
             held_since: None,
             grace_until: now,
-            reached_until: now,
-            absence: None,
-            was_cut_off: false,
+            // A new connection is given as long as an open one takes to be found silent.
+            reached_until: now + LEASE,
+            absence: cut.or(Some(CutOffIn::Unknown)),
+            was_cut_off: cut.is_some(),
             rerouted_at: now,
             last_id: RequestId(0),
             pending: BTreeMap::new(),
@@ -246,8 +250,8 @@ impl Shard {
                 let message = GroupMessage::Acknowledged(self.index, point);
                 context.connections.send(Peer::Node(node), self.group, message);
             }
-            self.was_cut_off |= !self.is_reached() && now.since(self.reached_until) > LEASE;
-            let cut_off_in = self.absence.filter(|_| self.was_cut_off);
+            let cut_off_in = self.cut_off_in(now);
+            self.was_cut_off = cut_off_in.is_some();
             context.connections.send(
                 Peer::Node(node),
                 self.group,
@@ -256,12 +260,18 @@ impl Shard {
         }
     }
 
+    /// The cut that the members must be told of, if there has been one since the last open route.
+    pub(super) fn cut_off_in(&self, now: Instant) -> Option<CutOffIn> {
+        let is_cut_off = !self.is_reached() && now > self.reached_until + LEASE;
+        self.absence.filter(|_| self.was_cut_off || is_cut_off)
+    }
+
     fn is_reached(&self) -> bool {
         self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_) | Route::Soon)))
     }
 
     pub(super) fn set_absence(&mut self, absence: Option<Absence>) {
-        (self.absence, self.was_cut_off) = (absence, false);
+        (self.absence, self.was_cut_off) = (absence.map(CutOffIn::Absence), false);
     }
 
     pub(super) fn set_route(&mut self, now: Instant, node: NodeId, route: Option<Route>) {
@@ -355,6 +365,7 @@ impl Shard {
     ) -> SendOutcome {
         let Some(target) = self.target(&context.connections) else {
             if !self.unsent[class].is_empty() && self.is_unavailable(now, &context.connections) {
+                self.was_cut_off |= self.absence == Some(CutOffIn::Unknown) && !self.is_reached();
                 for id in std::mem::take(&mut self.unsent[class]) {
                     self.fail(now, jobs, id, Failure::Unavailable);
                 }

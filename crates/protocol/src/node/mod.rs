@@ -40,7 +40,7 @@ use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::{Instant, LEASE};
 use crate::util::tables::{Map, Set};
-use crate::wire::message::{GroupMessage, Reply, ResyncMessage, Route};
+use crate::wire::message::{CutOffIn, GroupMessage, Reply, ResyncMessage, Route};
 use crate::wire::validate::Invalid;
 use crate::{Effect, Event, Machine};
 
@@ -169,7 +169,9 @@ impl Node {
                 let went_silent = is_awake && self.shared.connections.went_silent(peer);
                 for (group, site) in watched {
                     if went_silent && self.replicas.contains_key(&group) {
-                        self.touch(now, group, |replica, cx| replica.note_silent_gateway(cx, site));
+                        self.touch(now, group, |replica, cx| {
+                            replica.note_cut(cx, site, CutOffIn::Unknown)
+                        });
                     }
                 }
             }
@@ -205,8 +207,8 @@ impl Node {
             }
             (Peer::Gateway(gateway), GroupMessage::Watch { site, cut_off_in }) => {
                 self.shared.clients.watch(group, gateway, site);
-                if let Some(absence) = cut_off_in {
-                    self.with(now, group, |replica, cx| replica.note_cut(cx, site, absence));
+                if let Some(cut) = cut_off_in {
+                    self.with(now, group, |replica, cx| replica.note_cut(cx, site, cut));
                 }
                 match known {
                     true => self.wake(now, group),

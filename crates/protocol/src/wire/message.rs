@@ -68,8 +68,8 @@ pub enum GroupMessage {
     /// Asks for a [`GroupMessage::Route`] now and whenever it changes.
     Watch {
         site: Site,
-        /// Set if the gateway was cut off from the shard in this absence, and has had no open route since.
-        cut_off_in: Option<Absence>,
+        /// Set if the gateway was cut off from the shard, and has had no open route since.
+        cut_off_in: Option<CutOffIn>,
     },
     /// The furthest write of a shard that the gateway has had acknowledged. It goes before the `Watch`.
     Acknowledged(ShardIndex, LogPoint),
@@ -149,6 +149,14 @@ impl GroupMessage {
 newtype! {
     /// Names a period in which a site has no member and is not held, by the count of its losses.
     Absence(u32)
+}
+
+/// When a gateway was cut off from a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutOffIn {
+    Absence(Absence),
+    /// It has never had an open route, so it cannot know. The member assumes the present absence, if any.
+    Unknown,
 }
 
 /// Whether a copy takes a gateway's requests.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{
-    Command, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag, VolumeAddress,
+    Command, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag, VolumeAddress,
 };
 use twinsite_protocol::node::{DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record};
 use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
@@ -62,6 +62,7 @@ pub(crate) struct Cluster {
     pub(crate) has_claimed_clean_exit: bool,
     /// A node that runs, but reaches no other process.
     pub(crate) isolated: Option<NodeId>,
+    pub(crate) gateway_disks: [Cuts; 2],
     layout: Layout,
     hosts: Vec<Host>,
     witness: Witness,
@@ -119,6 +120,7 @@ impl Cluster {
             witness_period: 1,
             has_claimed_clean_exit: false,
             isolated: None,
+            gateway_disks: Default::default(),
             layout: layout(),
             hosts: NODES.map(host).into(),
             witness: Witness::new(WitnessId(0), 0, Vec::new(), now),
@@ -227,7 +229,8 @@ impl Cluster {
     pub(crate) fn restart_gateway(&mut self, site: Site) {
         let (id, group) = (GatewayId(site.index() as u32), self.layout.group);
         self.in_flight.retain(|(from, to), _| ![*from, *to].contains(&Peer::Gateway(id)));
-        let mut gateway = Gateway::new(id, site, self.now.0, self.now);
+        let cuts = self.gateway_disks[site.index()].clone();
+        let mut gateway = Gateway::new(id, site, self.now.0, self.now).with_cuts(cuts);
         let input = GatewayInput::Placements(group, NODES.map(placement).into());
         gateway.handle(self.now, Event::Local(input));
         self.gateways[site.index()] = gateway;
@@ -451,8 +454,12 @@ impl Cluster {
         for id in 0..2 {
             for effect in poll(&mut self.gateways[id], self.now) {
                 let output = self.carry_out(Peer::Gateway(GatewayId(id as u32)), effect);
-                if let Some(GatewayOutput::Done(tag, result, _)) = output {
-                    self.answers.insert(tag, result);
+                match output {
+                    Some(GatewayOutput::Done(tag, result, _)) => {
+                        drop(self.answers.insert(tag, result))
+                    }
+                    Some(GatewayOutput::SaveCuts(cuts)) => self.gateway_disks[id] = cuts,
+                    _ => {}
                 }
             }
         }

@@ -116,15 +116,63 @@ fn a_site_that_is_resumed_during_the_cut_is_not_held_again_for_it() {
     assert!(is_served_after_the_cut(&mut cluster));
 }
 
-/// See `journal/bugs/L21-manual-resume.md`.
 #[test]
-#[should_panic(expected = "nobody remembers the cut")]
-fn known_issue_a_cut_is_forgotten_if_the_members_and_the_gateway_restart() {
+fn a_cut_holds_the_site_although_the_members_and_the_gateway_restart() {
     let mut cluster = under_maintenance(&[A]);
     cluster.cut_link();
     cluster.restart(A);
     cluster.restart_gateway(Site::B);
     assert!(!is_served_after_the_cut(&mut cluster), "nobody remembers the cut");
+}
+
+/// The hosts at site b ask nothing during the cut, and its gateway restarts as the link heals.
+fn is_served_after_a_cut_that_only_a_folder_shows(keeps_folder: bool) -> bool {
+    let mut cluster = under_maintenance(&[A]);
+    cluster.reset_link();
+    cluster.run_for(2000);
+    cluster.write(Site::A, 0..8, 2);
+    cluster.gateway_disks[Site::B.index()].retain(|_, _| keeps_folder);
+    cluster.restart_gateway(Site::B);
+    cluster.heal_link();
+    is_served(&mut cluster, Site::B)
+}
+
+#[test]
+fn a_gateway_reports_a_cut_that_its_last_run_saved() {
+    assert!(!is_served_after_a_cut_that_only_a_folder_shows(true));
+}
+
+/// See `journal/bugs/L21-manual-resume.md`.
+#[test]
+#[should_panic(expected = "nobody remembers the cut")]
+fn known_issue_a_cut_that_no_member_saw_is_lost_with_the_gateways_folder() {
+    assert!(!is_served_after_a_cut_that_only_a_folder_shows(false), "nobody remembers the cut");
+}
+
+#[test]
+fn a_cut_that_begins_before_the_gateway_has_used_the_group_holds_the_site_once() {
+    let mut cluster = under_maintenance(&[A]);
+    cluster.restart_gateway(Site::B);
+    cluster.run_for(1000);
+    cluster.cut_link();
+    assert!(!is_served_after_the_cut(&mut cluster));
+    resume_site_b(&mut cluster);
+    for _ in 0..2 {
+        cluster.run_for(500);
+        assert!(is_served(&mut cluster, Site::B));
+        cluster.run_for(500);
+        cluster.restart_gateway(Site::B);
+    }
+}
+
+#[test]
+fn a_restart_of_the_gateway_holds_no_site() {
+    let mut cluster = under_maintenance(&[A]);
+    for _ in 0..3 {
+        cluster.restart_gateway(Site::B);
+        cluster.run_for(3000);
+        assert!(is_served(&mut cluster, Site::B));
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Stopping each node cleanly in turn, under verified load at both sites.
 
+use std::path::PathBuf;
 use std::time::Instant;
 
 use serde_json::json;
@@ -8,6 +9,10 @@ use crate::harness::{Expect, KIB, Lab, Load, SITES, Stalls, eventually};
 
 fn stop_cleanly(lab: &Lab, node: &str) {
     lab.wait_in_sync();
+    stop_cleanly_now(lab, node);
+}
+
+fn stop_cleanly_now(lab: &Lab, node: &str) {
     let pid = lab.pid(node).expect("the node runs");
     lab.run("sh", "-c").arg(format!("kill -TERM {pid}")).succeeds();
     eventually("the node has stopped", || lab.pid(node).is_none());
@@ -89,4 +94,32 @@ fn a_site_that_is_cut_off_during_its_maintenance_is_held_each_time() {
         assert!(host.write(0, &[2; 512]).is_err());
         lab.admin("group resume g --site b").succeeds();
     }
+}
+
+#[test]
+fn a_gateway_that_restarts_during_maintenance_holds_its_site_only_after_a_cut() {
+    let lab = Lab::up("");
+    lab.admin("group create g --prefer a --resume manual").succeeds();
+    lab.admin("volume create v --group g --size 1MiB").succeeds();
+    lab.admin("wait witness").succeeds();
+    stop_cleanly(&lab, "b-node-0");
+    stop_cleanly_now(&lab, "b-gateway-0");
+    lab.control("start b-gateway-0").succeeds();
+    let mut host = lab.connect("b", "v");
+    eventually("the host is forwarded", || host.write(0, &[1; 512]).is_ok());
+    assert_eq!(lab.group("g")["held_sites"], json!([]));
+
+    // The gateway cannot tell this from a cut, and the member has seen none.
+    lab.control("kill a-node-0").succeeds();
+    let folder = PathBuf::from(lab.process("b-gateway-0")["dir"].as_str().unwrap());
+    eventually("the cut is saved", || folder.join("cuts-1").exists());
+    for step in ["kill b-gateway-0", "start a-node-0"] {
+        lab.control(step).succeeds();
+    }
+    lab.fill("a", "v", 0, 4 * KIB);
+    lab.control("start b-gateway-0").succeeds();
+    eventually("the site is held", || {
+        assert!(lab.connect("b", "v").write(0, &[2; 512]).is_err());
+        lab.group("g")["held_sites"] == json!(["b"])
+    });
 }

@@ -14,7 +14,7 @@ use crate::types::layout::{Placement, Resume, WhenStale};
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
-use crate::wire::message::{Absence, MemberState, Preference, QuorumState, Route};
+use crate::wire::message::{Absence, CutOffIn, MemberState, Preference, QuorumState, Route};
 
 /// How long a copy that reaches neither its peers nor a witness keeps hosts waiting before it
 /// closes its route.
@@ -101,17 +101,12 @@ impl Replica {
             || mutants::active(Mutant::ServeIsolated)
     }
 
-    /// A gateway at `site` that used this copy has gone silent.
-    pub(in crate::node) fn note_silent_gateway(&mut self, cx: &Cx, site: Site) {
-        if let Some(absence) = absence_of(cx.durable, site) {
-            self.note_cut(cx, site, absence);
-        }
-    }
-
-    /// A gateway at `site` has been cut off in `absence`. No arbitration follows the loss of a site that
+    /// A gateway at `site` has been cut off. No arbitration follows the loss of a site that
     /// has no member, so its hosts are kept out until the witness has held it.
-    pub(in crate::node) fn note_cut(&mut self, cx: &Cx, site: Site, absence: Absence) {
-        if absence_of(cx.durable, site) == Some(absence) {
+    pub(in crate::node) fn note_cut(&mut self, cx: &Cx, site: Site, cut: CutOffIn) {
+        if let Some(absence) = absence_of(cx.durable, site)
+            && [CutOffIn::Unknown, CutOffIn::Absence(absence)].contains(&cut)
+        {
             self.shut_out = Some((site, absence));
             // The gateway's requests may arrive before this copy has worked out its routes again.
             self.routes[site.index()] = Route::Closed;

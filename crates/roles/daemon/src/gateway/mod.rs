@@ -16,6 +16,7 @@ mod admission_queue;
 mod aging;
 mod backend;
 mod cache;
+mod cuts;
 mod directory;
 mod inflight_limit;
 mod listen;
@@ -89,8 +90,9 @@ async fn serve(
     let is_shared = settings.nbd_beyond_loopback || matches!(settings.nbd_tls, NbdTls::Required);
     spawn_local(backend.clone().keep_connected(settings.site, is_shared));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
-    let gateway =
-        Gateway::new(settings.id, settings.site, rand::random(), clock::now()).with_host_checks();
+    let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now())
+        .with_host_checks()
+        .with_cuts(cuts::keep(&settings.dir, backend.cuts()));
     match drive(gateway, network, &*backend).await? {}
 }
 

@@ -288,6 +288,8 @@ impl World {
             (Effect::Local(Output::Gateway(GatewayOutput::Done(tag, result, _))), _) => {
                 self.notices.push_back(Notice::Answer { tag, result, from: cause });
             }
+            // A simulated gateway starts on an empty folder.
+            (Effect::Local(Output::Gateway(GatewayOutput::SaveCuts(_))), _) => {}
             (Effect::Local(_), _) => unreachable!("an output came from a process of another role"),
         }
     }

@@ -19,6 +19,7 @@ use std::rc::{Rc, Weak};
 use std::task::Context;
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use twinsite_api::sync::{Directory, Listing};
@@ -26,7 +27,7 @@ use twinsite_busy_poll::BusyPoll;
 use twinsite_nbd::{self as nbd, Backend, ClientProbe, ConnectionId, Export, Reply, RequestInfo};
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
-    Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
+    Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
 use twinsite_protocol::types::ids::{GroupId, Site, VolumeId};
@@ -71,6 +72,7 @@ pub(super) struct NbdBackend {
     /// Once the gateway is stopping, the requests that it has neither submitted nor answered. Their
     /// hosts will send them again.
     held_for_stop: RefCell<Option<Vec<(Reply, Permit)>>>,
+    cuts: watch::Sender<Cuts>,
 }
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -109,7 +111,13 @@ impl NbdBackend {
             busy_poll: busy_poll.into(),
             arrived: Cell::new(None),
             held_for_stop: RefCell::new(None),
+            cuts: watch::Sender::default(),
         }
+    }
+
+    /// The cuts that are to be saved.
+    pub(super) fn cuts(&self) -> watch::Receiver<Cuts> {
+        self.cuts.subscribe()
     }
 
     /// Submits no more requests, and returns when the writes under way have been answered. A host
@@ -445,6 +453,7 @@ impl Environment<Gateway> for &NbdBackend {
             GatewayOutput::Done(tag, result, peer_wait) => (tag, result, peer_wait),
             GatewayOutput::Confirm(tag, stamp) => return self.confirm(tag, stamp),
             GatewayOutput::CheckHost(tag) => return self.check_host(tag),
+            GatewayOutput::SaveCuts(cuts) => return drop(self.cuts.send_replace(cuts)),
         };
         let Some(mut running) = self.running.borrow_mut().remove(&tag) else {
             return self.queue.answer_call(tag, result);
