@@ -26,6 +26,11 @@ pub trait ReadDisk {
 
     /// Lets time pass before a read that has failed is tried again.
     fn pause(&mut self, length: Duration);
+
+    /// How many reads have failed so far, if this is a disk that returns zeros in place of errors.
+    fn failed_reads(&self) -> u64 {
+        0
+    }
 }
 
 /// Read and write access to a folder's files.

@@ -19,6 +19,7 @@ pub(crate) struct Tolerant<'a, D> {
     /// Whether every block that fails is added to `bad`. The result of such a run is used only if
     /// none does.
     is_surveying: bool,
+    failed_reads: u64,
 }
 
 /// Runs `work` as the first run of [`with_shared_wait`] does. Returns `None` if a read has failed.
@@ -26,7 +27,7 @@ pub(crate) fn without_wait<D: ReadDisk, T>(
     disk: &mut D,
     work: impl Fn(&mut Tolerant<D>) -> Result<T, DiskError>,
 ) -> Result<Option<T>, DiskError> {
-    let mut survey = Tolerant { disk, bad: BTreeSet::new(), is_surveying: true };
+    let mut survey = Tolerant { disk, bad: BTreeSet::new(), is_surveying: true, failed_reads: 0 };
     let result = work(&mut survey)?;
     Ok(survey.bad.is_empty().then_some(result))
 }
@@ -40,7 +41,7 @@ pub(crate) fn with_shared_wait<D: ReadDisk, T>(
     patience: Patience,
     work: impl Fn(&mut Tolerant<D>) -> Result<T, DiskError>,
 ) -> Result<T, DiskError> {
-    let mut survey = Tolerant { disk, bad: BTreeSet::new(), is_surveying: true };
+    let mut survey = Tolerant { disk, bad: BTreeSet::new(), is_surveying: true, failed_reads: 0 };
     let result = work(&mut survey)?;
     let Tolerant { disk, mut bad, .. } = survey;
     if bad.is_empty() {
@@ -55,7 +56,7 @@ pub(crate) fn with_shared_wait<D: ReadDisk, T>(
         }
         Ok(bad.iter().map(|(file, _)| *file).collect())
     })?;
-    work(&mut Tolerant { disk, bad, is_surveying: false })
+    work(&mut Tolerant { disk, bad, is_surveying: false, failed_reads: 0 })
 }
 
 impl<D: ReadDisk> ReadDisk for Tolerant<'_, D> {
@@ -66,6 +67,7 @@ impl<D: ReadDisk> ReadDisk for Tolerant<'_, D> {
         let offsets = (offset..).step_by(BLOCK as usize);
         for (block, offset) in buffer.chunks_mut(BLOCK as usize).zip(offsets) {
             if !try_read(self.disk, file, offset, block)? {
+                self.failed_reads += 1;
                 if !self.is_surveying && !self.bad.contains(&(file, offset)) {
                     return Err(DiskError::Unreadable(file));
                 }
@@ -82,6 +84,10 @@ impl<D: ReadDisk> ReadDisk for Tolerant<'_, D> {
 
     fn pause(&mut self, length: Duration) {
         self.disk.pause(length);
+    }
+
+    fn failed_reads(&self) -> u64 {
+        self.failed_reads
     }
 }
 

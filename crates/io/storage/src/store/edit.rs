@@ -30,6 +30,8 @@ pub(crate) struct NewSnapshot {
     pub(super) to_punch: SegmentsToPunch,
     /// The groups in which it has found blocks damaged.
     pub(crate) losses: BTreeSet<GroupId>,
+    /// Whether it leaves out something that could not be read, and so must not be used.
+    pub(super) omits_unreadable: bool,
 }
 
 /// The disk and the block allocators of the checkpoint that is being written.
@@ -98,7 +100,9 @@ impl NewSnapshot {
         layers.retain(|_, layer| !layer.is_empty());
         context.free_dropped_leaves()?;
 
-        let CheckpointContext { disk, mut data, index, to_free, mut leaks, .. } = context;
+        let CheckpointContext { disk, mut data, index, to_free, mut leaks, overlay_room, .. } =
+            context;
+        let omits_unreadable = overlay_room.was_short;
         let leaves = layers.values().flat_map(|layer| layer.all_leaves()).chain(&to_free);
         leaks.advance(disk, leaves, &mut data)?;
         let mut to_punch = SegmentsToPunch::new();
@@ -106,7 +110,13 @@ impl NewSnapshot {
         let snapshot = Snapshot { stacks, layers, to_free, data, index, leaks };
         // The last checkpoint and the journal are still whole if the process ends here.
         assert!(snapshot.is_valid(), "recovery would refuse this checkpoint");
-        Ok(NewSnapshot { snapshot: Arc::new(snapshot), folded_away, to_punch, losses })
+        Ok(NewSnapshot {
+            snapshot: Arc::new(snapshot),
+            folded_away,
+            to_punch,
+            losses,
+            omits_unreadable,
+        })
     }
 }
 
@@ -128,7 +138,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
 
     fn begin_volume(&mut self, stack: &[LayerId], layers: &Layers) {
         let saved = stack.iter().filter_map(|id| layers.get(id));
-        self.overlay_room = Room::beside(saved.map(|layer| &layer.overlays));
+        self.overlay_room.begin_volume(saved.map(|layer| &layer.overlays));
     }
 
     fn take_loss(&mut self, volume: ImageId) -> Option<GroupId> {
@@ -204,10 +214,10 @@ impl<D: Disk> CheckpointContext<'_, D> {
     ) -> Result<(), DiskError> {
         lookup.forget_damage();
         let contents = lookup.block(self.disk, block)?;
-        if lookup.has_met_damage() {
+        if let Some(damage) = lookup.damage() {
             let is_known = overlays.has_sectors_of(block);
             self.found_loss |= !is_known;
-            if is_known || self.overlay_room.take() {
+            if is_known || self.overlay_room.take(damage) {
                 overlays.keep_sectors(block, patches);
                 return Ok(());
             }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::edit::CheckpointContext;
 use super::heap::{Address, Cause, READS_AT_ONCE};
 use super::leaf::{Entry, Leaf};
+use super::lookup::Damage;
 use super::overlay::Overlays;
 use crate::disk::{Disk, DiskError};
 use crate::geometry::Shape;
@@ -171,8 +172,10 @@ impl Layer {
         leaf: &Leaf,
         cause: Cause,
     ) -> Result<Option<Vec<Entry>>, DiskError> {
+        let failed_reads = context.disk.failed_reads();
         let entries = context.read_page(leaf)?;
-        if entries.is_none() && context.overlay_room.take() {
+        let damage = Damage::since(context.disk, failed_reads);
+        if entries.is_none() && context.overlay_room.take(damage) {
             self.overlays.keep_page(*leaf);
             return Ok(None);
         }

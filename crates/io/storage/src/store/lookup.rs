@@ -22,9 +22,25 @@ pub(super) struct Lookup<'a> {
     sources: Vec<LayerSource<'a>>,
     snapshot: &'a Snapshot,
     patience: Patience,
-    /// Whether a block or an index page has turned out to be damaged. Sectors that were already
+    /// What was wrong with the blocks and index pages that it has read. Sectors that were already
     /// recorded as lost do not count.
-    met_damage: bool,
+    damage: Option<Damage>,
+}
+
+/// Why a block or an index page gave no data. Of several, the greatest counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Damage {
+    /// It was read, and failed its checksum.
+    Corrupt,
+    /// It could not be read, and may be intact.
+    Unreadable,
+}
+
+impl Damage {
+    /// Explains a failure, given what [`ReadDisk::failed_reads`] was before the read.
+    pub(super) fn since(disk: &impl ReadDisk, failed_reads: u64) -> Damage {
+        if disk.failed_reads() > failed_reads { Damage::Unreadable } else { Damage::Corrupt }
+    }
 }
 
 /// The part of one layer that is in a generation or in the snapshot.
@@ -34,10 +50,10 @@ enum LayerSource<'a> {
     Saved { layer: &'a Layer, open: Option<OpenLeaf> },
 }
 
-/// The last page that was read. Its entries are `None` if it is damaged.
+/// The last page that was read.
 struct OpenLeaf {
     blocks: Range<u64>,
-    entries: Option<Vec<Entry>>,
+    entries: Result<Vec<Entry>, Damage>,
 }
 
 /// A range of bytes in a volume that all come from one place.
@@ -48,7 +64,7 @@ pub(super) struct Span {
 
 enum Found {
     Content(Content),
-    DamagedPage,
+    DamagedPage(Damage),
     /// Blocks that are adjacent both in the volume and on disk.
     Blocks(Vec<Entry>),
 }
@@ -80,15 +96,15 @@ impl<'a> Lookup<'a> {
             }));
             sources.push(LayerSource::Saved { layer, open: None });
         }
-        Lookup { sources, snapshot, patience, met_damage: false }
+        Lookup { sources, snapshot, patience, damage: None }
     }
 
-    pub(super) fn has_met_damage(&self) -> bool {
-        self.met_damage
+    pub(super) fn damage(&self) -> Option<Damage> {
+        self.damage
     }
 
     pub(super) fn forget_damage(&mut self) {
-        self.met_damage = false;
+        self.damage = None;
     }
 
     /// Finds the span at the start of `bytes`. It reads index pages, but no data.
@@ -99,7 +115,9 @@ impl<'a> Lookup<'a> {
     ) -> Result<Span, DiskError> {
         for source in &mut self.sources {
             if let Some(found) = source.probe(disk, self.snapshot, self.patience, &mut bytes)? {
-                self.met_damage |= matches!(found, Found::DamagedPage);
+                if let Found::DamagedPage(damage) = found {
+                    self.damage = self.damage.max(Some(damage));
+                }
                 return Ok(Span { bytes, found });
             }
         }
@@ -121,7 +139,7 @@ impl<'a> Lookup<'a> {
                 pieces.push(Piece { offset: start, content: content.slice(0..end - start) });
                 return Ok(());
             }
-            Found::DamagedPage => {
+            Found::DamagedPage(_) => {
                 pieces.push(Piece { offset: start, content: Content::Lost(end - start) });
                 return Ok(());
             }
@@ -208,11 +226,13 @@ impl<'a> Lookup<'a> {
     ) -> Result<Bytes, DiskError> {
         let (file, position) = self.snapshot.data.locate(entries[0].address);
         let mut data = vec![0; entries.len() * BLOCK as usize];
+        let failed_reads = disk.failed_reads();
         // What cannot be read is left as zeros, which pass the checksum only if the block had zeros.
         salvage(disk, file, position, &mut data, BLOCK as usize, self.patience)?;
         for (entry, bytes) in entries.iter_mut().zip(data.as_chunks().0) {
             if checksum::of_block(bytes) != entry.sum {
-                (entry.lost, self.met_damage) = (u8::MAX, true);
+                entry.lost = u8::MAX;
+                self.damage = self.damage.max(Some(Damage::since(disk, failed_reads)));
             }
         }
         Ok(data.into())
@@ -246,8 +266,9 @@ impl LayerSource<'_> {
             }
         };
         let Some(leaf) = leaf else { return Ok(None) };
-        let Some(entries) = OpenLeaf::entries(open, disk, snapshot, patience, leaf)? else {
-            return Ok(Some(Found::DamagedPage));
+        let entries = match &OpenLeaf::of(open, disk, snapshot, patience, leaf)?.entries {
+            Ok(entries) => entries,
+            Err(damage) => return Ok(Some(Found::DamagedPage(*damage))),
         };
         let from = entries.partition_point(|entry| entry.block < bytes.start / BLOCK);
         let to = entries.partition_point(|entry| entry.block * BLOCK < bytes.end);
@@ -261,21 +282,24 @@ impl LayerSource<'_> {
 }
 
 impl OpenLeaf {
-    fn entries<'a>(
+    fn of<'a>(
         open: &'a mut Option<OpenLeaf>,
         disk: &mut impl ReadDisk,
         snapshot: &Snapshot,
         patience: Patience,
         leaf: &Leaf,
-    ) -> Result<Option<&'a [Entry]>, DiskError> {
+    ) -> Result<&'a OpenLeaf, DiskError> {
+        let failed_reads = disk.failed_reads();
         let page = match open.take().filter(|open| open.blocks == leaf.blocks()) {
             Some(page) => page,
             None => OpenLeaf {
                 blocks: leaf.blocks(),
-                entries: leaf.read(disk, &snapshot.index, patience)?,
+                entries: leaf
+                    .read(disk, &snapshot.index, patience)?
+                    .ok_or_else(|| Damage::since(disk, failed_reads)),
             },
         };
-        Ok(open.insert(page).entries.as_deref())
+        Ok(open.insert(page))
     }
 }
 

@@ -215,6 +215,14 @@ impl FrozenStore {
 
     /// Writes the generation out, and makes it durable. It may be repeated if the disk is full.
     pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<NewSnapshot, DiskError> {
-        with_shared_wait(disk, Patience::Normal, |disk| NewSnapshot::write(disk, self))
+        let new = with_shared_wait(disk, Patience::Normal, |disk| NewSnapshot::write(disk, self))?;
+        if new.omits_unreadable {
+            let reason = std::io::Error::other(
+                "over a thousand places of one volume fail, and nothing has been given up; \
+                 mend the disk, or copy the folder to another with zeros for what cannot be read",
+            );
+            return Err(DiskError::Failed { action: "read", name: "the store".into(), reason });
+        }
+        Ok(new)
     }
 }

@@ -13,13 +13,18 @@ use twinsite_protocol::types::extent::{BLOCK, Piece};
 
 use super::layer::{self, Edits};
 use super::leaf::Leaf;
+use super::lookup::Damage;
 use super::patches::Patches;
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
 
-/// A volume that has this many overlays gets no more. What a checkpoint cannot read is then saved as
-/// lost. Every lookup tries each overlay, and one may hold almost a block of data.
-const OVERLAYS_MAX: usize = 1024;
+/// A volume that has this many overlays gets no more, and a checkpoint that needs one fails. Every
+/// lookup tries each overlay, and one may hold almost a block of data.
+const OVERLAYS_MAX: usize = 2048;
+
+/// What has been read and has failed its checksum is saved as lost once a volume has this many. A
+/// file that is gone thus leaves room for reads that fail.
+const CORRUPT_OVERLAYS_MAX: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Overlay {
@@ -34,18 +39,26 @@ pub(super) enum Overlay {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Overlays(Vec<Overlay>);
 
-/// How many more overlays the volume that is being written may get.
+/// Counts the overlays of the volume that is being written.
 #[derive(Default)]
-pub(super) struct Room(usize);
+pub(super) struct Room {
+    used: usize,
+    /// Whether any volume had no room for something that could not be read.
+    pub(super) was_short: bool,
+}
 
 impl Room {
-    pub(super) fn beside<'a>(all: impl Iterator<Item = &'a Overlays>) -> Room {
-        Room(OVERLAYS_MAX.saturating_sub(all.map(Overlays::len).sum()))
+    pub(super) fn begin_volume<'a>(&mut self, all: impl Iterator<Item = &'a Overlays>) {
+        self.used = all.map(Overlays::len).sum();
     }
 
     /// Takes the room for one overlay, and returns whether there was any.
-    pub(super) fn take(&mut self) -> bool {
-        self.0.checked_sub(1).map(|left| self.0 = left).is_some()
+    pub(super) fn take(&mut self, damage: Damage) -> bool {
+        let is_unreadable = damage == Damage::Unreadable;
+        let has_room = self.used < if is_unreadable { OVERLAYS_MAX } else { CORRUPT_OVERLAYS_MAX };
+        self.used += usize::from(has_room);
+        self.was_short |= is_unreadable && !has_room;
+        has_room
     }
 }
 

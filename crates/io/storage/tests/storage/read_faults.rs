@@ -152,6 +152,57 @@ fn the_bad_sectors_of_one_query_or_checkpoint_share_one_wait() {
     }
 }
 
+const LARGE: Geometry = Geometry { journal_bytes: 64 << 20, ..Geometry::PRODUCTION };
+
+/// Small pages, and a journal that takes a write to each of them.
+const MANY_PAGES: Geometry = Geometry { store: Shape { leaf_entries: 2, ..LARGE.store }, ..LARGE };
+
+fn filled(geometry: Geometry, blocks: u64) -> Rig {
+    let mut rig = Rig::new(geometry);
+    rig.run((0..blocks).map(|block| write(8 * block..8 * block + 8, 1)));
+    rig.checkpoint();
+    rig
+}
+
+fn write_first_sectors(rig: &mut Rig, blocks: std::ops::Range<u64>) {
+    rig.run(blocks.map(|block| write(8 * block..8 * block + 1, 2)));
+}
+
+fn lost_pieces(rig: &mut Rig, blocks: u64) -> usize {
+    let pieces = read(&rig.store, &mut rig.disk, 0, &[Extent::of_blocks(0..blocks)], u64::MAX);
+    pieces.iter().filter(|piece| piece.is_lost()).count()
+}
+
+#[test]
+fn a_checkpoint_fails_rather_than_give_up_more_unreadable_places_than_it_can_keep() {
+    for (geometry, kind) in [(LARGE, FileKind::Data), (MANY_PAGES, FileKind::Index)] {
+        let step = if kind == FileKind::Data { 1 } else { geometry.store.leaf_entries as u64 };
+        let mut rig = filled(geometry, 2049 * step);
+        let places = fail_blocks(&mut rig, |file| file.kind() == kind);
+        rig.run((0..2049).map(|place| write(8 * place * step..8 * place * step + 1, 2)));
+        rig.journal.want_checkpoint();
+        assert!(matches!(rig.settle(), Err(DiskError::Failed { .. })), "{kind:?}");
+        assert!(Rig::recover(&mut rig.disk, geometry).is_err(), "{kind:?}");
+        mend(&mut rig, places);
+        let mut recovered = Rig::recover(&mut rig.disk, geometry).unwrap();
+        assert_eq!(recovered.ops, rig.ops);
+        assert_eq!(lost_pieces(&mut recovered, 2049 * step), 0, "{kind:?}");
+    }
+}
+
+#[test]
+fn corrupt_blocks_stop_no_checkpoint_and_leave_room_for_1024_unreadable_ones() {
+    let mut rig = filled(LARGE, 4096);
+    rig.disk.write_at(FileId::Data(0), 0, &vec![9; 3072 * 4096]).unwrap();
+    write_first_sectors(&mut rig, 0..3072);
+    rig.checkpoint();
+    let places = fail_blocks(&mut rig, |file| file.kind() == FileKind::Data);
+    write_first_sectors(&mut rig, 3072..4096);
+    rig.checkpoint();
+    mend(&mut rig, places);
+    assert_eq!(lost_pieces(&mut rig, 4096), 3072);
+}
+
 proptest! {
     #[test]
     fn no_passing_read_error_loses_a_block(
@@ -237,31 +288,6 @@ fn a_search_for_leaked_blocks_outlives_a_page_that_it_could_not_read_for_a_time(
     rig.run([Op::Drop { volume: 1 }]);
     rig.tidy_up();
     assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
-}
-
-/// One sector is written to each of `blocks` blocks that cannot be read at the time. Returns how
-/// many of them lack their other sectors afterwards.
-fn blocks_lost_beneath_partial_writes(blocks: u64) -> usize {
-    let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(64 << 20));
-    rig.run([write(0..8 * blocks, 1)]);
-    rig.checkpoint();
-    let places = fail_blocks(&mut rig, |file| file.kind() == FileKind::Data);
-    rig.run((0..blocks).map(|block| write(8 * block..8 * block + 1, 2)));
-    rig.checkpoint();
-    mend(&mut rig, places);
-    let pieces = read(&rig.store, &mut rig.disk, 0, &[Extent::of_blocks(0..blocks)], u64::MAX);
-    pieces.iter().filter(|piece| piece.is_lost()).count()
-}
-
-#[test]
-fn a_volume_has_at_most_1024_overlays() {
-    assert_eq!([1024, 1030].map(blocks_lost_beneath_partial_writes), [0, 6]);
-}
-
-#[test]
-#[should_panic(expected = "a block was given up")]
-fn known_issue_a_volume_with_too_many_unreadable_places_gives_up_the_rest() {
-    assert!(blocks_lost_beneath_partial_writes(1025) == 0, "a block was given up");
 }
 
 proptest! {
