@@ -4,7 +4,8 @@
 //! - `NAME.raw` is sparse, and holds each extent at its offset in the volume. ext4 has no files
 //!   above 16 TiB, so the volume goes on in `NAME+8TiB.raw`, `NAME+16TiB.raw` and so forth.
 //! - `NAME.extents` has a line `OFFSET LENGTH data|zero|lost` for each extent, in bytes, in the
-//!   order that they came, until [`Writer::finish`] sorts it. Lines may overlap, and then they agree.
+//!   order that they came, until [`Writer::finish`] sorts it. Lines may overlap, and then they agree,
+//!   except that `lost` counts only where no other line says more. A finished list has no such overlap.
 //! - `NAME.sums` has the same extents, with checksums. This crate relies on it and not on the list,
 //!   which it writes again if the two differ. A finished export has none.
 //!

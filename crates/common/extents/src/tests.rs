@@ -168,3 +168,21 @@ fn only_the_owner_may_read_what_is_written() {
         assert_eq!(fs::metadata(&path).unwrap().mode() & 0o077, 0, "{path:?}");
     }
 }
+
+#[test]
+fn what_was_listed_as_lost_is_saved_when_it_comes_again_and_is_not_lost_again() {
+    let lost = |offset, len| Piece { offset, content: Content::Lost(len) };
+    let zero = Piece { offset: 1024, content: Content::Zero(512) };
+    let pieces = [lost(0, 2048), data(512, 512), zero, lost(0, 4096)];
+    for at_once in [1, pieces.len()] {
+        let (place, _folder) = place();
+        for batch in pieces.chunks(at_once) {
+            Writer::open(place.clone()).unwrap().add(batch).unwrap();
+        }
+        assert!(read_all(&place).contains(&pieces[1]));
+        let totals = Writer::open(place.clone()).unwrap().finish().unwrap();
+        let list = fs::read_to_string(place.list()).unwrap();
+        assert_eq!(list, "0 512 lost\n512 512 data\n1024 512 zero\n1536 2560 lost\n");
+        assert_eq!(totals, Totals { bytes: 4096, extents: 4 });
+    }
+}

@@ -19,7 +19,10 @@ const LINE_DATA_MAX: u64 = 1 << 20;
 /// of writers.
 pub struct Writer {
     place: Place,
+    /// The sectors that are stored as data or zeros.
     sectors: RoaringTreemap,
+    /// Those that are listed only as lost. A later read of them may succeed.
+    lost: RoaringTreemap,
     totals: Totals,
     /// Where the last line of the list ends.
     end: u64,
@@ -40,10 +43,10 @@ impl Writer {
         if !place.sums().try_exists()? && !place.list().try_exists()? {
             sums::create(&place)?;
         }
-        let mut writer =
-            Writer { place, sectors: RoaringTreemap::new(), totals: Totals::default(), end: 0 };
+        let (sectors, lost, totals) = Default::default();
+        let mut writer = Writer { place, sectors, lost, totals, end: 0 };
         let entries = writer.entries()?;
-        entries.iter().for_each(|entry| writer.count(entry.extent));
+        entries.iter().for_each(|entry| writer.count(entry));
         // The last writer may have died before its sync, and what it wrote is about to be relied on.
         File::open(writer.place.sums())?.sync_data()?;
         let lines = lines_of(&entries);
@@ -66,12 +69,14 @@ impl Writer {
     /// again, and then writes everything afresh.
     pub fn add<'a>(&mut self, pieces: impl IntoIterator<Item = &'a Piece>) -> io::Result<()> {
         let (mut batch, mut new) = (RoaringTreemap::new(), Vec::new());
+        let mut lost_in_batch = RoaringTreemap::new();
         for piece in pieces {
             match piece.content {
                 // Data is never overwritten, since that could break an earlier checksum.
                 Content::Data(_) => new.extend(self.new_parts(piece, &mut batch)),
-                _ if self.has(piece.extent()) => {}
-                _ if batch.insert_range(sectors(piece.extent())) == 0 => {}
+                _ if self.has(piece) => {}
+                Content::Zero(_) if batch.insert_range(sectors(piece.extent())) == 0 => {}
+                Content::Lost(_) if lost_in_batch.insert_range(sectors(piece.extent())) == 0 => {}
                 _ => new.push(piece.clone()),
             }
         }
@@ -88,7 +93,7 @@ impl Writer {
         file.set_len(self.end)?;
         file.write_all_at(lines.as_bytes(), self.end)?;
         self.end += lines.len() as u64;
-        entries.iter().for_each(|entry| self.count(entry.extent));
+        entries.iter().for_each(|entry| self.count(entry));
         Ok(())
     }
 
@@ -96,6 +101,8 @@ impl Writer {
     /// removes the checksums. Only ordinary tools can read the files after that.
     pub fn finish(self) -> io::Result<Totals> {
         let mut entries = self.entries()?;
+        entries.retain(|entry| entry.kind != Kind::Lost);
+        entries.extend(runs(&self.lost).map(|extent| Entry { extent, kind: Kind::Lost }));
         entries.sort_by_key(|entry| entry.extent.offset);
         let entries = list::merge(entries, list::DATA_MAX);
         self.replace_list(&lines_of(&entries))?;
@@ -127,14 +134,37 @@ impl Writer {
         runs.filter_map(|run| piece.clip(extent(run))).collect()
     }
 
-    fn has(&self, extent: Extent) -> bool {
-        sectors(extent).all(|sector| self.sectors.contains(sector))
+    fn has(&self, piece: &Piece) -> bool {
+        let is_listed = |sector| piece.is_lost() && self.lost.contains(sector);
+        sectors(piece.extent()).all(|sector| self.sectors.contains(sector) || is_listed(sector))
     }
 
-    fn count(&mut self, extent: Extent) {
-        self.totals.bytes += self.sectors.insert_range(sectors(extent)) * SECTOR;
+    fn count(&mut self, entry: &Entry) {
+        let range = sectors(entry.extent);
+        let added = if entry.kind == Kind::Lost {
+            let mut new = RoaringTreemap::new();
+            new.insert_range(range);
+            new -= &self.sectors;
+            new -= &self.lost;
+            self.lost |= &new;
+            new.len()
+        } else {
+            self.sectors.insert_range(range.clone()) - self.lost.remove_range(range)
+        };
+        self.totals.bytes += added * SECTOR;
         self.totals.extents += 1;
     }
+}
+
+fn runs(sectors: &RoaringTreemap) -> impl Iterator<Item = Extent> {
+    sectors.bitmaps().flat_map(|(high, bitmap)| {
+        let offset = move |low: &u32| (u64::from(high) << u32::BITS | u64::from(*low)) * SECTOR;
+        let mut sectors = bitmap.iter();
+        std::iter::from_fn(move || sectors.next_range()).map(move |run| {
+            let (first, last) = (offset(run.start()), offset(run.end()));
+            Extent { offset: first, len: last + SECTOR - first }
+        })
+    })
 }
 
 fn sectors(extent: Extent) -> Range<u64> {
