@@ -16,21 +16,27 @@ while the read fails. An overlay goes when its blocks have been written or repai
 A volume has at most 2,048 overlays, which bounds the memory and the time of a lookup. A checkpoint that needs more fails, so the node stops with its journal and its last checkpoint whole. Only what was read and failed its
 checksum is ever saved as lost, once the volume has 1,024 overlays.
 
+A replaced copy is not dropped while it cannot read something that it should save. The store tells an export whether a sector failed to be read or failed its checksum. In the first case the copy saves the rest, and repeats the export
+after ten seconds, or after ten times as long as it took. What it then reads [is saved](new-diverged-sector-stays-lost.md).
+
 **Test.** `read_faults.rs` of the storage crate strikes every read of a checkpoint and of a query in turn, with a sector that fails up to nine times, an outage of three seconds, and an outage without end.
 In the simulator, a fifth of the disks now fail reads in passing all the time, which excuses nothing.
 `what_a_checkpoint_could_not_read_is_served_once_it_can_be_read_again` covers a fault that outlasts the retries. The property test `no_read_error_loses_a_block_however_long_it_lasts` fails any share of the store's blocks
 through writes, resyncs, checkpoints and restarts, and finds every sector when they work again.
 `a_checkpoint_fails_rather_than_give_up_more_unreadable_places_than_it_can_keep` and `corrupt_blocks_stop_no_checkpoint_and_leave_room_for_1024_unreadable_ones` cover the limits.
+`lost_sectors/moves.rs` keeps a replaced copy through a failed read, and `an_export_is_told_of_a_read_that_fails_and_not_of_a_wrong_checksum` covers the store's part.
 `an_index_page_that_a_checkpoint_could_not_read_is_served_and_copied_later` fails a survivor's index for over ten seconds on real processes.
 
 **Cost.** A sector that really is bad delays a host's read by a quarter of a second, and a checkpoint, a resync or the scrub by two seconds. The bad sectors of one query or checkpoint [share that wait](new-a-wait-for-each-bad-sector.md). A node whose disk fails all reads stops, where it used to serve from other copies.
 The checkpoint's format changes. An overlay keeps up to 256 replaced blocks allocated, or takes up to 3.5 KiB of the map, and every lookup in its volume tries it.
 Each checkpoint that has a write to part of a block that is still unreadable waits two seconds, where only the first one did.
 A node on which hosts write to more than 1,024 to 2,048 unreadable places of one volume stops, and does not start until they can be read, or its folder has been copied to another disk.
+A drain does not end while the old copy has a bad sector that it should save. Its node logs that at each attempt.
 
 **What remains.**
-- A copy that saves diverged data goes on without a sector that it cannot read for two seconds, and is then overwritten or dropped. Until then that history is the same as one in which the sector never works again,
-  and waiting would let one bad sector keep a group on one site for good. `known_issue_a_replaced_copy_is_dropped_although_it_could_not_read_what_it_should_save` shows it.
+- A copy that a resync is about to overwrite goes on without a sector that it should save and cannot read for two seconds. No fix is possible that keeps the promise that a resync ends by itself. In one history the sector
+  works again after some time, and in the other it never does, and until that time the two are the same. Waiting in the second lets one bad sector keep a group on one site for good. The sector is listed as `lost`.
+  `known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it` shows it.
 - A lone survivor goes on reporting a block as lost after it can be read again, until the block is written or another copy is admitted.
 
 **Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.

@@ -23,12 +23,17 @@ pub(super) struct Lacking {
     overflowed: bool,
     /// Changes whenever sectors are added, so that the witness is told of them.
     #[serde(skip)]
-    pub(super) revision: u64,
+    revision: u64,
 }
 
 impl Lacking {
     pub(super) fn has_unasked(&self) -> bool {
         !self.unasked.is_empty()
+    }
+
+    /// Changes when sectors are added, and when the last lost one goes, for which a replaced copy may wait.
+    pub(super) fn revision(&self) -> u64 {
+        2 * self.revision + u64::from(self.unavailable.is_empty())
     }
 
     pub(super) fn has_overflowed(&self) -> bool {

@@ -47,6 +47,8 @@ pub enum Asker {
     Host,
     /// These are answered in the order asked.
     Node,
+    /// The same, and in one order with those. It may be answered with [`Answer::ReadInPart`].
+    Export,
 }
 
 /// A piece of a durable state that never changes, and may be large. The store recognises it by its
@@ -152,6 +154,8 @@ impl Query<VolumeId> {
 #[derive(Clone, Debug)]
 pub enum Answer {
     Read(Vec<Piece>),
+    /// Some pieces are lost only because the disk failed to read them, which may not last.
+    ReadInPart(Vec<Piece>),
     Map(Vec<Run>),
     Digest(Digests),
 }

@@ -15,7 +15,7 @@ use twinsite_protocol::types::ids::{
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
-use twinsite_protocol::types::store::StoreOp;
+use twinsite_protocol::types::store::{Answer, Asker, StoreOp};
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message};
 use twinsite_protocol::witness::Promotion;
@@ -38,6 +38,8 @@ struct Host {
     node: Node,
     journal: Vec<Record>,
     store: Store,
+    /// Whether the store's lost sectors are reads that fail, and not wrong checksums.
+    fails_reads: bool,
     diverged: Sectors,
     is_running: bool,
     /// The store's answers, each with the time at which it is ready.
@@ -103,6 +105,7 @@ impl Cluster {
             node: start(id, &[], now),
             journal: Vec::new(),
             store: Store::default(),
+            fails_reads: false,
             diverged: Sectors::new(),
             is_running: true,
             answers: VecDeque::new(),
@@ -282,6 +285,11 @@ impl Cluster {
     pub(crate) fn rot(&mut self, node: NodeId, sectors: Range<u64>) {
         let image = &mut self.hosts[node.0 as usize].store.image;
         image.range_mut(sectors).for_each(|(_, value)| *value = None);
+    }
+
+    pub(crate) fn fail_reads(&mut self, node: NodeId, sectors: Range<u64>) {
+        self.rot(node, sectors);
+        self.hosts[node.0 as usize].fails_reads = true;
     }
 
     /// Makes sectors readable again, with the value that they had.
@@ -538,9 +546,16 @@ impl Cluster {
                     }
                 }
                 Some(NodeOutput::Store(StoreOp::Change(change))) => host.store.apply(change),
-                Some(NodeOutput::Store(StoreOp::Query(query_id, query, _))) => {
+                Some(NodeOutput::Store(StoreOp::Query(query_id, query, asker))) => {
                     let start = host.answers.back().map_or(self.now, |(ready, _)| *ready);
-                    let answer = NodeInput::Answer(query_id, host.store.answer(query));
+                    let is_told = host.fails_reads && asker == Asker::Export;
+                    let answer = match host.store.answer(query) {
+                        Answer::Read(pieces) if is_told && pieces.iter().any(Piece::is_lost) => {
+                            Answer::ReadInPart(pieces)
+                        }
+                        answer => answer,
+                    };
+                    let answer = NodeInput::Answer(query_id, answer);
                     host.answers.push_back((start + self.query_time + host.query_delay, answer));
                 }
                 Some(NodeOutput::GiveUp(save, diverged)) => {

@@ -4,7 +4,7 @@ use twinsite_protocol::gateway::Command;
 use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::Site;
 
-use crate::cluster::{A, B, Cluster, SPARE_B};
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B};
 
 /// Node b is away, and a has lost sectors 8 to 16, which b has.
 fn rotten_survivor() -> Cluster {
@@ -131,16 +131,60 @@ fn a_staged_sector_that_the_source_has_lost_is_saved_before_the_layer_is_begun_a
     assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
 }
 
-/// Nothing that the node is told shows whether its own read would work later.
-#[test]
-#[should_panic(expected = "the copy was dropped")]
-fn known_issue_a_replaced_copy_is_dropped_although_it_could_not_read_what_it_should_save() {
+/// Node b has been replaced, and cannot read the last four of the sectors that it should save.
+fn kept_for_a_failed_read() -> Cluster {
     let mut cluster = rotten_survivor();
-    cluster.rot(B, 8..16);
+    cluster.fail_reads(B, 12..16);
     cluster.place(&[A, SPARE_B], &[B]);
     cluster.await_members(&[A, SPARE_B]);
     cluster.place(&[A, SPARE_B], &[]);
     cluster.restart(B);
-    cluster.run_for(10_000);
+    cluster.run_for(25_000);
     assert!(cluster.status(B).is_some(), "the copy was dropped");
+    assert_eq!(cluster.diverged(B), Vec::from_iter((8..12).map(|sector| (sector, Some(1)))));
+    cluster
+}
+
+#[test]
+fn a_replaced_copy_is_kept_until_it_has_read_what_it_should_save() {
+    let mut cluster = kept_for_a_failed_read();
+    cluster.mend(B, 12..16, 1);
+    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
+    assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, Some(1)))));
+}
+
+#[test]
+fn a_replaced_copy_is_dropped_once_hosts_have_written_all_that_was_lost() {
+    let mut cluster = kept_for_a_failed_read();
+    cluster.write(Site::A, 8..16, 2);
+    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
+}
+
+#[test]
+fn a_replaced_copy_is_dropped_if_it_has_lost_the_same_sectors() {
+    let mut cluster = rotten_survivor();
+    cluster.rot(B, 8..16);
+    replace_b(&mut cluster);
+}
+
+#[test]
+fn a_replaced_survivor_is_kept_until_it_has_read_its_whole_image() {
+    let mut cluster = Cluster::in_sync();
+    cluster.cut_link();
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..8, 2);
+    cluster.run_for(100);
+    cluster.stop(A);
+    cluster.fail_reads(A, 0..8);
+    cluster.run_for(3000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+    cluster.heal_link();
+    cluster.place(&[SPARE_A, B], &[]);
+    cluster.await_members(&[SPARE_A, B]);
+    cluster.restart(A);
+    cluster.run_for(25_000);
+    cluster.mend(A, 0..8, 2);
+    cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
+    assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
 }

@@ -173,3 +173,19 @@ fn diverged_data_is_the_survivors_image_with_its_write_in_doubt() {
     let value = |sector| Some(if sector == 6 { 3 } else { 2 });
     assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, value(sector)))));
 }
+
+/// Until the read works again, this is the history of a sector that never does.
+#[test]
+#[should_panic(expected = "the sector was saved")]
+fn known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it() {
+    let (mut cluster, block) = (split(), OLD.start..OLD.start + 8);
+    cluster.write(Site::A, block.clone(), 2);
+    cluster.run_for(100);
+    cluster.rot(A, block.clone());
+    cluster.fail_reads(B, block.clone());
+    cluster.heal_link();
+    cluster.await_whole(&[A, B]);
+    cluster.run_for(25_000);
+    let is_kept = cluster.diverged(B).contains(&(block.start, Some(1)));
+    assert!(is_kept, "the sector was saved");
+}

@@ -89,6 +89,9 @@ fn run(
         }
         let (ids, all): (Vec<_>, Vec<_>) = sharers.into_iter().unzip();
         let answers = PendingRead::answer_all(&all, disk)?;
+        if answers.iter().any(|answer| matches!(answer, Answer::ReadInPart(_))) {
+            tracing::warn!("cannot read some data that should be saved as diverged data");
+        }
         ids.into_iter().zip(answers).for_each(|(id, answer)| deliver(id, answer));
     }
     Ok(())

@@ -8,7 +8,7 @@ use twinsite_protocol::types::extent::{
 use twinsite_protocol::types::store::{Answer, Asker, Digests, Fingerprint, Query};
 use twinsite_protocol::wire::message::PART_MAX;
 
-use super::lookup::Lookup;
+use super::lookup::{Damage, Lookup};
 use super::patches::Patches;
 use super::snapshot::Snapshot;
 use super::stacks::LayerId;
@@ -32,7 +32,7 @@ pub struct PendingRead {
     active: Generation,
     frozen: Option<Arc<Generation>>,
     snapshot: Arc<Snapshot>,
-    patience: Patience,
+    asker: Asker,
 }
 
 enum QueryKind {
@@ -62,13 +62,16 @@ impl PendingRead {
         let gathered = stack.iter().filter_map(|id| store.active.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
         let (frozen, snapshot) = (store.frozen.clone(), store.snapshot.clone());
-        PendingRead { kind, extents, stack, active, frozen, snapshot, patience: Patience::Normal }
+        PendingRead { kind, extents, stack, active, frozen, snapshot, asker: Asker::Node }
     }
 
     /// Says whom the answer is for. A host's read gives up sooner on a block that cannot be read.
     pub fn asked_by(self, asker: Asker) -> PendingRead {
-        let patience = if asker == Asker::Host { Patience::Brief } else { Patience::Normal };
-        PendingRead { patience, ..self }
+        PendingRead { asker, ..self }
+    }
+
+    fn patience(&self) -> Patience {
+        if self.asker == Asker::Host { Patience::Brief } else { Patience::Normal }
     }
 
     /// The total length of the query's extents, in bytes.
@@ -77,7 +80,7 @@ impl PendingRead {
     }
 
     pub fn answer(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
-        with_shared_wait(disk, self.patience, |disk| self.look_up(disk))
+        with_shared_wait(disk, self.patience(), |disk| self.look_up(disk))
     }
 
     /// Like [`answer`](PendingRead::answer), but returns `None` at once if a read fails.
@@ -90,17 +93,21 @@ impl PendingRead {
         all: &[PendingRead],
         disk: &mut impl ReadDisk,
     ) -> Result<Vec<Answer>, DiskError> {
-        let patience = all.first().map_or(Patience::Normal, |first| first.patience);
+        let patience = all.first().map_or(Patience::Normal, PendingRead::patience);
         with_shared_wait(disk, patience, |disk| all.iter().map(|it| it.look_up(disk)).collect())
     }
 
     fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
-        let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot, self.patience);
+        let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot, self.patience());
         match self.kind {
             QueryKind::Read { budget } => {
-                read(disk, lookup, &self.extents, budget).map(Answer::Read)
+                let pieces = read(disk, lookup, &self.extents, budget)?;
+                Ok(match (self.asker, lookup.damage()) {
+                    (Asker::Export, Some(Damage::Unreadable)) => Answer::ReadInPart(pieces),
+                    _ => Answer::Read(pieces),
+                })
             }
             QueryKind::Map => holes(disk, lookup, self.extents[0]).map(Answer::Map),
             QueryKind::Digest { limit } => {

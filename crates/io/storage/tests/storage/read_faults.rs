@@ -5,7 +5,7 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
-use twinsite_protocol::types::store::Change;
+use twinsite_protocol::types::store::{Answer, Asker, Change, Query};
 use twinsite_storage::{
     Disk, DiskError, FileId, FileKind, Geometry, OpenError, ReadFault, Shape, SimDisk,
 };
@@ -270,6 +270,23 @@ fn an_unreadable_block_of_zeros_reads_the_same_whatever_else_fails_in_passing() 
         assert!(!pieces.iter().any(Piece::is_lost), "after {reads} reads");
         rig.disk.end_read_fault()
     });
+}
+
+#[test]
+fn an_export_is_told_of_a_read_that_fails_and_not_of_a_wrong_checksum() {
+    let is_in_part = |rig: &mut Rig, asker| {
+        let (volume, extents) = (image_id(0), vec![Extent::of_blocks(0..1)]);
+        let read = rig.store.read(Query::Read { volume, extents, budget: u64::MAX });
+        matches!(read.asked_by(asker).answer(&mut rig.disk).unwrap(), Answer::ReadInPart(_))
+    };
+    for file in [FileId::Data(0), FileId::Index(0)] {
+        let mut rig = filled(GEOMETRY, 1);
+        rig.disk.set_unreadable(file, 0, true);
+        assert!(is_in_part(&mut rig, Asker::Export) && !is_in_part(&mut rig, Asker::Node));
+        rig.disk.write_at(file, 0, &[9; 4096]).unwrap();
+        assert_eq!(lost_pieces(&mut rig, 1), 1);
+        assert!(!is_in_part(&mut rig, Asker::Export));
+    }
 }
 
 #[test]

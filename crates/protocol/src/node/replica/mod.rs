@@ -193,7 +193,7 @@ impl Replica {
     }
 
     fn lack(&self, durable: &DurableReplica) -> (Completeness, u64) {
-        (self.completeness(durable), durable.lacking.revision)
+        (self.completeness(durable), durable.lacking.revision())
     }
 
     /// Whether a member that is retired now might have had sectors that this copy needs.
@@ -344,7 +344,7 @@ impl Replica {
         let announcement =
             self.proposer_client.announcement().filter(|_| self.is_redundant(cx.durable));
         let Some(lost) = announcement.and_then(|it| it.lost.as_ref()) else { return false };
-        self.joiner.export_whole_image(cx) && self.joiner.salvage(cx, lost)
+        self.joiner.save_before_drop(cx, lost)
     }
 
     /// Whether the copy has lost its placement, and the witness agrees that the group has no use for it.

@@ -13,6 +13,7 @@
 //! third image, before they are staged as lost or the layer is discarded.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::{Staging, unread_extents};
 use crate::membership::Image;
@@ -26,6 +27,7 @@ use crate::types::ids::{GroupId, GroupKey, VolumeId};
 use crate::types::log::{Applied, Index, Log};
 use crate::types::scrub::LostSectors;
 use crate::types::store::Query;
+use crate::types::time::Instant;
 use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{Attempt, ChunkId};
 
@@ -45,6 +47,11 @@ pub struct Diverged {
 }
 
 const READ_BUDGET: u64 = 1 << 20;
+
+/// An export that could not read everything is repeated after this long, or after so many times as
+/// long as it took if that is more.
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+const RETRY_FACTOR: u32 = 10;
 
 /// It is above every log index.
 const STAGED: u64 = 1 << 63;
@@ -68,6 +75,10 @@ pub(super) struct DivergedExport {
     saved: ChunkId,
     /// Whether it saves only data that the members have lost.
     salvages: bool,
+    /// Whether it has gone past something that the disk failed to read.
+    pub(super) has_failed_read: bool,
+    began: Option<Instant>,
+    retry_at: Option<Instant>,
 }
 
 /// Whether this replica served in one site alone, or an image older than its own was promoted.
@@ -182,6 +193,15 @@ impl DivergedExport {
         self.batches.is_empty()
     }
 
+    /// Whether it has finished without some data, and it is time to export everything again.
+    pub(super) fn is_due_again(&mut self, cx: &mut Cx) -> bool {
+        let Some(began) = self.began.filter(|_| self.has_failed_read && self.is_finished()) else {
+            return false;
+        };
+        let pause = RETRY_PAUSE.max(cx.now.since(began) * RETRY_FACTOR);
+        cx.has_passed(*self.retry_at.get_or_insert(cx.now + pause))
+    }
+
     pub(super) fn has_saved(&self, chunk: ChunkId) -> bool {
         chunk <= self.saved
     }
@@ -222,6 +242,7 @@ impl DivergedExport {
             };
             cx.query(read, Purpose::DivergedExport(attempt));
             self.pending = 1;
+            self.began.get_or_insert(cx.now);
         }
     }
 

@@ -131,8 +131,8 @@ impl Joiner {
     }
 
     /// Exports the whole image if it holds data that no other replica has. Returns whether that is
-    /// finished, so that the image may be dropped.
-    pub(in crate::node) fn export_whole_image(&mut self, cx: &mut Cx) -> bool {
+    /// finished.
+    pub(super) fn export_whole_image(&mut self, cx: &mut Cx) -> bool {
         let (attempt, diverged_export) = self.whole_export.get_or_insert_with(|| {
             (Attempt(cx.shared.rng.next_u32()), DivergedExport::of_whole_image(cx))
         });
@@ -140,9 +140,22 @@ impl Joiner {
         diverged_export.is_finished()
     }
 
-    /// Exports what the copy has of the `lost` sectors. Returns whether that is finished.
-    pub(in crate::node) fn salvage(&mut self, cx: &mut Cx, lost: &LostSectors) -> bool {
-        self.salvage.advance(cx, lost, DivergedExport::of_lost)
+    /// Exports that, and what the copy has of the `lost` sectors. Returns whether all of it has been
+    /// read and saved, so that the copy may be dropped.
+    pub(in crate::node) fn save_before_drop(&mut self, cx: &mut Cx, lost: &LostSectors) -> bool {
+        self.whole_export.take_if(|(_, it)| it.is_due_again(cx));
+        self.salvage.0.take_if(|(.., it)| it.is_due_again(cx));
+        if !self.export_whole_image(cx) || !self.salvage.advance(cx, lost, DivergedExport::of_lost)
+        {
+            return false;
+        }
+        let whole = self.whole_export.iter().map(|(_, it)| it);
+        let mut exports = whole.chain(self.salvage.0.iter().map(|(.., it)| it));
+        let has_failed_read = exports.any(|it| it.has_failed_read);
+        if has_failed_read {
+            cx.wake_at(cx.now + DELAY);
+        }
+        !has_failed_read
     }
 
     fn diverged_export(&mut self, attempt: Attempt) -> Option<&mut DivergedExport> {
@@ -283,6 +296,7 @@ impl Joiner {
     }
 
     pub(in crate::node) fn handle_answer(&mut self, cx: &mut Cx, attempt: Attempt, answer: Answer) {
+        let has_failed = matches!(answer, Answer::ReadInPart(_));
         match answer {
             Answer::Digest(ours) => {
                 self.surveys = self.surveys.saturating_sub(1);
@@ -290,8 +304,9 @@ impl Joiner {
                     send(cx, current.source, attempt, ResyncMessage::Surveyed(ours));
                 }
             }
-            Answer::Read(pieces) => {
+            Answer::Read(pieces) | Answer::ReadInPart(pieces) => {
                 if let Some(diverged_export) = self.diverged_export(attempt) {
+                    diverged_export.has_failed_read |= has_failed;
                     diverged_export.handle_read(cx, attempt, pieces);
                 }
             }

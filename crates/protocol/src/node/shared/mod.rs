@@ -192,7 +192,11 @@ impl Cx<'_> {
 
     /// Sends a query to the store. The answer reflects every step recorded so far.
     pub(super) fn query(&mut self, query: Query<VolumeId>, purpose: Purpose) {
-        let asker = if matches!(purpose, Purpose::Client(..)) { Asker::Host } else { Asker::Node };
+        let asker = match purpose {
+            Purpose::Client(..) => Asker::Host,
+            Purpose::DivergedExport(_) => Asker::Export,
+            _ => Asker::Node,
+        };
         let id = self.shared.queries.begin(self.group, purpose);
         self.shared.journal.query(id, query.in_group(self.group), asker);
     }

@@ -482,6 +482,8 @@ pub(in crate::node) fn answer_caller(
         }
         Answer::Read(pieces) => cx.reply(caller, Reply::Done(Outcome::Read(pieces))),
         Answer::Map(runs) => cx.reply(caller, Reply::Done(Outcome::Map(runs))),
-        Answer::Digest(_) => unreachable!("the answer does not match the query"),
+        Answer::Digest(_) | Answer::ReadInPart(_) => {
+            unreachable!("the answer does not match the query")
+        }
     }
 }

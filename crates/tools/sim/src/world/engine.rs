@@ -125,7 +125,7 @@ impl Engine {
 
     /// Answers any host's query, or the node's oldest.
     fn answer(&mut self, disk: &mut SimDisk, rng: &mut Rng) -> Result<(), DiskError> {
-        let oldest = self.readings.iter().position(|(.., asker)| *asker == Asker::Node);
+        let oldest = self.readings.iter().position(|(.., asker)| *asker != Asker::Host);
         let due = |at: &usize| self.readings[*at].2 == Asker::Host || Some(*at) == oldest;
         let at = rng.pick((0..self.readings.len()).filter(due));
         if let Some((id, reading, _)) = at.and_then(|at| self.readings.remove(at)) {
