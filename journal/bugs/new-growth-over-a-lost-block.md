@@ -5,12 +5,12 @@ and a read of its first new sectors failed as lost, although they should be zero
 
 **Cause.** Rot takes a whole block, so the store marks the sectors beyond the volume's end as lost too. No host can write those, and growing the volume does not clear them.
 
-**Fix.** None has been tried. At most seven sectors give an error until they are written. They never held data.
+**Fix.** The entry that grows a volume writes zeros to the rest of the old last block, and marks that in the dirty maps as a host's write would.
 
-**Test.** `known_issue_a_volume_grows_over_the_lost_end_of_its_last_block`, in `crates/protocol/tests/lost_sectors/growth.rs`. The simulator does not excuse it.
+**Test.** `crates/protocol/tests/lost_sectors/growth.rs`, for a member and for a copy that was absent.
 
-**Cost.** None.
+**Cost.** Each growth of such a volume rewrites one block.
 
-**What remains.** The error. The entry that grows a volume could zero the rest of the old last block, and would then have to mark it in the dirty maps.
+**What remains.** Nothing that is known.
 
 **Review.** It has had none.

@@ -23,7 +23,7 @@ use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
 use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
-use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, View};
+use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, View, Write};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::util::tables::{Map, SmallVec};
@@ -470,12 +470,9 @@ impl DurableReplica {
             DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied);
             self.at_risk.note_applied(&applied);
             match applied {
-                Applied::Write(_, write) => {
-                    self.lacking.note_readable(write.volume, write.piece.extent());
-                    changes.push(Change::Write {
-                        volume: self.image(write.volume),
-                        piece: write.piece,
-                    });
+                Applied::Write(_, Write { volume, piece, .. }) | Applied::Grown(volume, piece) => {
+                    self.lacking.note_readable(volume, piece.extent());
+                    changes.push(Change::Write { volume: self.image(volume), piece });
                 }
                 Applied::Deleted(volume) => {
                     self.lacking.retain_volumes(|it| it != volume);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::gateway::{Description, Failure};
 use crate::mutants::{self, Mutant};
-use crate::types::extent::{Extent, Piece};
+use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionNumber};
 use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
 use crate::types::scrub::ScrubState;
@@ -153,6 +153,9 @@ pub(crate) enum Applied {
     /// A write that was sent again, and that changes nothing.
     Repeat(View, Write),
     Created(VolumeId),
+    /// A volume has grown over the rest of its last block. Rot takes whole blocks, so the store may
+    /// have lost these sectors, and they are written as zeros.
+    Grown(VolumeId, Piece),
     Deleted(VolumeId),
     /// The gateway that sent it is to be given this error.
     Refused(Failure),
@@ -418,7 +421,10 @@ impl Log {
             Entry::Resize { volume, size } => {
                 let before = self.volumes.get(&volume).copied();
                 self.volumes.insert(volume, size.max(before.unwrap_or(0)));
-                before.is_none().then_some(Applied::Created(volume))
+                let Some(offset) = before else { return Some(Applied::Created(volume)) };
+                let len = offset.next_multiple_of(BLOCK) - offset;
+                let zeros = Piece { offset, content: Content::Zero(len) };
+                (size > offset && len > 0).then_some(Applied::Grown(volume, zeros))
             }
             Entry::Delete { volume } => {
                 self.deleted.insert(volume);

@@ -6,11 +6,9 @@ use twinsite_protocol::types::ids::Site;
 
 use crate::cluster::{A, B, Cluster};
 
-/// No host could write the rest of the last block, so that is still lost when the volume grows over it.
-#[test]
-#[should_panic = "the new sector can be read"]
-fn known_issue_a_volume_grows_over_the_lost_end_of_its_last_block() {
-    let mut cluster = Cluster::in_sync();
+/// The volume ends after the first sector of a block, which has rotted in both copies and has been
+/// written again. No host could write the rest. Returns that sector.
+fn with_lost_end(cluster: &mut Cluster) -> u64 {
     let mut last = 0;
     cluster.change_layout(|layout| {
         last = layout.volumes[0].size / SECTOR;
@@ -18,15 +16,47 @@ fn known_issue_a_volume_grows_over_the_lost_end_of_its_last_block() {
     });
     cluster.run_for(1000);
     cluster.write(Site::A, last..last + 1, 1);
+    cluster.run_for(100);
     [A, B].into_iter().for_each(|node| cluster.rot_block(node, last));
     cluster.write(Site::A, last..last + 1, 2);
+    cluster.run_for(100);
+    last
+}
+
+fn grow(cluster: &mut Cluster) {
     cluster.change_layout(|layout| layout.volumes[0].size += SECTOR);
     cluster.run_for(1000);
-    let reads = [last, last + 1].map(|sector| {
-        cluster.request(Site::A, Command::Read(Extent { offset: sector * SECTOR, len: SECTOR }))
-    });
-    cluster.run_until("both are answered", |it| reads.iter().all(|tag| it.outcome(*tag).is_some()));
+}
+
+fn can_read(cluster: &mut Cluster, site: Site, sector: u64) -> bool {
+    let read =
+        cluster.request(site, Command::Read(Extent { offset: sector * SECTOR, len: SECTOR }));
+    cluster.run_until("it is answered", |it| it.outcome(read).is_some());
+    cluster.outcome(read) == Some(true)
+}
+
+#[test]
+fn a_volume_that_grows_over_the_lost_end_of_its_last_block_has_zeros_there() {
+    let mut cluster = Cluster::in_sync();
+    let last = with_lost_end(&mut cluster);
+    grow(&mut cluster);
+    assert!(can_read(&mut cluster, Site::A, last + 1));
     cluster.write(Site::A, last + 1..last + 2, 3);
-    assert_eq!(cluster.outcome(reads[0]), Some(true));
-    assert_eq!(cluster.outcome(reads[1]), Some(true), "the new sector can be read");
+    grow(&mut cluster);
+    assert!(can_read(&mut cluster, Site::A, last + 2));
+    assert!(cluster.holds(A, last..last + 1, 2) && cluster.holds(A, last + 1..last + 2, 3));
+}
+
+#[test]
+fn so_has_a_copy_that_was_absent_when_it_grew() {
+    let mut cluster = Cluster::in_sync();
+    let last = with_lost_end(&mut cluster);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    grow(&mut cluster);
+    cluster.restart(B);
+    cluster.await_whole(&[A, B]);
+    cluster.stop(A);
+    cluster.await_members(&[B]);
+    assert!(can_read(&mut cluster, Site::B, last + 1));
 }

@@ -18,7 +18,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::record_check::in_range;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::log::{Applied, Log};
+use crate::types::log::{Applied, Log, Write};
 use crate::types::store::Digests;
 use crate::util::extent_set::ExtentSet;
 use crate::util::tables::SmallVec;
@@ -154,10 +154,10 @@ impl DirtyLog {
     /// Updates the dirty blocks for an entry that has been applied.
     fn note_applied(&mut self, applied: &Applied) {
         match applied {
-            Applied::Write(_, write) => {
-                self.track_unwritten(write.volume, write.piece.extent());
-                self.dirty.note_written(write.volume, &write.piece);
-                self.bad_sectors.note_written(write.volume, write.piece.extent());
+            Applied::Write(_, Write { volume, piece, .. }) | Applied::Grown(volume, piece) => {
+                self.track_unwritten(*volume, piece.extent());
+                self.dirty.note_written(*volume, piece);
+                self.bad_sectors.note_written(*volume, piece.extent());
             }
             // A replica from another timeline may already have this volume, with other contents.
             Applied::Created(volume) => {
