@@ -8,15 +8,15 @@ the node truncated the list at its next start, and the export had 1 of 20 extent
 **Fix.** `V.sums` has a record for each extent, with a checksum of its data and one of itself, and a header with the number of durable records. The header is written after the records are synced.
 Reads use only this file, and verify everything. The text list is derived from it, and is written again if it differs, so damage to the list costs nothing. A list with more extents than the header shows that `V.sums` is old, which counts as damage. Data that has been saved is never overwritten.
 
-A set that cannot be opened is left untouched and is still listed, so its export fails. The key is stored twice. A node that cannot list the folder does not start.
+A set that cannot be opened is left untouched and is still listed, so its export fails. Whatever a resync has to add to it goes to a new set, whose timeline's name ends in `-part-` and a number. The key is stored twice. A node that cannot list the folder does not start.
 An export goes on with the other volumes after a failure, and also fails if it received fewer bytes than were listed.
 
-**Test.** `damage_to_any_file_gives_every_extent_or_an_error` and `data_that_comes_again_with_more_keeps_its_checksum` in the `extents` crate, and `a_set_is_still_listed_whichever_file_is_damaged_or_lost` in the daemon.
+**Test.** `damage_to_any_file_gives_every_extent_or_an_error` and `data_that_comes_again_with_more_keeps_its_checksum` in the `extents` crate, and `a_set_is_still_listed_whichever_file_is_damaged_or_lost` and
+`a_set_with_damaged_checksums_is_left_as_it_is_and_continued_in_another` in the daemon.
 
-**Cost.** Each save makes one more sync. A node reads the checksums of its diverged data before it starts to serve. A node's folder has a new format, while an export's is the same.
+**Cost.** Each save makes one more sync. A node reads the checksums of its diverged data before it starts to serve. A node's folder has a new format, while an export's is the same. A set's id has the field `part`, in the API and in a node's report.
 
 **What remains.** There is one copy of the data on each node, so damage to it is detected and not repaired. If both copies of the key are damaged, the node logs that and cannot report the set.
-If a resync has more to add to a set whose checksums are damaged, it waits until the operator moves that set's files away and restarts the node. `known_issue_a_set_with_damaged_checksums_holds_up_its_resync` shows it.
 
 **Review.** An independent review rolled `V.sums` back alone. The node then cut the list down to match it, so an export would have been short with exit 0.
 That is fixed, and `an_old_file_of_checksums_is_damage_and_the_list_is_kept` tests it.

@@ -31,6 +31,8 @@ pub struct DivergedSetId {
     /// The log index of the image, if the extents are kept because the members could not read theirs.
     pub salvaged_at: Option<Index>,
     pub volume: VolumeId,
+    /// How many earlier sets of the same image and volume were damaged, and could take no more.
+    pub part: u32,
 }
 
 impl DivergedSetId {
@@ -38,7 +40,8 @@ impl DivergedSetId {
     pub fn timeline_name(&self) -> Name {
         let Timeline { promotions, term: Term { counter, witness, nonce } } = self.timeline;
         let image = self.salvaged_at.map(|index| format!("-at-{:x}", index.0)).unwrap_or_default();
-        format!("timeline-{promotions}-{counter}-{}-{nonce:08x}{image}", witness.0)
+        let part = if self.part > 0 { format!("-part-{}", self.part) } else { String::new() };
+        format!("timeline-{promotions}-{counter}-{}-{nonce:08x}{image}{part}", witness.0)
             .parse()
             .expect("that is a plain name")
     }

@@ -21,7 +21,7 @@ use super::{
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/9/node";
+pub const NODE_PATH: &str = "/sync/10/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/2/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/10/gateway";
 pub const WITNESS_PATH: &str = "/sync/6/witness";

@@ -128,7 +128,7 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     let mut copy = lab.world().node_status(member.node).remove(0);
     (copy.placement.node, copy.state) = (former, ReplicaState::Out);
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
-    let set = DivergedSetId { group, timeline, salvaged_at: None, volume };
+    let set = DivergedSetId { group, timeline, salvaged_at: None, volume, part: 0 };
     let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
     let diverged = vec![DivergedStatus { group, key: copy.key, sets, trouble: None }];
 
@@ -157,7 +157,7 @@ fn keep_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
     let keeper = NodeId(member.node.0 ^ 2);
     let copy = lab.world().node_status(member.node).remove(0);
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
-    let set = DivergedSetId { group, timeline, salvaged_at, volume };
+    let set = DivergedSetId { group, timeline, salvaged_at, volume, part: 0 };
     let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
     let diverged = vec![DivergedStatus { group, key: copy.key, sets, trouble: None }];
     let status = move || {

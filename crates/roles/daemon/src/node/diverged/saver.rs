@@ -70,7 +70,7 @@ impl Saver {
         let mut sets = BTreeMap::<DivergedSetId, (GroupKey, Vec<&Piece>)>::new();
         for (_, diverged) in unsaved {
             let Diverged { group, ref key, timeline, salvaged_at, volume, ref pieces } = *diverged;
-            let set = DivergedSetId { group, timeline, salvaged_at, volume };
+            let set = DivergedSetId { group, timeline, salvaged_at, volume, part: 0 };
             sets.entry(set).or_insert((*key, Vec::new())).1.extend(pieces);
         }
         let failures = sets.into_iter().filter_map(|(set, (key, pieces))| {
@@ -134,7 +134,13 @@ mod tests {
         let root = folder.path().join("diverged");
         let Diverged { group, key, timeline, volume, pieces, .. } = block(0);
         let images = [None, Some(Index(7)), Some(Index(0x1f))];
-        let sets = images.map(|salvaged_at| DivergedSetId { group, timeline, salvaged_at, volume });
+        let sets = images.map(|salvaged_at| DivergedSetId {
+            group,
+            timeline,
+            salvaged_at,
+            volume,
+            part: 0,
+        });
         let mut store = DivergedStore::load(root.clone()).unwrap();
         sets.iter().for_each(|set| store.add(*set, key, &pieces).unwrap());
         let kept = Vec::from_iter(
@@ -143,22 +149,12 @@ mod tests {
         assert_eq!(kept, sets.map(|set| (set, 4096)));
     }
 
-    /// Damages the checksums of the set that `block` adds to, and then has one more block saved
-    /// there and one for another group. Returns the saves that are acknowledged.
-    fn saves_beside_damaged_checksums() -> Vec<GiveUpId> {
-        let folder = tempfile::tempdir().unwrap();
-        let root = folder.path().join("diverged");
-        let Diverged { group, key, timeline, salvaged_at, volume, pieces } = block(0);
-        let set = DivergedSetId { group, timeline, salvaged_at, volume };
-        DivergedStore::load(root.clone()).unwrap().add(set, key, &pieces).unwrap();
-        let Place { folder, name } = place(&root, set);
-        std::fs::write(folder.join(name + SUMS_SUFFIX), "rot").unwrap();
-
+    /// Runs a saver until it has tried these, and returns the saves that it has acknowledged.
+    fn save(store: DivergedStore, all: impl IntoIterator<Item = Diverged>) -> Vec<GiveUpId> {
         let ((send, jobs), (answer, answers)) = (channel(), channel());
-        send.send(Job::Save(GiveUpId(1), block(8192))).unwrap();
-        send.send(Job::Save(GiveUpId(2), Diverged { group: GroupId(0xac), ..block(0) })).unwrap();
+        (1..).zip(all).for_each(|(id, it)| send.send(Job::Save(GiveUpId(id), it)).unwrap());
         drop(send);
-        let (store, status) = (DivergedStore::load(root).unwrap(), watch::channel(Vec::new()).0);
+        let status = watch::channel(Vec::new()).0;
         let saved = Box::new(move |id| answer.send(id).unwrap());
         Saver { store, jobs, status, check_room_for: Box::new(|_| Ok(())), saved }.run();
         answers.into_iter().collect()
@@ -166,13 +162,40 @@ mod tests {
 
     #[test]
     fn a_group_that_cannot_save_holds_up_no_other() {
-        assert!(saves_beside_damaged_checksums().contains(&GiveUpId(2)));
+        let folder = tempfile::tempdir().unwrap();
+        let store = DivergedStore::load(folder.path().into()).unwrap();
+        std::fs::write(folder.path().join(format!("{:016x}", block(0).group.0)), "").unwrap();
+        let other = Diverged { group: GroupId(0xac), ..block(0) };
+        assert_eq!(save(store, [block(0), other]), [GiveUpId(2)]);
     }
 
     #[test]
-    #[should_panic(expected = "the resync waits")]
-    fn known_issue_a_set_with_damaged_checksums_holds_up_its_resync() {
-        assert!(saves_beside_damaged_checksums().contains(&GiveUpId(1)), "the resync waits");
+    fn a_set_with_damaged_checksums_is_left_as_it_is_and_continued_in_another() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = folder.path().join("diverged");
+        let load = || DivergedStore::load(root.clone()).unwrap();
+        let sums = |set| {
+            let Place { folder, name } = place(&root, set);
+            folder.join(name + SUMS_SUFFIX)
+        };
+        save(load(), [block(0)]);
+        let first = load().status().next().unwrap().set;
+        std::fs::write(sums(first), "rot").unwrap();
+        assert_eq!(save(load(), [block(8192)]), [GiveUpId(1)]);
+        assert_eq!(save(load(), [block(16_384)]), [GiveUpId(1)]);
+        let [second, third] = [1, 2].map(|part| DivergedSetId { part, ..first });
+        let kept = Vec::from_iter(load().status().map(|it| (it.set, it.bytes)));
+        assert_eq!(kept, [(second, 8192), (first, 512)]);
+        assert_eq!(std::fs::read(sums(first)).unwrap(), b"rot");
+
+        // The checksums go while the node runs. The saver tries again after an error.
+        let mut store = load();
+        std::fs::remove_file(sums(second)).unwrap();
+        let Diverged { key, pieces, .. } = block(32_768);
+        store.add(first, key, &pieces).unwrap_err();
+        store.add(first, key, &pieces).unwrap();
+        assert_eq!(Vec::from_iter(store.status().map(|it| it.set)), [third, first, second]);
+        assert_eq!(place(&root, third).read(0, u64::MAX).unwrap().0, pieces);
     }
 
     #[tokio::test]

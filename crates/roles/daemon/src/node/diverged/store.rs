@@ -26,7 +26,7 @@ pub(super) struct DivergedStore {
     keys: BTreeMap<GroupId, GroupKey>,
     root: PathBuf,
     sets: BTreeMap<DivergedSetId, Writer>,
-    /// The sets whose files were damaged or unreadable at the start, and have not been opened since.
+    /// The sets whose files were damaged or unreadable at the start, or went missing, and have not been opened since.
     unopened: BTreeSet<DivergedSetId>,
 }
 
@@ -50,14 +50,23 @@ impl DivergedStore {
         Ok(store)
     }
 
+    /// Adds to `set`, or else to its first later part that can be opened or is new.
     pub(super) fn add<'a>(
         &mut self,
-        set: DivergedSetId,
+        mut set: DivergedSetId,
         key: GroupKey,
         pieces: impl IntoIterator<Item = &'a Piece>,
     ) -> io::Result<()> {
         self.save_key(set.group, key)?;
-        self.writer(set)?.add(pieces)
+        while self.unopened.contains(&set) && self.writer(set).is_err() {
+            set.part += 1;
+        }
+        self.writer(set)?.add(pieces).inspect_err(|error| {
+            if error.kind() == io::ErrorKind::NotFound {
+                self.sets.remove(&set);
+                self.unopened.insert(set);
+            }
+        })
     }
 
     pub(super) fn key(&self, group: GroupId) -> Option<GroupKey> {
@@ -146,7 +155,9 @@ fn parcel_at(list: &Path) -> Option<DivergedSetId> {
     let name = names.next()??;
     let volume = name.strip_suffix(LIST_SUFFIX).or(name.strip_suffix(SUMS_SUFFIX))?;
     let volume = u64::from_str_radix(volume, 16).ok()?;
-    let mut words = names.next()??.strip_prefix("timeline-")?.split('-');
+    let folder = names.next()??;
+    let (image, part) = folder.split_once("-part-").unwrap_or((folder, "0"));
+    let mut words = image.strip_prefix("timeline-")?.split('-');
     let (promotions, counter) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
     let witness = WitnessId(words.next()?.parse().ok()?);
     let nonce = u32::from_str_radix(words.next()?, 16).ok()?;
@@ -157,7 +168,8 @@ fn parcel_at(list: &Path) -> Option<DivergedSetId> {
         _ => return None,
     };
     let group = u64::from_str_radix(names.next()??, 16).ok()?;
-    Some(DivergedSetId { group: GroupId(group), timeline, salvaged_at, volume: VolumeId(volume) })
+    let (group, volume) = (GroupId(group), VolumeId(volume));
+    Some(DivergedSetId { group, timeline, salvaged_at, volume, part: part.parse().ok()? })
 }
 
 /// The entries of those of `paths` that are folders.
