@@ -21,8 +21,7 @@ after the fault, and bounds the changes of members. It catches the planted bug `
 An idle group also splits if its connections are reset for seconds on end.
 
 **What remains.** Nothing tests a gateway's path but its hosts' requests, so they stall for 3 s each time that it tries a bad path again, at ever longer intervals.
-The witness cannot tell which end of a path is at fault, and keeps the preferred site. If that site's node drops large packets on all its paths, the gateways' included, it wins and serves nobody.
-`known_issue_a_preferred_node_that_drops_all_large_packets_wins` shows that. Stopping the node afterwards does not help, since it then has the only current copy.
+A node still wins if it passes large packets to the witness and to one gateway of its site, since it can then serve that gateway's hosts.
 
-**Review.** An independent review found that case. It also found that a gateway whose own path dropped large packets went back to that node after each reconnection, so that every write
+**Review.** An independent review found that [a node with the fault on all its paths could win](new-faulty-node-wins-the-split.md). It also found that a gateway whose own path dropped large packets went back to that node after each reconnection, so that every write
 took 3 s. A gateway now ranks such a node last. The test is `a_gateway_keeps_away_from_a_node_to_which_its_path_drops_large_packets`, which counted 20 stalls in a minute before.

@@ -21,6 +21,7 @@
 //! A path that carries heartbeats may still fail to carry data. That is judged over all of a peer's
 //! connections, by the rule in `pace`. Nothing else need cross a path once it has failed, so the
 //! node that found the failure asks for [`Message::Padding`], to see when large messages pass again.
+//! A [`Message::Ping`] tests another path in the same way, to see at which end the fault lies.
 //!
 //! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
 //! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
@@ -65,6 +66,10 @@ const LINGER: Duration = Duration::from_secs(5);
 /// The length of a [`Message::Padding`], which is more than the largest packet.
 const PADDING_LEN: usize = 16 << 10;
 
+/// A path is not pinged again this soon after an answer, which counts for [`PING_VALID`].
+const PING_PERIOD: Duration = Duration::from_secs(1);
+const PING_VALID: Duration = Duration::from_secs(4);
+
 newtype! {
     /// Numbers a process's lease checks.
     LeaseCheck(u64)
@@ -86,8 +91,8 @@ pub struct Heartbeat {
     /// The sender's latest lease check, and the receiver's latest that the sender has received.
     check: LeaseCheck,
     check_echo: LeaseCheck,
-    /// Whether the sender holds copies out because of the path from the receiver.
-    holds_out: bool,
+    /// What the sender has itself found of the path from the receiver.
+    verdict: PathVerdict,
     /// Whether that path has failed, and has delivered all that it was given.
     wants_padding: bool,
 }
@@ -117,9 +122,10 @@ pub(crate) enum Change {
 }
 
 /// What the pace of a path means for the copies at its ends.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PathVerdict {
-    /// Whether the path from the peer has failed, so that the two cannot be members together.
+    /// Whether either end has found that the path has failed, so that the two cannot be members
+    /// together.
     pub(crate) has_failed: bool,
     /// Whether either end has found that, so lately that neither may be admitted beside the other.
     pub(crate) holds_out: bool,
@@ -147,6 +153,8 @@ struct Connection {
     /// How many messages the peer had sent by its last heartbeat.
     announced: u64,
     owes_padding: bool,
+    awaits_ping: bool,
+    ping_answered: Option<Instant>,
 }
 
 /// The latest lease check on one connection that has got so far.
@@ -191,6 +199,10 @@ impl Connection {
         }
     }
 
+    fn has_answered_ping(&self, now: Instant, within: Duration) -> bool {
+        self.ping_answered.is_some_and(|at| now.since(at) < within)
+    }
+
     fn has_failed(&self, now: Instant) -> bool {
         now.since(self.echoed) > LEASE
             || self.data_stalled_since.is_some_and(|since| now.since(since) > DATA_LANE_TIMEOUT)
@@ -210,7 +222,7 @@ struct PeerState {
     granted_until: Instant,
     pace: PathPace,
     /// What the peer's last heartbeat said of the path towards it.
-    peer_holds_out: bool,
+    peer_verdict: PathVerdict,
     verdict: PathVerdict,
 }
 
@@ -246,6 +258,8 @@ pub(crate) struct Connections {
     rejections: BTreeMap<Peer, Rejection>,
     /// The peers whose [`PathVerdict`] changed at the last tick.
     new_verdicts: Vec<Peer>,
+    /// Whether a path has passed a ping, and had not passed one lately.
+    has_new_pass: bool,
     outgoing: Vec<Outgoing>,
 }
 
@@ -261,6 +275,7 @@ impl Connections {
             changes: Vec::new(),
             rejections: BTreeMap::new(),
             new_verdicts: Vec::new(),
+            has_new_pass: false,
             outgoing: Vec::new(),
         }
     }
@@ -294,8 +309,22 @@ impl Connections {
             }
             Event::Message(peer, Message::Padding(padding)) => {
                 let state = self.peers.get_mut(&peer)?;
-                state.connection.as_mut()?.count_message();
+                let connection = state.connection.as_mut()?;
+                connection.count_message();
                 state.pace.note_arrival(padding.len() as u64);
+                if std::mem::take(&mut connection.awaits_ping) {
+                    self.has_new_pass |= !connection.has_answered_ping(now, PING_VALID);
+                    connection.ping_answered = Some(now);
+                }
+            }
+            Event::Message(peer, Message::Ping(bytes)) => {
+                let connection = self.connection_mut(peer)?;
+                connection.count_message();
+                // Only nodes send pings.
+                if matches!(peer, Peer::Node(_)) && bytes.len() <= PADDING_LEN {
+                    connection.sent += 1;
+                    self.outgoing.push(Outgoing::Send(peer, Message::Padding(bytes)));
+                }
             }
             Event::Tick => {
                 self.tick(now);
@@ -403,6 +432,23 @@ impl Connections {
     /// The peers whose verdict changed at the last tick.
     pub(crate) fn new_verdicts(&self) -> &[Peer] {
         &self.new_verdicts
+    }
+
+    /// Whether large messages have lately gone to `peer` and back. It pings the peer if that is due.
+    pub(crate) fn passes_ping(&mut self, now: Instant, peer: Peer) -> bool {
+        let connection = self.peers.get_mut(&peer).and_then(|state| state.connection.as_mut());
+        let Some(connection) = connection.filter(|it| it.up) else { return false };
+        if !connection.awaits_ping && !connection.has_answered_ping(now, PING_PERIOD) {
+            connection.awaits_ping = true;
+            connection.sent += 1;
+            self.outgoing.push(Outgoing::Send(peer, Message::Ping(padding(now))));
+        }
+        connection.has_answered_ping(now, PING_VALID)
+    }
+
+    /// Whether [`Connections::passes_ping`] has become true for some peer since the last call.
+    pub(crate) fn take_new_pass(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_pass)
     }
 
     /// Notes that a log entry has been numbered and committed over the present connection.
@@ -530,7 +576,7 @@ impl Connections {
         }
         connection.handle_heartbeat(now, heartbeat);
         state.pace.note_announced(now, heartbeat.sent);
-        state.peer_holds_out = heartbeat.holds_out;
+        state.peer_verdict = heartbeat.verdict;
         if now + ROUND_EARLY_MAX >= self.next_round {
             self.heartbeat_round(now);
         } else if is_urgent {
@@ -546,11 +592,11 @@ impl Connections {
         self.new_verdicts.clear();
         for (peer, state) in &mut self.peers {
             state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
-            let verdict = PathVerdict {
-                has_failed: state.pace.has_failed(),
-                holds_out: state.pace.holds_out(now)
-                    || (state.peer_holds_out && now.since(state.last_heard) < LINGER),
-            };
+            let mut verdict = own_verdict(&state.pace, now);
+            if now.since(state.last_heard) < LINGER {
+                verdict.has_failed |= state.peer_verdict.has_failed;
+                verdict.holds_out |= state.peer_verdict.holds_out;
+            }
             if std::mem::replace(&mut state.verdict, verdict) != verdict {
                 self.new_verdicts.push(*peer);
             }
@@ -610,7 +656,7 @@ impl PeerState {
             barrier: connection.barrier,
             check: connection.checks.sent,
             check_echo: connection.checks.received,
-            holds_out: self.pace.holds_out(now),
+            verdict: own_verdict(&self.pace, now),
             wants_padding: self.pace.has_failed() && connection.received >= connection.announced,
         };
         outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
@@ -618,6 +664,10 @@ impl PeerState {
             outgoing.push(Outgoing::Send(peer, Message::RedundantHeartbeat(heartbeat)));
         }
     }
+}
+
+fn own_verdict(pace: &PathPace, now: Instant) -> PathVerdict {
+    PathVerdict { has_failed: pace.has_failed(), holds_out: pace.holds_out(now) }
 }
 
 /// About how many bytes a path has carried for `message`. A resync's may be long with no data in it.
@@ -664,7 +714,7 @@ mod tests {
                 barrier,
                 check,
                 check_echo,
-                holds_out: false,
+                verdict: PathVerdict::default(),
                 wants_padding: false,
             };
             for message in

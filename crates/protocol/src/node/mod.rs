@@ -243,7 +243,9 @@ impl Node {
         }
         let verdict = journal.pace.verdict(now);
         let is_node = |peer: &Peer| matches!(peer, Peer::Node(_));
+        let has_new_pass = connections.take_new_pass();
         if std::mem::replace(disk, verdict) != verdict
+            || has_new_pass
             || connections.new_verdicts().iter().any(is_node)
         {
             self.wake_all(now);

@@ -47,6 +47,8 @@ pub enum Message {
     RedundantHeartbeat(Heartbeat),
     /// Bytes with no meaning, which test a path that has failed.
     Padding(Bytes),
+    /// Asks for these bytes back as padding, to test a path in both directions.
+    Ping(Bytes),
 }
 
 impl Message {
@@ -56,7 +58,10 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Message::Heartbeat(_) => Lane::Heartbeat,
-            Message::Group(..) | Message::RedundantHeartbeat(_) | Message::Padding(_) => Lane::Data,
+            Message::Group(..)
+            | Message::RedundantHeartbeat(_)
+            | Message::Padding(_)
+            | Message::Ping(_) => Lane::Data,
         }
     }
 }

@@ -31,7 +31,7 @@ pub(crate) const B: NodeId = NodeId(1);
 pub(crate) const SPARE_A: NodeId = NodeId(2);
 pub(crate) const SPARE_B: NodeId = NodeId(3);
 const NODES: [NodeId; 4] = [A, B, SPARE_A, SPARE_B];
-const WITNESS: Peer = Peer::Witness(WitnessId(0));
+pub(crate) const WITNESS: Peer = Peer::Witness(WitnessId(0));
 const VOLUME: VolumeSpec = VolumeSpec { id: VolumeId(1), shard: ShardIndex(0), size: 1 << 40 };
 
 struct Host {
@@ -200,6 +200,10 @@ impl Cluster {
     pub(crate) fn drop_large_messages(&mut self, node: NodeId, other: Peer) {
         self.narrow
             .extend([(Peer::Node(node), other), (other, Peer::Node(node))].map(|it| (it, false)));
+    }
+
+    pub(crate) fn drop_large_messages_one_way(&mut self, from: Peer, to: Peer) {
+        self.narrow.insert((from, to), false);
     }
 
     pub(crate) fn delay_queries(&mut self, node: NodeId, millis: u64) {
@@ -507,7 +511,7 @@ impl Cluster {
         {
             *is_blocked |= match message {
                 Message::Group(_, message) => message.payload() > 1024,
-                other => matches!(other, Message::Padding(_)),
+                other => matches!(other, Message::Padding(_) | Message::Ping(_)),
             };
             if *is_blocked && !matches!(message, Message::Heartbeat(_)) {
                 return;

@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinsite_protocol::gateway::Command;
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
-use twinsite_protocol::types::ids::{GatewayId, Peer, Site};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site};
 use twinsite_protocol::types::scrub::Completeness;
 
-use crate::cluster::{A, B, Cluster};
+use crate::cluster::{A, B, Cluster, WITNESS};
 
 const BLOCK: Range<u64> = 0..8;
 const GATEWAYS: [Peer; 2] = [Peer::Gateway(GatewayId(0)), Peer::Gateway(GatewayId(1))];
@@ -86,17 +86,78 @@ fn a_gateway_keeps_away_from_a_node_to_which_its_path_drops_large_packets() {
     assert!(stalls <= 7, "{stalls} stalls in a minute");
 }
 
-/// The witness cannot tell which end of a path is at fault, and keeps the preferred site.
+/// Writes at both sites for ten seconds, and demands that `winner` then serve alone, and go on so.
+#[track_caller]
+fn demand_winner(cluster: &mut Cluster, winner: NodeId, site: Site) {
+    for second in 0..40 {
+        for site in Site::BOTH {
+            cluster.submit(site, BLOCK, 1);
+        }
+        let tag = cluster.submit(site, BLOCK, 2);
+        cluster.run_for(1000);
+        if second >= 9 {
+            assert_eq!(cluster.serving_members(), Some([winner].into()), "after {second} s");
+            assert_eq!(cluster.outcome(tag), Some(true), "after {second} s");
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "neither site is served")]
-fn known_issue_a_preferred_node_that_drops_all_large_packets_wins() {
+fn a_preferred_node_that_drops_all_large_packets_does_not_win() {
+    let paths = [Peer::Node(B), GATEWAYS[0], GATEWAYS[1], WITNESS];
+    // The witness's path may have smaller packets than the others.
+    for paths in [&paths[..], &paths[..3]] {
+        for (inwards, outwards) in [(true, true), (true, false), (false, true)] {
+            let mut cluster = Cluster::in_sync();
+            Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+            for other in paths {
+                if inwards {
+                    cluster.drop_large_messages_one_way(*other, Peer::Node(A));
+                }
+                if outwards {
+                    cluster.drop_large_messages_one_way(Peer::Node(A), *other);
+                }
+            }
+            demand_winner(&mut cluster, B, Site::B);
+            assert!(is_served(&mut cluster, Site::A));
+        }
+    }
+}
+
+#[test]
+fn a_preferred_node_loses_if_only_the_other_sites_hosts_meet_its_fault() {
     let mut cluster = Cluster::in_sync();
-    for other in [Peer::Node(B), GATEWAYS[0], GATEWAYS[1]] {
+    for other in [Peer::Node(B), GATEWAYS[0], GATEWAYS[1], WITNESS] {
         cluster.drop_large_messages(A, other);
     }
-    keep_writing(&mut cluster, Site::B, 30);
-    let is_any_served = Site::BOTH.into_iter().any(|site| is_served(&mut cluster, site));
-    assert!(is_any_served, "neither site is served");
+    keep_writing(&mut cluster, Site::B, 10);
+    assert_eq!(cluster.serving_members(), Some([B].into()));
+    assert!(Site::BOTH.into_iter().all(|site| is_served(&mut cluster, site)));
+}
+
+#[test]
+fn the_preferred_site_wins_if_only_the_link_drops_large_packets() {
+    let mut cluster = Cluster::in_sync();
+    Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+    for (node, other) in [(A, Peer::Node(B)), (A, GATEWAYS[1]), (B, GATEWAYS[0])] {
+        cluster.drop_large_messages(node, other);
+    }
+    demand_winner(&mut cluster, A, Site::A);
+}
+
+#[test]
+fn a_witness_that_drops_large_packets_still_arbitrates() {
+    for link_is_cut in [true, false] {
+        let mut cluster = Cluster::in_sync();
+        [A, B].into_iter().for_each(|node| cluster.drop_large_messages(node, WITNESS));
+        keep_writing(&mut cluster, Site::A, 5);
+        assert_eq!(cluster.serving_members(), Some([A, B].into()));
+        match link_is_cut {
+            true => cluster.cut_link(),
+            false => cluster.drop_large_messages(A, Peer::Node(B)),
+        }
+        demand_winner(&mut cluster, A, Site::A);
+    }
 }
 
 #[test]

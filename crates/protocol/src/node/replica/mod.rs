@@ -15,6 +15,7 @@ mod trust;
 mod watermark;
 
 use self::omission::Omission;
+use self::slowness::Dispute;
 use self::space::WritePolicy;
 use self::watermark::{Answers, Recorders};
 use super::durable_state::DurableReplica;
@@ -61,6 +62,7 @@ pub(super) struct Replica {
     peers: PeerReplicas,
     /// Whether this copy's last report named a suspect.
     suspects_a_peer: bool,
+    dispute: Dispute,
     other_shards: OtherShards,
     proposer_client: ProposerClient,
     recorders: Recorders,
@@ -115,6 +117,7 @@ impl Replica {
             report_due: None,
             peers: PeerReplicas::default(),
             suspects_a_peer: false,
+            dispute: Dispute::default(),
             other_shards: OtherShards::default(),
             proposer_client: ProposerClient::new(),
             recorders: Recorders::default(),

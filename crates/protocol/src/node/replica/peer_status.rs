@@ -292,6 +292,8 @@ impl Replica {
             shut_out: self.shut_out_site(cx.durable),
             target: target.filter(|_| !self.needs_every_member(cx.durable)),
         };
-        self.proposer_client.report(cx, &report);
+        if !self.delays(cx, &report) {
+            self.proposer_client.report(cx, &report);
+        }
     }
 }

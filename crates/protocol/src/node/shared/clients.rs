@@ -32,6 +32,8 @@ pub(in crate::node) struct Caller {
 pub(in crate::node) struct Clients {
     connected: BTreeMap<GatewayId, (u64, Site)>,
     connections: u64,
+    /// Whether a gateway of each site has connected in this run.
+    has_met: [bool; 2],
     /// How many groups each gateway watches.
     watched: BTreeMap<GatewayId, usize>,
     /// For each group, the gateways that watch it and the route that each was last told.
@@ -41,6 +43,7 @@ pub(in crate::node) struct Clients {
 impl Clients {
     pub(in crate::node) fn watch(&mut self, group: GroupId, gateway: GatewayId, site: Site) {
         self.connections += 1;
+        self.has_met[site.index()] = true;
         self.connected.entry(gateway).or_insert((self.connections, site));
         let watchers = self.watchers.entry(group).or_default();
         let before = watchers.len();
@@ -52,6 +55,12 @@ impl Clients {
     /// Whether a gateway watches more groups than a deployment has, so that it has made some up.
     pub(in crate::node) fn watches_too_many(&self, gateway: GatewayId) -> bool {
         self.watched.get(&gateway).is_some_and(|groups| *groups > WATCHED_MAX)
+    }
+
+    /// The connected gateways of `site`, unless none has ever connected.
+    pub(super) fn at(&self, site: Site) -> Option<impl Iterator<Item = GatewayId>> {
+        let there = self.connected.iter().filter(move |(_, (_, at))| *at == site);
+        self.has_met[site.index()].then(|| there.map(|(gateway, _)| *gateway))
     }
 
     /// The groups that `gateway` watches, each with the gateway's site.

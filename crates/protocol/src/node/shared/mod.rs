@@ -127,6 +127,15 @@ impl Shared {
         self.witnesses.iter().any(|witness| self.connections.is_up(Peer::Witness(*witness)))
     }
 
+    /// Whether large messages pass between this node and a witness, and between it and a gateway of
+    /// its own `site` if it has had one. Each of those peers is pinged, unless an earlier one passes.
+    pub(super) fn passes_pings(&mut self, now: Instant, site: Site) -> bool {
+        let mut passes = |peer| self.connections.passes_ping(now, peer);
+        let witness = self.witnesses.iter().copied().map(Peer::Witness).any(&mut passes);
+        let gateway = self.clients.at(site).is_none_or(|it| it.map(Peer::Gateway).any(passes));
+        witness && gateway
+    }
+
     pub(super) fn handle_synced(&mut self, lsn: Lsn) {
         self.journal.handle_synced(lsn);
         while let Some(group) = self.journal.pop_synced_waiter() {

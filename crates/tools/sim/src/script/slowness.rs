@@ -18,9 +18,10 @@ const PROMISED: Duration = ms(10_000);
 const STALL: Duration = ms(2000);
 
 pub(crate) fn draw(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 9] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 10] = [
         link_drops_large_packets,
         one_path_drops_large_packets,
+        one_node_drops_large_packets,
         link_trickles,
         link_is_overloaded,
         distant_link_is_reset,
@@ -86,6 +87,22 @@ fn one_path_drops_large_packets(rng: &mut Rng) -> Scenario {
     }
     script.wait(25_000..=30_000);
     script.demand_to_go_on(script.layout.prefer, since, 3);
+    script.finish()
+}
+
+/// The node may be at the preferred site. Its path to the witness may have smaller packets, which pass.
+fn one_node_drops_large_packets(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::with_any_shape(rng);
+    let (since, node) = (script.now, script.any_node());
+    let spared = script.rng.chance(0.5).then_some(WITNESS);
+    for other in script.topology.peers() {
+        if other != Peer::Node(node) && Some(other) != spared {
+            script.begin(Outage::BadPath(Peer::Node(node), other, Obstacle::DropsLarge));
+        }
+    }
+    script.wait(25_000..=30_000);
+    script.script.demands.push(Demand::Absent(node, since + PROMISED));
+    script.demand_to_go_on(Site::BOTH[1 - node.0 as usize % 2], since, 2);
     script.finish()
 }
 

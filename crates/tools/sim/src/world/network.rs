@@ -137,7 +137,7 @@ impl Path {
 fn payload(message: Option<&Message>) -> u64 {
     match message {
         Some(Message::Group(_, message)) => message.payload(),
-        Some(Message::Padding(padding)) => padding.len() as u64,
+        Some(Message::Padding(padding) | Message::Ping(padding)) => padding.len() as u64,
         _ => 0,
     }
 }
