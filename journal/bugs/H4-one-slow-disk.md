@@ -12,13 +12,16 @@ Its peers time their own disks too, since an idle one would look quick however s
 
 At first a sync was allowed 0.15 s and the time for its bytes as well. A full window of writes then put the removal off until 12 s, and requests failed before it. A sync is now allowed the longer of the two.
 
+The nearer a disk was to the limit, the longer it took to fail: 16 s with syncs of 0.2 s. So a disk has also failed once its deficit has grown in three periods of 2 s in a row. Chance alone can do that to a disk
+that is right at the limit, so the others now count as quick only if their syncs take under 0.1 s.
+
 **Test.** `one_disk_is_slow` and `all_disks_are_slow` in the simulator's family `slowness`. The first fails with the planted bug `IgnoreDeficit`, and the second demands that nobody is removed.
+`a_disk_just_above_the_limit_is_left_behind_in_ten_seconds` and `of_two_disks_near_the_limit_neither_leaves` test the margins.
 
 **Cost.** A copy's status for its peers and for the manager has one more field. With one copy a site, a slow disk now puts its groups on one site, where before they stayed mirrored and failed their hosts.
 The site leaves as it does at a cut, so `--resume manual` holds its hosts afterwards.
 
-**What remains.** A disk whose syncs take less than 0.15 s stays in, and one just above that takes long to be removed: 16 s at 0.2 s
-(`known_issue_a_disk_just_above_the_limit_is_not_left_behind_in_ten_seconds`). A disk that is slow only to read is not judged, unless that holds up its journal
+**What remains.** A disk whose syncs take less than 0.15 s stays in, and so does any beside one that takes over 0.1 s. A load that they cannot carry is an overload. A disk that is slow only to read is not judged, unless that holds up its journal
 (`known_issue_a_disk_that_is_slow_only_to_read_stays_in`).
 `events` describes the removal as that of a node that was shutting down, as it does for a full disk.
 

@@ -21,6 +21,15 @@ const DEFICIT_MAX: Duration = DISK_TIMEOUT;
 const SLOW_DEFICIT: Duration = Duration::from_millis(300);
 const SLOW_FOR: Duration = Duration::from_secs(5);
 
+/// A disk has also failed once its deficit has grown in so many periods in a row. One that is just
+/// above the limit would otherwise take any length of time to reach [`DEFICIT_MAX`].
+const GROWTH_PERIOD: Duration = Duration::from_secs(2);
+const GROWTH_PERIODS: u32 = 3;
+
+/// A disk also counts as slow if it has a deficit against syncs of this length, so that of two disks
+/// near the limit neither leaves.
+const SYNC_QUICK: Duration = Duration::from_millis(100);
+
 /// The most ticks for which records are told apart. Later ones are added to the last.
 const UNSYNCED_MAX: usize = 256;
 
@@ -45,6 +54,10 @@ pub(crate) struct DiskPace {
     unsynced: VecDeque<(Lsn, u64)>,
     /// How long the present sync has taken so far.
     spent: Duration,
+    /// When the present period began, the deficit then, and in how many periods it has grown.
+    growth: Option<(Instant, Duration, u32)>,
+    /// The deficit against [`SYNC_QUICK`].
+    lag: Duration,
     slow_until: Instant,
     /// Until when the disk is tested although it has not failed.
     probes_until: Instant,
@@ -79,8 +92,27 @@ impl DiskPace {
         let done = std::iter::from_fn(|| self.unsynced.pop_front_if(|(last, _)| *last <= lsn));
         let earned = time_for(done.map(|(_, bytes)| bytes).sum(), RATE_MIN);
         // The ticks have charged all but the first part of this sync.
-        let uncharged = std::mem::take(&mut self.spent).min(SYNC_MAX);
-        self.pace.account(now, Duration::ZERO, earned.max(SYNC_MAX) - uncharged, DEFICIT_MAX);
+        let spent = std::mem::take(&mut self.spent);
+        let allowed = earned.max(SYNC_MAX) - spent.min(SYNC_MAX);
+        self.pace.account(now, Duration::ZERO, allowed, DEFICIT_MAX);
+        self.lag = (self.lag + spent).saturating_sub(earned.max(SYNC_QUICK)).min(SLOW_DEFICIT);
+        if self.lag == SLOW_DEFICIT {
+            self.slow_until = now + SLOW_FOR;
+        }
+        self.follow_growth(now);
+    }
+
+    fn follow_growth(&mut self, now: Instant) {
+        let deficit = self.pace.deficit;
+        let (since, before, periods) = self.growth.unwrap_or((now, deficit, 0));
+        self.growth = match now.since(since) >= GROWTH_PERIOD {
+            _ if deficit.is_zero() => None,
+            true => Some((now, deficit, if deficit > before { periods + 1 } else { 0 })),
+            false => Some((since, before, periods)),
+        };
+        if self.growth.take_if(|(.., periods)| *periods == GROWTH_PERIODS).is_some() {
+            self.pace.account(now, DEFICIT_MAX, Duration::ZERO, DEFICIT_MAX);
+        }
     }
 
     /// Accounts for the `span` since the last tick.
@@ -90,6 +122,7 @@ impl DiskPace {
             if !self.pace.failed {
                 self.pace.rest(now, span);
             }
+            self.growth.take_if(|_| self.pace.deficit.is_zero());
             return;
         }
         let is_full = self.unsynced.len() >= UNSYNCED_MAX;
@@ -109,7 +142,7 @@ impl DiskPace {
     /// as soon as the disk works.
     pub(crate) fn excuse(&mut self) {
         if !self.pace.failed {
-            self.pace.deficit = Duration::ZERO;
+            (self.pace.deficit, self.growth) = (Duration::ZERO, None);
         }
     }
 }
@@ -157,5 +190,29 @@ mod tests {
         assert_eq!(failure_at(12, 1 << 20), failure_at(12, 4096));
         assert_eq!(failure_at(12, 5 << 20), None);
         assert_eq!(failure_at(6, 0), None);
+    }
+
+    #[test]
+    fn longer_and_longer_syncs_with_rests_between_them_do_not_fail_a_disk() {
+        let (mut disk, mut now) = (DiskPace::default(), Instant(0));
+        for ticks in 8..30 {
+            disk.note_record(Lsn(ticks), 0);
+            for tick in 0..200 {
+                now = now + TICK;
+                disk.tick(now, TICK);
+                if tick == ticks {
+                    disk.note_synced(now, Lsn(ticks));
+                }
+                assert!(!disk.verdict(now).has_failed);
+            }
+        }
+    }
+
+    #[test]
+    fn a_disk_that_is_above_the_limit_by_any_margin_fails_in_time() {
+        for ticks in 7..40 {
+            let at = failure_at(ticks, 4096).unwrap();
+            assert!(at < Duration::from_millis(8500), "{at:?} with syncs of {ticks} ticks");
+        }
     }
 }

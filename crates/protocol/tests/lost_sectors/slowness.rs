@@ -161,12 +161,28 @@ fn a_witness_that_drops_large_packets_still_arbitrates() {
 }
 
 #[test]
-#[should_panic(expected = "the slow copy is still a member")]
-fn known_issue_a_disk_just_above_the_limit_is_not_left_behind_in_ten_seconds() {
-    let mut cluster = Cluster::in_sync();
-    cluster.set_sync_time(B, 200);
-    keep_writing(&mut cluster, Site::A, 10);
-    assert!(cluster.serving_members() == Some([A].into()), "the slow copy is still a member");
+fn a_disk_just_above_the_limit_is_left_behind_in_ten_seconds() {
+    for millis in [165, 175, 200, 250] {
+        let mut cluster = Cluster::in_sync();
+        cluster.set_sync_time(B, millis);
+        for _ in 0..6 {
+            keep_writing(&mut cluster, Site::A, 10);
+            assert_eq!(cluster.serving_members(), Some([A].into()), "with syncs of {millis} ms");
+        }
+    }
+}
+
+#[test]
+fn of_two_disks_near_the_limit_neither_leaves() {
+    for millis in [[165, 165], [200, 200], [140, 170], [200, 130]] {
+        let mut cluster = Cluster::in_sync();
+        cluster.set_sync_time(A, millis[0]);
+        cluster.set_sync_time(B, millis[1]);
+        for _ in 0..60 {
+            keep_writing(&mut cluster, Site::A, 1);
+            assert_eq!(cluster.serving_members(), Some([A, B].into()), "with {millis:?} ms");
+        }
+    }
 }
 
 #[test]
