@@ -21,8 +21,7 @@ that is right at the limit, so the others now count as quick only if their syncs
 **Cost.** A copy's status for its peers and for the manager has one more field. With one copy a site, a slow disk now puts its groups on one site, where before they stayed mirrored and failed their hosts.
 The site leaves as it does at a cut, so `--resume manual` holds its hosts afterwards.
 
-**What remains.** A disk whose syncs take less than 0.15 s stays in, and so does any beside one that takes over 0.1 s. A load that they cannot carry is an overload. A disk that is slow only to read is not judged, unless that holds up its journal
-(`known_issue_a_disk_that_is_slow_only_to_read_stays_in`).
+**What remains.** A disk whose syncs take less than 0.15 s stays in, and so does any beside one that takes over 0.1 s. A load that they cannot carry is an overload. A disk that is [slow only to read](new-slow-to-read.md) has a rule of its own.
 `events` describes the removal as that of a node that was shutting down, as it does for a full disk.
 
 **Review.** An independent review found that [the only whole copy could leave](new-whole-copy-left-for-being-slow.md). It added `the_last_member_stays_however_slow_it_is`, and

@@ -305,6 +305,7 @@ impl Gateway {
                 if matches!(route, Route::Open(_)) {
                     shard.set_absence(absence);
                     self.cuts.note_open_route(id, absence.is_some());
+                    shard.recall_reads(&mut self.context);
                 }
             }
             GroupMessage::Reply(request, reply, peer_wait) => {

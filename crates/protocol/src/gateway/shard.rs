@@ -307,6 +307,22 @@ impl Shard {
         }
     }
 
+    /// Queues the reads that wait at a copy that is slow to read for resending, if another is better.
+    pub(super) fn recall_reads(&mut self, context: &mut Context) {
+        let is_slow =
+            |node| self.routes.contains(&(node, Some(Route::Open(Preference::SlowToRead))));
+        if self.target(&context.connections).is_none_or(is_slow) {
+            return;
+        }
+        for (id, pending) in self.pending.iter_mut().filter(|(_, it)| !it.part.command.is_logged())
+        {
+            if let Some((node, _)) = pending.in_flight.take_if(|(to, _)| is_slow(*to)) {
+                context.window(node, pending.class()).cancel(pending.cost());
+                self.unsent[pending.class()].insert(*id);
+            }
+        }
+    }
+
     pub(super) fn enqueue(&mut self, arrived: Instant, volume: VolumeId, part: Part) {
         self.last_id.0 += 1;
         let (in_flight, failure, fingerprint, live_until) = (None, None, None, arrived);
@@ -324,12 +340,13 @@ impl Shard {
     }
 
     /// The most preferred open replica in the gateway's own site, or else in the other site. One
-    /// whose path has lately carried too little comes last.
+    /// whose path has lately carried too little comes last, after one that is slow to read.
     fn target(&self, connections: &Connections) -> Option<NodeId> {
         let ranked = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
             (node, Some(Route::Open(preference))) => {
                 let is_slow = connections.verdict(Peer::Node(node)).holds_out;
-                Some((is_slow, position >= self.local_replicas, preference, node))
+                let is_slow_to_read = preference == Preference::SlowToRead;
+                Some((is_slow, is_slow_to_read, position >= self.local_replicas, preference, node))
             }
             _ => None,
         });

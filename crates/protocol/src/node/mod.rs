@@ -232,9 +232,9 @@ impl Node {
         }
     }
 
-    /// Times the journal, and wakes the replicas that a new verdict on it or on a path concerns.
+    /// Times the disk, and wakes the replicas that a new verdict on it or on a path concerns.
     fn mind_pace(&mut self, now: Instant) {
-        let Shared { connections, journal, disk, .. } = &mut self.shared;
+        let Shared { connections, journal, disk, queries, .. } = &mut self.shared;
         // Time for which this process was paused is not the disk's.
         let since = std::mem::replace(&mut self.last_tick, now).max(connections.awake_since());
         journal.pace.tick(now, now.since(since));
@@ -244,8 +244,10 @@ impl Node {
         let verdict = journal.pace.verdict(now);
         let is_node = |peer: &Peer| matches!(peer, Peer::Node(_));
         let has_new_pass = connections.take_new_pass();
+        let has_new_read_pace = queries.tick(now, now.since(since));
         if std::mem::replace(disk, verdict) != verdict
             || has_new_pass
+            || has_new_read_pace
             || connections.new_verdicts().iter().any(is_node)
         {
             self.wake_all(now);
@@ -296,7 +298,7 @@ impl Node {
                 self.shared.handle_synced(lsn);
             }
             NodeInput::Answer(id, answer) => {
-                if let Some((group, purpose)) = self.shared.queries.pending.remove(&id) {
+                if let Some((group, purpose)) = self.shared.queries.finish(id) {
                     self.touch(now, group, |replica, cx| {
                         replica.handle_answer(cx, purpose, answer)
                     });

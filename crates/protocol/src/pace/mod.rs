@@ -9,14 +9,19 @@
 //! their shards. It has recovered once the deficit is gone. If it fails again soon after that, they
 //! are **held out** beyond its next recovery, for twice as long each time, so that a fault which
 //! shows only under load does not make them leave and return again and again.
+//!
+//! A disk that is slow only to read still keeps a sound copy. Its copies stay members, and are held
+//! out only from the gateways' choice.
 
 mod disk;
 mod path;
+mod reads;
 
 use std::time::Duration;
 
 pub(crate) use self::disk::{DiskPace, DiskVerdict};
 pub(crate) use self::path::PathPace;
+pub(crate) use self::reads::ReadPace;
 use crate::mutants::{self, Mutant};
 use crate::types::time::Instant;
 

@@ -179,6 +179,8 @@ pub enum Preference {
     Leader,
     /// Its writes pass through the leader, which costs one more hop within the site.
     Sibling,
+    /// Its disk has lately been too slow to read, so even a copy at the other site is better.
+    SlowToRead,
     /// Its disk is nearly full, so it takes reads and trims but refuses data.
     NearlyFull,
     /// The group takes no writes for now, so they should wait at the gateway.

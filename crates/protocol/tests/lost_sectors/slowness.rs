@@ -185,18 +185,51 @@ fn of_two_disks_near_the_limit_neither_leaves() {
     }
 }
 
+/// Reads at site a ten times a second. Returns in how many of the seconds a read was late.
+#[track_caller]
+fn keep_reading(cluster: &mut Cluster, seconds: u64) -> usize {
+    let mut reads = Vec::new();
+    let late = (0..seconds).filter(|_| {
+        for _ in 0..10 {
+            reads.push(cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1))));
+            cluster.run_for(100);
+        }
+        assert_eq!(cluster.serving_members(), Some([A, B].into()));
+        reads.iter().any(|tag| cluster.outcome(*tag).is_none())
+    });
+    let late = late.count();
+    cluster.run_for(10_000);
+    assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read has failed");
+    late
+}
+
 #[test]
-#[should_panic(expected = "reads fail beside a sound copy")]
-fn known_issue_a_disk_that_is_slow_only_to_read_stays_in() {
+fn a_disk_that_is_slow_only_to_read_fails_no_read_and_stays_a_member() {
     let mut cluster = Cluster::in_sync();
     cluster.write(Site::A, BLOCK, 1);
     cluster.delay_queries(A, 1000);
-    let reads = Vec::from_iter((0..200).map(|_| {
-        cluster.run_for(100);
-        cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)))
-    }));
-    cluster.run_for(10_000);
-    assert!(cluster.outcome(reads[199]) == Some(true), "reads fail beside a sound copy");
+    let late = keep_reading(&mut cluster, 600);
+    assert!(late <= 30, "reads were late in {late} seconds of ten minutes");
+
+    // The copy is used again once its disk is quick.
+    cluster.delay_queries(A, 0);
+    cluster.delay_queries(B, 1000);
+    (0..40).for_each(|_| cluster.run_for(10_000));
+    assert_eq!(keep_reading(&mut cluster, 10), 0);
+}
+
+#[test]
+fn a_copy_that_is_slow_to_read_serves_if_it_is_the_last() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.delay_queries(A, 1000);
+    keep_reading(&mut cluster, 5);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.delay_queries(A, 0);
+    cluster.run_for(20_000);
+    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)));
+    cluster.run_until("the read has succeeded", |it| it.outcome(read) == Some(true));
 }
 
 #[test]

@@ -146,6 +146,7 @@ impl Replica {
             match config.site_leader(shard, cx.durable.placement.site) == Some(cx.shared.id) {
                 _ if holds_writes(cx) => Preference::HoldsWrites,
                 _ if cx.shared.space.nearly_full => Preference::NearlyFull,
+                _ if cx.shared.queries.are_slow => Preference::SlowToRead,
                 true => Preference::Leader,
                 false => Preference::Sibling,
             };

@@ -1,28 +1,56 @@
 //! The requests that a node has made of its driver, and which replica waits for each answer.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use crate::node::GiveUpId;
 use crate::node::replica::Purpose;
+use crate::pace::ReadPace;
 use crate::types::ids::GroupId;
 use crate::types::store::QueryId;
+use crate::types::time::Instant;
 use crate::wire::message::Attempt;
 
 /// The queries that the store has yet to answer. It may answer them in any order.
 pub(in crate::node) struct Queries {
     pub(in crate::node) pending: BTreeMap<QueryId, (GroupId, Purpose)>,
     last: QueryId,
+    pace: ReadPace,
+    /// Whether the hosts' reads have lately been too slow, as of the last tick.
+    pub(in crate::node) are_slow: bool,
 }
 
 impl Queries {
     pub(super) fn new() -> Queries {
-        Queries { pending: BTreeMap::new(), last: QueryId(0) }
+        Queries {
+            pending: BTreeMap::new(),
+            last: QueryId(0),
+            pace: ReadPace::default(),
+            are_slow: false,
+        }
     }
 
     pub(super) fn begin(&mut self, group: GroupId, purpose: Purpose) -> QueryId {
         self.last.0 += 1;
         self.pending.insert(self.last, (group, purpose));
         self.last
+    }
+
+    pub(in crate::node) fn finish(&mut self, id: QueryId) -> Option<(GroupId, Purpose)> {
+        let (group, purpose) = self.pending.remove(&id)?;
+        if matches!(purpose, Purpose::Client(..)) {
+            self.pace.note_answer(id);
+        }
+        Some((group, purpose))
+    }
+
+    /// Times the hosts' reads over the `span` since the last tick. Returns whether the verdict is new.
+    pub(in crate::node) fn tick(&mut self, now: Instant, span: Duration) -> bool {
+        self.pace.tick(now, span, self.last, |due| {
+            self.pending.range(..=due).any(|(_, (_, it))| matches!(it, Purpose::Client(..)))
+        });
+        let are_slow = self.pace.holds_out(now);
+        std::mem::replace(&mut self.are_slow, are_slow) != are_slow
     }
 }
 
