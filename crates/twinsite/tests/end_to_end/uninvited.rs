@@ -114,11 +114,13 @@ fn a_gateway_serves_only_what_is_attached() {
 /// The host would turn to this gateway only once the other site is lost.
 #[test]
 fn a_gateway_for_hosts_with_certificates_reports_a_broken_path_before_one_comes() {
-    let lab = Lab::with_volume("1MiB");
-    harden_gateway(&lab, &format!("nbd = '{}'\nnbd_tls = 'required'", lab.gateway("a")));
-    lab.admin("volume attach v --host vm").succeeds();
-    lab.control("cut a-node-0 a-gateway-0").succeeds();
-    lab.expect_status_says(&["between a-gateway-0 and the nodes"]);
+    for tls in ["required", "offered"] {
+        let lab = Lab::with_volume("1MiB");
+        harden_gateway(&lab, &format!("nbd = '{}'\nnbd_tls = '{tls}'", lab.gateway("a")));
+        lab.admin("volume attach v --host vm").succeeds();
+        lab.control("cut a-node-0 a-gateway-0").succeeds();
+        lab.expect_status_says(&["between a-gateway-0 and the nodes"]);
+    }
 }
 
 #[test]

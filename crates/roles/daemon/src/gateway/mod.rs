@@ -35,7 +35,7 @@ use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
 use twinsite_net::{Compression, Network, Options, clock, drive};
 use twinsite_protocol::gateway::Gateway;
-use twinsite_settings::{GatewaySettings, NbdTls};
+use twinsite_settings::GatewaySettings;
 use twinsite_storage::{Folder, Owner};
 
 use self::backend::NbdBackend;
@@ -87,8 +87,7 @@ async fn serve(
         Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
     started.get_or_init(|| backend.clone());
     spawn_local(backend.clone().follow_directory());
-    let is_shared = settings.nbd_beyond_loopback || matches!(settings.nbd_tls, NbdTls::Required);
-    spawn_local(backend.clone().keep_connected(settings.site, is_shared));
+    spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now())
         .with_host_checks()

@@ -151,9 +151,9 @@ impl NbdBackend {
     }
 
     /// Stays connected to the nodes of `site` that have a volume which any client may use here. A
-    /// site that only stands by would otherwise find a broken path when the other is lost. If the
-    /// gateway `is_shared` by hosts with certificates, any attached volume may be used here.
-    pub(super) async fn keep_connected(self: Rc<NbdBackend>, site: Site, is_shared: bool) {
+    /// site that only stands by would otherwise find a broken path when the other is lost. A host
+    /// with a certificate may come to any gateway, so every attached volume counts.
+    pub(super) async fn keep_connected(self: Rc<NbdBackend>, site: Site) {
         let (mut volumes, mut kept) = (self.volumes.clone(), BTreeSet::new());
         loop {
             let nodes: BTreeSet<_> = {
@@ -161,7 +161,7 @@ impl NbdBackend {
                 let usable = directory
                     .volumes
                     .values()
-                    .filter(|it| self.acl.allows(it, None) || is_shared && !it.hosts.is_empty());
+                    .filter(|it| self.acl.allows(it, None) || !it.hosts.is_empty());
                 let copies = usable.flat_map(|listing| {
                     listing.placements.iter().filter(|it| it.shard == listing.address.shard)
                 });
