@@ -126,7 +126,7 @@ pub struct Witness {
 struct DiskState {
     /// Whether the present save has taken [`SLOW_SAVE`].
     is_slow: bool,
-    /// Whether the latest long saves have taken [`TOO_SLOW_SAVE`] together.
+    /// Whether the latest long saves have taken [`TOO_SLOW_SAVE`] together, or saves are long on average.
     is_too_slow: bool,
     /// Whether the present save or the last one has taken [`DISK_TIMEOUT`].
     has_hung: bool,
@@ -292,10 +292,12 @@ impl Witness {
         while let Some(group) = self.timers.pop_due(now) {
             self.pending.push(group);
         }
-        let due = now >= self.next_progress_save && !mutants::active(Mutant::UnsavedProgress);
-        if due && self.disk.is_idle() {
+        let is_in_doubt = self.disk.is_in_doubt();
+        let due = now >= self.next_progress_save || is_in_doubt;
+        if due && self.disk.is_idle() && !mutants::active(Mutant::UnsavedProgress) {
             self.next_progress_save = now + SAVE_PERIOD;
-            if self.progressed.is_empty() && now >= self.disk.finished() + PROBE_PERIOD {
+            let wants_probe = is_in_doubt || now >= self.disk.finished() + PROBE_PERIOD;
+            if self.progressed.is_empty() && wants_probe {
                 let recorded = self.groups.iter().find(|(_, it)| it.group_record.is_some());
                 self.progressed.extend(recorded.map(|(group, _)| *group));
             }
@@ -318,7 +320,8 @@ impl Witness {
         let longest = present.max(self.disk.last_took());
         let state = DiskState {
             is_slow: present > SLOW_SAVE,
-            is_too_slow: self.disk.long_for(present) >= TOO_SLOW_SAVE,
+            is_too_slow: self.disk.long_for(present) >= TOO_SLOW_SAVE
+                || self.disk.is_long_on_average(),
             has_hung: longest >= DISK_TIMEOUT,
         };
         if std::mem::replace(&mut self.disk_state, state) != state {

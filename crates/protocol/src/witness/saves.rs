@@ -11,6 +11,10 @@ use crate::types::time::Instant;
 /// A failover and a new host's first write and read wait for about a dozen batches in all, so with
 /// longer ones they could miss their ten seconds.
 const LONG_BATCH: Duration = Duration::from_millis(500);
+const FAILOVER_BATCHES: usize = 12;
+
+/// No batch counts as longer than this in an average, so that a single hang is not taken for a slow disk.
+const COUNTED_MAX: Duration = Duration::from_secs(3);
 
 /// A save that a group's announcements or answers wait for.
 struct Held {
@@ -30,6 +34,8 @@ pub(super) struct Saves {
     last_took: Duration,
     /// The total time of the latest batches, as far back as each has taken [`LONG_BATCH`].
     long_batches: Duration,
+    /// How long the latest batches took, the newest first.
+    latest: [Duration; FAILOVER_BATCHES],
     held: VecDeque<Held>,
     pub(super) outputs: Vec<WitnessOutput>,
 }
@@ -67,6 +73,8 @@ impl Saves {
             true => self.long_batches + self.last_took,
             false => Duration::ZERO,
         };
+        self.latest.rotate_right(1);
+        self.latest[0] = self.last_took.min(COUNTED_MAX);
         self.durable = saved;
         self.busy_since = (saved < self.last).then_some(now);
         let mut groups = Vec::new();
@@ -98,6 +106,16 @@ impl Saves {
     /// taken `present` so far.
     pub(super) fn long_for(&self, present: Duration) -> Duration {
         self.long_batches + if present >= LONG_BATCH { present } else { Duration::ZERO }
+    }
+
+    /// Whether the latest batches have taken [`LONG_BATCH`] on average, even if some were quick.
+    pub(super) fn is_long_on_average(&self) -> bool {
+        self.latest.iter().sum::<Duration>() >= LONG_BATCH * FAILOVER_BATCHES as u32
+    }
+
+    /// Whether a quick batch has followed a long one, so that more are needed to judge the disk.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.last_took < LONG_BATCH && self.latest.iter().any(|took| *took >= LONG_BATCH)
     }
 
     pub(super) fn last_took(&self) -> Duration {

@@ -41,8 +41,15 @@ impl Rig {
 
     /// Runs for so many seconds, and returns whether the disk was reported as too slow at each tick.
     fn run(&mut self, seconds: u32, save_time: Duration) -> Vec<bool> {
+        self.run_in_turn(seconds, &[save_time])
+    }
+
+    /// The same, with saves that take these times in turn.
+    fn run_in_turn(&mut self, seconds: u32, save_times: &[Duration]) -> Vec<bool> {
         let mut tick = || {
             self.now = self.now + TICK;
+            let turn = self.saving.map_or(0, |(id, _)| id.0 as usize);
+            let save_time = save_times[turn % save_times.len()];
             if let Some((id, _)) = self.saving.take_if(|(_, at)| self.now.since(*at) >= save_time) {
                 self.witness.handle(self.now, Event::Local(WitnessInput::Saved(id)));
             }
@@ -70,4 +77,16 @@ fn an_idle_witness_reports_its_disk_for_as_long_as_that_is_too_slow() {
     assert_eq!(rig.run(5, Duration::MAX).last(), Some(&true));
     assert!(!rig.run(20, Duration::from_millis(3500)).contains(&false));
     assert_eq!(rig.run(2, Duration::ZERO).last(), Some(&false));
+}
+
+#[test]
+fn a_disk_whose_saves_are_quick_and_long_by_turns_is_reported_if_a_failover_would_be_late() {
+    let (quick, ms) = (Duration::ZERO, Duration::from_millis);
+    for times in [&[quick, ms(1200)][..], &[quick, quick, quick, ms(2500)]] {
+        let mut rig = Rig::new();
+        rig.run_in_turn(15, times);
+        assert!(!rig.run_in_turn(60, times).contains(&false), "{times:?}");
+        assert_eq!(rig.run(2, quick).last(), Some(&false));
+    }
+    assert!(!Rig::new().run_in_turn(60, &[quick, ms(700)]).contains(&true));
 }
