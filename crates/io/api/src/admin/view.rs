@@ -49,7 +49,7 @@ pub enum FaultKind {
     CertificateExpired,
     /// A gateway cannot connect to a node of its own site, although all of those work.
     OwnSiteUnreachable,
-    /// A node's test writes hang, fail or take over half a second, and it has not withdrawn.
+    /// A node's test writes or reads hang, fail or take over half a second, and it has not withdrawn.
     SlowDisk,
     /// It cannot connect to some node or witness that it needs.
     PeerUnreachable,

@@ -104,7 +104,7 @@ pub struct DiskUse {
     pub free_bytes: u64,
     /// Whether only the node's reserve is left, so that writes to it fail with `ENOSPC`.
     pub refuses_writes: bool,
-    /// Whether small test writes hang, fail, or take too long for the node to take over a group.
+    /// Whether small test writes or reads hang, fail, or take too long for the node to take over a group.
     pub is_slow: bool,
 }
 

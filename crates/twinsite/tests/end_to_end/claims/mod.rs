@@ -76,6 +76,14 @@ fn no_false_claim_is_made_while_the_disk_of_every_witness_is_slow() {
     run_case(PLAIN_SEED, Some(Fault::SlowDisk("witness".into(), 270)));
 }
 
+#[test]
+fn an_idle_disk_that_is_slow_only_to_read_is_reported() {
+    let case = Case::start(PLAIN_SEED);
+    let delay = std::fs::File::create(case.lab.path("lab/config/b-node-0.toml.read-delay"));
+    delay.unwrap().set_len(600).unwrap();
+    case.lab.expect_status_says(&["Mend the disk of b-node-0"]);
+}
+
 /// Runs the seed's case, with its random faults or else with the `given` one.
 fn run_case(seed: u64, given: Option<Fault>) -> Outcome {
     Case::start(seed).run(given)
