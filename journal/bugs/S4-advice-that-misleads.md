@@ -12,7 +12,8 @@ and advice of its own, and so has a witness that cannot save. The advice to wait
 
 **Cost.** A copy's status has one more field, and the API has the conditions `slow-disk` and `slow-path`.
 
-**What remains.** The manager does not time an arbitration, so one that is stuck for an unknown reason still begins with the advice to wait, and goes on to say that after ten seconds waiting will not help.
+**What remains.** The manager does not time an arbitration, and leaves that to the operator: the advice says that after ten seconds waiting will not help, and where to look then. Health is not OK meanwhile, so nothing false is claimed.
+A timer would have to tell a stuck arbitration from one that has just begun in a group that was long down, and from several in a row. Where it erred, it would urge the operator to act on a group that is about to serve.
 [The experiment](../testing-the-claims.md) never met that advice once its faults had had time to show. It did meet a copy that was kept out with no advice at all, because it could not reach the witness. `status` now names that path.
 
 **Review.** An independent review read the fix, and saw its tests fail without it.

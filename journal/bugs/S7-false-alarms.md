@@ -11,7 +11,7 @@ the loss of that site would stop their hosts until somebody attaches them, which
 
 **Cost.** `doctor` lists the volumes. It fails for an operator who means to attach a volume at the other site only when it is needed.
 
-**What remains.** The site of a host with a certificate of its own is unknown, so a volume that is attached to one is never named.
+**What remains.** The site of a host with a certificate of its own is unknown, so a volume that is attached to one is never named. The same holds for [a gateway that the manager has never heard](new-status-ok-where-doctor-failed.md).
 
 **Review.** An independent review found that `attachments` only warned, so that `doctor` still exited with 0, and made it fail. It saw each test fail without its fix,
 and added `a_new_copy_is_not_missed_until_it_has_had_time_to_connect`.

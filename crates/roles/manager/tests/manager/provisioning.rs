@@ -191,3 +191,16 @@ fn a_volume_that_is_attached_at_one_site_only_is_named() {
     lab.client.attach(&name("v"), &name("elsewhere")).unwrap();
     assert_eq!(named(), []);
 }
+
+/// The manager cannot tell a gateway that it has never heard from a host with a certificate.
+#[test]
+#[should_panic(expected = "the volume is not named")]
+fn known_issue_a_gateway_that_was_never_heard_counts_for_both_sites() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let gateway = lab.client.roles().unwrap().gateways.remove(0).name;
+    for host in [&*gateway, "gateway-that-is-down"] {
+        lab.client.attach(&name("v"), &name(host)).unwrap();
+    }
+    let named = lab.client.status().unwrap().attached_at_one_site;
+    assert!(named == [name("v")], "the volume is not named");
+}
