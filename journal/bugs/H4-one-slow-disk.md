@@ -12,8 +12,11 @@ Its peers time their own disks too, since an idle one would look quick however s
 
 At first a sync was allowed 0.15 s and the time for its bytes as well. A full window of writes then put the removal off until 12 s, and requests failed before it. A sync is now allowed the longer of the two.
 
-The nearer a disk was to the limit, the longer it took to fail: 16 s with syncs of 0.2 s. So a disk has also failed once its deficit has grown in three periods of 2 s in a row. Chance alone can do that to a disk
-that is right at the limit, so the others now count as quick only if their syncs take under 0.1 s.
+The nearer a disk was to the limit, the longer it took to fail: 16 s with syncs of 0.2 s. So a disk has also failed once every sync for 7 s has been late.
+The others count as quick only if their syncs take under 0.1 s, so that of two disks near the limit neither leaves.
+
+A first attempt failed a disk whose deficit had grown for 6 s, which also covers one that is late only on average. The simulator refused it as a needless split: it demands that a disk whose syncs take
+0.08 to 0.3 s stay in for 11 s, and under its load such a disk fails no request. To remove it only under a heavy load would let a host decide a split.
 
 **Test.** `one_disk_is_slow` and `all_disks_are_slow` in the simulator's family `slowness`. The first fails with the planted bug `IgnoreDeficit`, and the second demands that nobody is removed.
 `a_disk_just_above_the_limit_is_left_behind_in_ten_seconds` and `of_two_disks_near_the_limit_neither_leaves` test the margins.
@@ -21,7 +24,8 @@ that is right at the limit, so the others now count as quick only if their syncs
 **Cost.** A copy's status for its peers and for the manager has one more field. With one copy a site, a slow disk now puts its groups on one site, where before they stayed mirrored and failed their hosts.
 The site leaves as it does at a cut, so `--resume manual` holds its hosts afterwards.
 
-**What remains.** A disk whose syncs take less than 0.15 s stays in, and so does any beside one that takes over 0.1 s. A load that they cannot carry is an overload. A disk that is [slow only to read](new-slow-to-read.md) has a rule of its own.
+**What remains.** A disk whose syncs take less than 0.15 s stays in, and so does any beside one that takes over 0.1 s. A load that they cannot carry is an overload.
+One that is late on average, but not every time, leaves only when its deficit is reached (`known_issue_a_disk_that_is_late_only_on_average_is_not_left_behind_in_ten_seconds`). A disk that is [slow only to read](new-slow-to-read.md) has a rule of its own.
 `events` describes the removal as that of a node that was shutting down, as it does for a full disk.
 
 **Review.** An independent review found that [the only whole copy could leave](new-whole-copy-left-for-being-slow.md). It added `the_last_member_stays_however_slow_it_is`, and

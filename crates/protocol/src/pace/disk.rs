@@ -21,10 +21,9 @@ const DEFICIT_MAX: Duration = DISK_TIMEOUT;
 const SLOW_DEFICIT: Duration = Duration::from_millis(300);
 const SLOW_FOR: Duration = Duration::from_secs(5);
 
-/// A disk has also failed once its deficit has grown in so many periods in a row. One that is just
-/// above the limit would otherwise take any length of time to reach [`DEFICIT_MAX`].
-const GROWTH_PERIOD: Duration = Duration::from_secs(2);
-const GROWTH_PERIODS: u32 = 3;
+/// A disk has also failed once every sync for this long has been late. One that is just above the
+/// limit would otherwise take any length of time to reach [`DEFICIT_MAX`].
+const LATE_FOR_MAX: Duration = Duration::from_secs(7);
 
 /// A disk also counts as slow if it has a deficit against syncs of this length, so that of two disks
 /// near the limit neither leaves.
@@ -54,8 +53,8 @@ pub(crate) struct DiskPace {
     unsynced: VecDeque<(Lsn, u64)>,
     /// How long the present sync has taken so far.
     spent: Duration,
-    /// When the present period began, the deficit then, and in how many periods it has grown.
-    growth: Option<(Instant, Duration, u32)>,
+    /// The total time of the latest syncs, as far back as each has been late.
+    late_for: Duration,
     /// The deficit against [`SYNC_QUICK`].
     lag: Duration,
     slow_until: Instant,
@@ -99,18 +98,9 @@ impl DiskPace {
         if self.lag == SLOW_DEFICIT {
             self.slow_until = now + SLOW_FOR;
         }
-        self.follow_growth(now);
-    }
-
-    fn follow_growth(&mut self, now: Instant) {
-        let deficit = self.pace.deficit;
-        let (since, before, periods) = self.growth.unwrap_or((now, deficit, 0));
-        self.growth = match now.since(since) >= GROWTH_PERIOD {
-            _ if deficit.is_zero() => None,
-            true => Some((now, deficit, if deficit > before { periods + 1 } else { 0 })),
-            false => Some((since, before, periods)),
-        };
-        if self.growth.take_if(|(.., periods)| *periods == GROWTH_PERIODS).is_some() {
+        let is_late = spent > earned.max(SYNC_MAX);
+        self.late_for = if is_late { self.late_for + spent } else { Duration::ZERO };
+        if self.late_for >= LATE_FOR_MAX {
             self.pace.account(now, DEFICIT_MAX, Duration::ZERO, DEFICIT_MAX);
         }
     }
@@ -122,7 +112,9 @@ impl DiskPace {
             if !self.pace.failed {
                 self.pace.rest(now, span);
             }
-            self.growth.take_if(|_| self.pace.deficit.is_zero());
+            if self.pace.deficit.is_zero() {
+                self.late_for = Duration::ZERO;
+            }
             return;
         }
         let is_full = self.unsynced.len() >= UNSYNCED_MAX;
@@ -142,7 +134,7 @@ impl DiskPace {
     /// as soon as the disk works.
     pub(crate) fn excuse(&mut self) {
         if !self.pace.failed {
-            (self.pace.deficit, self.growth) = (Duration::ZERO, None);
+            (self.pace.deficit, self.late_for) = (Duration::ZERO, Duration::ZERO);
         }
     }
 }

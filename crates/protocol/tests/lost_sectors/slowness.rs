@@ -173,6 +173,17 @@ fn a_disk_just_above_the_limit_is_left_behind_in_ten_seconds() {
 }
 
 #[test]
+#[should_panic(expected = "the slow copy is still a member")]
+fn known_issue_a_disk_that_is_late_only_on_average_is_not_left_behind_in_ten_seconds() {
+    let mut cluster = Cluster::in_sync();
+    for millis in [250, 250, 250, 250, 100].repeat(2) {
+        cluster.set_sync_time(B, millis);
+        keep_writing(&mut cluster, Site::A, 1);
+    }
+    assert!(cluster.serving_members() == Some([A].into()), "the slow copy is still a member");
+}
+
+#[test]
 fn of_two_disks_near_the_limit_neither_leaves() {
     for millis in [[165, 165], [200, 200], [140, 170], [200, 130]] {
         let mut cluster = Cluster::in_sync();
