@@ -12,6 +12,7 @@ Padding the report would have been simpler. It tests only one direction, and mis
 
 **Test.** `a_preferred_node_that_drops_all_large_packets_does_not_win`, in each direction and with and without the witness's path, and `one_node_drops_large_packets` in the simulator's family `slowness`.
 `the_preferred_site_wins_if_only_the_link_drops_large_packets` and `a_witness_that_drops_large_packets_still_arbitrates` show what must not change.
+With real processes behind a relay that held up long TLS records, in either direction and with one or two copies a site, no write failed and the longest stall was 7.8 s.
 
 **Cost.** There is a new message, and heartbeats have one more field, so the wire's version is 14. If a path between the sites is slow while the preferred site's gateways are all down, the other site now wins.
 If it is slow while the path to the witness drops large packets, the ping blocks that connection, and the arbitration is up to 6 s late.
