@@ -26,11 +26,7 @@ So the later write has to come from a running connection of another gateway. We 
 | Change the volume's stamp before the error is reported | That needs the log too. A change that is made afterwards races with the write, as the gateway's next write does already. |
 | Give each write its place in the log first, then ask its gateway whether it is still wanted, and void it if not | A write that is issued after the error then always has a later place. But every write takes a round trip more, across the link for half of them, and a silent gateway holds up all the writes behind its own for 1.5 s. |
 
-A node that was removed while its clock stood still also puts writes into its log until its lease has run out by that clock. They never commit. But a promotion applies the log's tail, so that image has them without the
-writes that the survivor had acknowledged before they were issued, which breaks P4. `known_issue_a_removed_node_whose_clock_stood_still_logs_a_write_out_of_order` shows it.
-We tried a lease check before every write, in `OpenView::accept`. The failures of P4 went from 89 in 2,000 seeds to none in 3,000. But a write then takes two round trips where one is promised, and the simulator's median went
-from 3.9 to 6.1 ms, so we did not keep it. The node cannot do with less, since only a message shows it that time has passed. A promotion could instead leave out the entries beyond the survivor's log as it was when the
-copy was removed. The configuration does not record that position, and this has not been tried.
+A node that was removed while its clock stood still also [puts late writes into its log](L13-late-write-is-promoted.md).
 
 **Review.** An independent review read the lease checks for echoes that are early, deferred or from an old connection, and reran the script. It found nothing. The checks had left the wait for an omitted member's leases with no test, so it added `three_members_wait_out_the_leases_that_they_gave_to_the_fourth`.
 Without that wait the omitted member answers no read, since its checks fail, but it still says that it serves. The simulator's P5 now forbids that, as it does for a removed copy, and catches the planted bug `OmitWithoutLeaseWait` again.

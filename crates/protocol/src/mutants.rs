@@ -148,6 +148,8 @@ pub enum Mutant {
     HearOneWitness,
     /// A read is answered on a lease from before it arrived, which a stopped clock prolongs.
     ReadOnLease,
+    /// A promoted copy applies the writes that it logged after the others had gone on without it.
+    KeepLateWrites,
     /// A group that needs both sites takes writes at each until their leases run out after a cut.
     WriteCrossedOnLease,
     /// Two restarted members of one site vouch for each other while the other site is silent.
@@ -220,6 +222,7 @@ impl Mutant {
         Mutant::TrustSibling,
         Mutant::WriteCrossedOnLease,
         Mutant::ReadOnLease,
+        Mutant::KeepLateWrites,
         Mutant::HearOneWitness,
         Mutant::UseUnlistedRecorder,
         Mutant::CommitUnrecorded,

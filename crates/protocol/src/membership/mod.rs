@@ -33,7 +33,7 @@ pub use self::rearrange::TargetLayout;
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term};
 use crate::types::ids::{Incarnation, NodeId, Site, newtype};
 use crate::types::layout::Placement;
-use crate::types::log::Index;
+use crate::types::log::{Index, Position, TailLimit};
 use crate::types::scrub::{Completeness, LostSectors};
 use crate::util::tables::SmallVec;
 
@@ -72,6 +72,9 @@ pub struct Report {
     /// The end of the copy's log. A trusted member's log grows constantly, so it reports its commit
     /// index at the last health check instead.
     pub log_point: LogPoint,
+    /// The end of a trusted member's log, while it has accepted a proposal and so commits nothing.
+    /// No rule here reads it: the witness makes a [`TailLimit`] of it.
+    pub final_log_end: Option<Position>,
     /// Where the copy's log will end if the admission that it has accepted becomes active.
     pub sealed: Option<(Seal, LogPoint)>,
     pub answered: HealthCheck,
@@ -139,6 +142,8 @@ pub struct Announcement {
     pub lost: Option<LostSectors>,
     /// The highest commit index of the shard that the witness has been told of, if any.
     pub watermark: Option<Index>,
+    /// For a copy that is out, the limit that a survivor has given its tail. No rule here reads it.
+    pub tail_limit: Option<TailLimit>,
 }
 
 impl Report {

@@ -23,7 +23,7 @@ use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
 use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
-use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, View, Write};
+use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, TailLimit, View, Write};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::util::tables::{Map, SmallVec};
@@ -78,6 +78,10 @@ pub enum Step {
     BlocksLost,
     /// This copy is a recorder, and saves which run of a member may use it.
     Claim(NodeId, Claim),
+    /// These copies take no part in the view that has just been entered.
+    GoOnWithout(Vec<NodeId>),
+    /// This copy is out, and discards the part of its tail that the members never had.
+    Truncate(TailLimit),
 }
 
 impl Record {
@@ -359,6 +363,9 @@ impl DurableReplica {
             Step::Append(entry) => self.log.append(entry.clone()),
             Step::Commit(index) => self.commit(*index, changes),
             Step::Enter(view, tail) => self.log.enter(*view, tail),
+            Step::GoOnWithout(nodes) => self.log.go_on_without(nodes, self.timeline),
+            Step::Truncate(limit) if self.exceeds(*limit) => self.log.truncate(limit.index),
+            Step::Truncate(_) => {}
             Step::Acceptor(step) => match &**step {
                 AcceptorStep::Active(config) => self.come_under(config, changes),
                 step @ AcceptorStep::Accept(_) => {
@@ -431,6 +438,11 @@ impl DurableReplica {
             Step::BlocksLost => self.rescrub = Rescrub::Wanted,
             Step::Staging(step) => self.stage(step, changes),
         }
+    }
+
+    pub(super) fn exceeds(&self, limit: TailLimit) -> bool {
+        (limit.node, limit.timeline) == (self.placement.node, self.timeline)
+            && self.log.exceeds(limit)
     }
 
     /// Whether the layout no longer lists this copy, even as one that is being moved away.

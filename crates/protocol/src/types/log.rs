@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::gateway::{Description, Failure};
 use crate::mutants::{self, Mutant};
+use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionNumber};
 use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
@@ -40,7 +41,9 @@ impl Index {
 
 /// A period in which a shard's members work together without interruption, as in Viewstamped
 /// Replication. The nonce keeps a disk that was rolled back from giving two views one name.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct View {
     pub number: u32,
     pub nonce: u32,
@@ -51,9 +54,24 @@ pub struct View {
 
 /// An index with a view. Two logs that have an entry at the same position are equal up to there,
 /// and of two logs the one that ends at the greater position is the newer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Position {
     pub view: View,
+    pub index: Index,
+}
+
+/// Where the first view without some copy began. What that copy has beyond it never committed.
+///
+/// A copy whose clock has stood still goes on logging writes after the others have left it behind.
+/// A promotion must not apply those, because the copy lacks writes that were acknowledged before them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TailLimit {
+    pub node: NodeId,
+    pub timeline: Timeline,
+    pub view: View,
+    /// The last entry that the view began with.
     pub index: Index,
 }
 
@@ -245,6 +263,8 @@ pub struct Log {
     scrub: Box<ScrubState>,
     fences: BTreeMap<VolumeId, Fences>,
     quorum: Quorum,
+    /// One for each copy that is absent, or is omitted from the last view.
+    tail_limits: Vec<TailLimit>,
 }
 
 impl Log {
@@ -401,6 +421,31 @@ impl Log {
         self.view = view;
     }
 
+    pub(crate) fn tail_limits(&self) -> &[TailLimit] {
+        &self.tail_limits
+    }
+
+    /// Notes which copies take no part in the view that has just been entered.
+    pub(crate) fn go_on_without(&mut self, nodes: &[NodeId], timeline: Timeline) {
+        let Position { view, index } = self.end();
+        let limit = |&node| {
+            // The view of an earlier limit may have come to nothing.
+            let earlier = self.tail_limits.iter().find(|it| it.node == node && !self.exceeds(**it));
+            earlier.copied().unwrap_or(TailLimit { node, timeline, view, index })
+        };
+        self.tail_limits = nodes.iter().map(limit).collect();
+    }
+
+    /// Whether the tail goes on beyond `limit`. That of a copy which has caught up since never does.
+    pub(crate) fn exceeds(&self, limit: TailLimit) -> bool {
+        self.unapplied().any(|(at, _)| at.index == limit.index.next() && at.view < limit.view)
+    }
+
+    /// Discards the uncommitted entries after `index`.
+    pub(crate) fn truncate(&mut self, index: Index) {
+        self.tail.entries.truncate(index.0.saturating_sub(self.tail.base.index.0) as usize);
+    }
+
     /// Commits the next entry. Every member reaches the same verdict on it, so repeats, fenced
     /// writes and writes to deleted volumes are dropped here and the sequencer need check nothing.
     pub(crate) fn apply_next(&mut self) -> Option<Applied> {
@@ -508,7 +553,9 @@ impl Validate for Log {
             scrub,
             fences,
             quorum: _,
+            tail_limits,
         } = self;
+        validate::tail_limits(tail_limits)?;
         view.validate().and(tail.validate()).and(scrub.validate())?;
         at_most(volumes.len() + deleted.len().max(deleted_early.len()), VOLUMES_MAX)?;
         volumes.values().try_for_each(|size| validate::volume_size(*size))?;

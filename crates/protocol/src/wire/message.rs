@@ -21,7 +21,9 @@ use crate::types::ids::{
     GroupId, GroupKey, Incarnation, NodeId, ShardIndex, Site, VolumeId, newtype,
 };
 use crate::types::layout::Placement;
-use crate::types::log::{Entry, Index, Position, RequestId, SessionUpdate, Tail, View, Write};
+use crate::types::log::{
+    Entry, Index, Position, RequestId, SessionUpdate, Tail, TailLimit, View, Write,
+};
 use crate::types::scrub::LostSectors;
 use crate::types::status::Exposure;
 use crate::types::store::Digests;
@@ -245,6 +247,8 @@ pub struct Raise {
     pub layout_revision: u64,
     /// What is at risk up to that position, so that the count outlives the member.
     pub at_risk: Exposure,
+    /// A witness keeps them for a promotion. A stale copy has had them in a [`PeerStatus`].
+    pub tail_limits: Vec<TailLimit>,
 }
 
 /// What a recorder knows of a shard's log, in the timeline of the request.
@@ -282,6 +286,8 @@ pub struct PeerStatus {
     pub disk: DiskSpeed,
     /// Whether a witness that can decide is within its reach.
     pub has_witness: bool,
+    /// Given only by a trusted member of an established view.
+    pub tail_limits: Vec<TailLimit>,
 }
 
 /// Whether a copy's disk keeps up the least pace that is asked of it.

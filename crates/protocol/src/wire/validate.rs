@@ -28,7 +28,7 @@ use crate::types::extent::{BLOCK, Content, Extent, Piece, SECTOR, VOLUME_SIZE_MA
 use crate::types::fence::{FencePolicy, Takeover};
 use crate::types::ids::{NodeId, Peer, ShardIndex};
 use crate::types::layout::{PLACEMENTS_MAX, Placement, SHARDS_MAX, VolumeSpec};
-use crate::types::log::{Entry, Index, Position, SessionUpdate, Tail, View, Write};
+use crate::types::log::{Entry, Index, Position, SessionUpdate, Tail, TailLimit, View, Write};
 use crate::types::scrub::LostSectors;
 use crate::types::status::{Exposure, VerifyStatus};
 use crate::types::store::Digests;
@@ -130,6 +130,13 @@ pub fn per_copy<T>(items: &[T]) -> Validity {
     at_most(items.len(), PLACEMENTS_MAX)
 }
 
+pub(crate) fn tail_limits(all: &[TailLimit]) -> Validity {
+    per_copy(all)?;
+    all.iter().try_for_each(|TailLimit { node: _, timeline: _, view, index }| {
+        view.validate().and(index.validate())
+    })
+}
+
 impl<T: Validate> Validate for Option<T> {
     fn validate(&self) -> Validity {
         self.as_ref().map_or(Ok(()), T::validate)
@@ -201,8 +208,14 @@ impl Validate for GroupMessage {
                 let WatermarkRequest { id: _, config: _, claim, raise } = &**request;
                 counters([claim.map_or(0, |it| it.number)])?;
                 raise.iter().try_for_each(|raise| {
-                    let Raise { position, recorders, layout_revision: _, at_risk } = raise;
-                    at_most(recorders.len(), SHARD_MEMBERS_MAX)?;
+                    let Raise {
+                        position,
+                        recorders,
+                        layout_revision: _,
+                        at_risk,
+                        tail_limits: limits,
+                    } = raise;
+                    at_most(recorders.len(), SHARD_MEMBERS_MAX).and(tail_limits(limits))?;
                     position.validate().and(at_risk.validate())
                 })
             }
@@ -350,7 +363,9 @@ impl Validate for PeerStatus {
             full: _,
             disk: _,
             has_witness: _,
+            tail_limits: limits,
         } = self;
+        tail_limits(limits)?;
         placement.validate().and(active_config.validate())?;
         match member_state {
             MemberState::Out | MemberState::Unconfirmed => Ok(()),
@@ -389,6 +404,7 @@ impl Validate for Report {
             lost,
             is_replaced: _,
             log_point,
+            final_log_end,
             sealed,
             answered: _,
             suspects,
@@ -406,7 +422,7 @@ impl Validate for Report {
             at_most(len, 2 * SHARD_MEMBERS_MAX)?;
         }
         at_most(trusted_members.len(), SHARD_MEMBERS_MAX)?;
-        placement.validate().and(log_point.validate())?;
+        placement.validate().and(log_point.validate()).and(final_log_end.validate())?;
         sealed.map(|(_, log_point)| log_point).validate().and(lost.validate())?;
         active_config.validate().and(accepted.validate()).and(target.validate())
     }
@@ -435,8 +451,9 @@ impl Validate for Announcement {
             group_backlog: _,
             lost,
             watermark,
+            tail_limit,
         } = self;
-        lost.validate()?;
+        lost.validate().and(tail_limits(tail_limit.as_slice()))?;
         per_copy(sealing).and(watermark.validate())?;
         active_config.validate().and(proposal.validate())
     }

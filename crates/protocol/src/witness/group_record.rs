@@ -7,10 +7,12 @@ use crate::membership::Proposer;
 use crate::types::claim::{Claim, Claims};
 use crate::types::config::{Config, LogPoint, Timeline};
 use crate::types::ids::{GroupKey, NodeId, ShardIndex};
-use crate::types::log::{Index, Position};
+use crate::types::layout::Placement;
+use crate::types::log::{Index, Position, TailLimit, View};
 use crate::types::status::Exposure;
 use crate::util::tables::{SmallMap, SmallVec};
 use crate::wire::message::{Progress, Raise, Watermark, WatermarkRequest};
+use crate::wire::validate::Validate;
 
 /// A witness's durable record of one group: the active configuration and each shard's progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct GroupRecord {
     /// Whether this witness has decided for the group, or has only been told about it.
     has_decided: bool,
     shards: SmallMap<ShardIndex, ShardProgress, 1>,
+    /// At most one for each absent copy.
+    tail_limits: Vec<TailLimit>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,8 +67,20 @@ impl GroupRecord {
             active_config: active_config.clone(),
             has_decided,
             shards: SmallMap::default(),
+            tail_limits: Vec::new(),
         };
         old.into_iter().for_each(|old| group_record.inherit(old));
+        // Another shard may acknowledge writes before this one's members have sent their own limits.
+        for &Placement { node, shard, .. } in &active_config.absent {
+            if let Some(Position { view, index }) = proposer.final_log_end(shard)
+                && let view = (View { number: view.number + 1, ..View::default() })
+                && group_record.tail_limit(node).is_none()
+                && view.validate().is_ok()
+            {
+                let timeline = active_config.id.timeline;
+                group_record.tail_limits.push(TailLimit { node, timeline, view, index });
+            }
+        }
         Some(group_record)
     }
 
@@ -79,6 +95,9 @@ impl GroupRecord {
 
     /// Takes over as much of an older group record's progress as still holds.
     pub(super) fn inherit(&mut self, older: &GroupRecord) {
+        let is_missing = |it: &&TailLimit| self.tail_limit(it.node).is_none();
+        let missing = Vec::from_iter(older.tail_limits.iter().filter(is_missing).copied());
+        missing.into_iter().for_each(|limit| self.note_tail_limit(limit));
         for (shard, old) in older
             .shards
             .iter()
@@ -131,8 +150,15 @@ impl GroupRecord {
             progress.claims.insert(node, claim);
         }
         let raise = raise.filter(|_| active_config.id == config && active_config.has(node));
+        for limit in raise.iter().flat_map(|it| &it.tail_limits) {
+            if self.shard_of(limit.node) == Some(shard) {
+                self.note_tail_limit(*limit);
+            }
+        }
+        let active_config = &self.active_config;
+        let progress = self.shards.get_or_insert_with(shard, Default::default);
         let is_raised = raise.is_some();
-        if let Some(Raise { position, recorders, layout_revision, at_risk }) = raise {
+        if let Some(Raise { position, recorders, layout_revision, at_risk, .. }) = raise {
             progress.layout_revision = progress.layout_revision.max(layout_revision);
             progress.raise(Some(position.index), at_risk);
             progress.position =
@@ -151,6 +177,21 @@ impl GroupRecord {
 
     pub(super) fn claim_of(&self, node: NodeId) -> Option<Claim> {
         self.shards.get(self.shard_of(node)?)?.claims.get(node)
+    }
+
+    fn note_tail_limit(&mut self, limit: TailLimit) {
+        if self.active_config.absent.iter().any(|placement| placement.node == limit.node) {
+            self.tail_limits.retain(|it| it.node != limit.node);
+            self.tail_limits.push(limit);
+        }
+    }
+
+    pub fn tail_limits(&self) -> &[TailLimit] {
+        &self.tail_limits
+    }
+
+    pub(super) fn tail_limit(&self, node: NodeId) -> Option<TailLimit> {
+        self.tail_limits.iter().find(|it| it.node == node).copied()
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.

@@ -162,7 +162,8 @@ impl GroupState {
             };
             let watermark =
                 self.group_record.as_ref().and_then(|group_record| group_record.watermark(node));
-            let vouched = Announcement { watermark, ..announcement.clone() };
+            let tail_limit = self.group_record.as_ref().and_then(|it| it.tail_limit(node));
+            let vouched = Announcement { watermark, tail_limit, ..announcement.clone() };
             connections.revoke(
                 Peer::Node(node),
                 group,

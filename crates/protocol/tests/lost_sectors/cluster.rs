@@ -8,6 +8,7 @@ use twinsite_protocol::gateway::{
     Command, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag, VolumeAddress,
 };
 use twinsite_protocol::node::{DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record};
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
 use twinsite_protocol::types::ids::{
     GatewayId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
@@ -331,9 +332,13 @@ impl Cluster {
         self.status(node).map(|status| status.completeness)
     }
 
+    pub(crate) fn witness_config(&self) -> Option<Config> {
+        Some(self.witness.status().pop()?.config)
+    }
+
     /// The members of the newest configuration, once they all serve under it.
     pub(crate) fn serving_members(&self) -> Option<BTreeSet<NodeId>> {
-        let config = self.witness.status().pop()?.config;
+        let config = self.witness_config()?;
         let members = BTreeSet::from_iter(config.members.iter().map(|it| it.node));
         let serves = |status: ReplicaStatus| {
             status.state == ReplicaState::Serving && status.config.as_ref() == Some(&config)
@@ -408,6 +413,15 @@ impl Cluster {
         let gateway = std::mem::replace(&mut self.gateways[site.index()], idle);
         self.restart_gateway(site);
         (gateway, unread)
+    }
+
+    /// Lets [`A`], which has been stopped at `clock`, take a message of its site's gateway with that
+    /// time still on its clock.
+    pub(crate) fn deliver_at(&mut self, clock: Instant, message: GroupMessage) {
+        let now = std::mem::replace(&mut self.now, clock);
+        self.deliver_from_gateway([Message::Group(self.layout.group, message)].into());
+        self.poll_node(A);
+        self.now = now;
     }
 
     pub(crate) fn deliver_from_gateway(&mut self, messages: VecDeque<Message>) {

@@ -1,8 +1,13 @@
 //! Machines whose clocks do not count a pause. See `journal/bugs/L13-paused-machine-reads-stale.md`.
 
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Incarnation, Site, VolumeId};
+use twinsite_protocol::types::log::{Origin, RequestId, Write};
+use twinsite_protocol::types::time::{Instant, REQUEST_LIFE};
+use twinsite_protocol::wire::message::{GroupMessage, Request};
+use twinsite_protocol::witness::{Promotion, WitnessInput};
 
-use crate::cluster::{A, Cluster};
+use crate::cluster::{A, B, Cluster};
 
 #[test]
 #[should_panic(expected = "the write that failed has landed last")]
@@ -15,4 +20,95 @@ fn known_issue_a_write_that_has_failed_lands_at_a_node_whose_clock_stood_still()
     cluster.deliver_from_gateway(held_up);
     cluster.run_for(500);
     assert!(!cluster.holds(A, 0..8, 2), "the write that failed has landed last");
+}
+
+/// [`A`] is removed while its clock stands still. [`B`] acknowledges a write, `A` logs a later one,
+/// and both stop.
+fn with_a_late_write() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..16, 1);
+    let clock = cluster.now;
+    cluster.stop(A);
+    cluster.await_members(&[B]);
+    cluster.write(Site::B, 0..8, 2);
+    log_a_write_at(&mut cluster, clock);
+    cluster
+}
+
+fn log_a_write_at(cluster: &mut Cluster, clock: Instant) {
+    let (id, fingerprint) = (RequestId(1), Default::default());
+    let (gateway, incarnation) = (GatewayId(0), Incarnation(1));
+    let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
+    let piece = Piece { offset: 4096, content: Content::Data(vec![3; 4096].into()) };
+    let write = Write { origin, volume: VolumeId(1), token: <_>::default(), piece, first: true };
+    let (request, before) =
+        (Request::Write { write, expires: clock + REQUEST_LIFE }, cluster.journal_len(A));
+    cluster.deliver_at(clock, GroupMessage::Request(id, request));
+    assert!(cluster.journal_len(A) > before);
+}
+
+fn promote_a(cluster: &mut Cluster) {
+    cluster.run_for(2000);
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::A, known, accept_older: false, emptied };
+    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 16..24, 4);
+    assert!(cluster.holds(A, 0..16, 1), "the image has a write without an earlier one");
+}
+
+#[test]
+fn a_promotion_leaves_out_what_a_removed_node_has_logged_on_an_old_lease() {
+    let mut cluster = with_a_late_write();
+    cluster.stop(B);
+    cluster.restart(A);
+    promote_a(&mut cluster);
+}
+
+#[test]
+fn a_removed_node_that_has_heard_the_survivor_needs_no_witness_to_leave_it_out() {
+    let mut cluster = with_a_late_write();
+    cluster.restart_witness_on_an_empty_disk();
+    cluster.witness_disk_hangs = true;
+    cluster.restart(A);
+    cluster.run_for(1000);
+    cluster.stop(B);
+    cluster.restart_witness_on_an_empty_disk();
+    cluster.witness_disk_hangs = false;
+    promote_a(&mut cluster);
+}
+
+#[test]
+fn a_witness_that_has_lost_its_disk_hears_the_limit_from_the_survivor() {
+    let mut cluster = with_a_late_write();
+    cluster.restart_witness_on_an_empty_disk();
+    cluster.run_for(2000);
+    cluster.stop(B);
+    cluster.restart(A);
+    promote_a(&mut cluster);
+}
+
+/// Another shard could have acknowledged writes meanwhile.
+#[test]
+fn a_witness_has_the_limit_although_the_survivor_has_opened_no_view() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..16, 1);
+    let clock = cluster.now;
+    cluster.stop(A);
+    cluster.run_until("it is removed", |it| it.witness_config().is_some_and(|it| !it.has(A)));
+    cluster.stop(B);
+    log_a_write_at(&mut cluster, clock);
+    cluster.restart(A);
+    promote_a(&mut cluster);
+}
+
+/// Nothing that is left tells this write from one that was acknowledged just before the removal.
+#[test]
+#[should_panic(expected = "the image has a write without an earlier one")]
+fn known_issue_a_late_write_is_promoted_if_the_survivor_and_the_witnesss_disk_are_both_lost() {
+    let mut cluster = with_a_late_write();
+    cluster.stop(B);
+    cluster.restart_witness_on_an_empty_disk();
+    cluster.restart(A);
+    promote_a(&mut cluster);
 }

@@ -267,6 +267,7 @@ impl Node {
             },
             damaged: false,
             log_point: Default::default(),
+            final_log_end: None,
             sealed: None,
             answered: self.run.answered,
             suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),

@@ -189,7 +189,7 @@ impl Referee {
         match peer {
             Peer::Node(node) => {
                 evidence.copies[node.0 as usize].clear();
-                let mut salvage = world.salvage(node);
+                let mut salvage = world.salvage_for_promotion(node);
                 for group in evidence.groups() {
                     let placement = evidence.placement(group, node);
                     let image = Image::of(&mut salvage, group, placement, &evidence.history);

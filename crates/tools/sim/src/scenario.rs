@@ -66,6 +66,7 @@ impl Family {
             CrossedShards => safety::crossed_shards(rng),
             Slowness => slowness::draw(rng),
             StoppedClocks if rng.chance(0.2) => safety::stopped_clock(rng),
+            StoppedClocks if rng.chance(0.2) => safety::stopped_site_is_promoted(rng),
             StoppedClocks => Scenario::stopped_clocks(rng),
             Rollbacks if rng.chance(0.2) => safety::rollback(rng),
             Rollbacks => Scenario::rollbacks(rng),

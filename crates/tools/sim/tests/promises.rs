@@ -163,12 +163,6 @@ fn expect_no_failure(family: Family, kind: &str) {
 }
 
 #[test]
-#[should_panic = "P4 a copy is out of order"]
-fn known_issue_a_removed_node_whose_clock_stood_still_logs_a_write_out_of_order() {
-    expect_no_failure(Family::StoppedClocks, "P4 a copy is out of order");
-}
-
-#[test]
 #[should_panic = "yet the group is down"]
 fn known_issue_a_survivor_that_restarts_waits_for_every_recorder() {
     expect_no_failure(
@@ -211,6 +205,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::WriteCrossedOnLease
             | Mutant::WriteWithComplements
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
+            Mutant::KeepLateWrites => Family::StoppedClocks,
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged
             | Mutant::ForgetDeposed

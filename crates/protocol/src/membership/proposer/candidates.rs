@@ -17,6 +17,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, LogPoint, RemovedReplica, Term};
 use crate::types::ids::{NodeId, ShardIndex, Site};
 use crate::types::layout::Placement;
+use crate::types::log::Position;
 use crate::types::status::{ImageAge, OlderImage, PromotedImage};
 use crate::types::time::WallTime;
 
@@ -261,6 +262,13 @@ impl Proposer {
             })
         };
         next.removed_replicas = next.absent.iter().map(removed_replica).collect();
+    }
+
+    /// The end of the newest log with which a member of `shard` accepted the active configuration.
+    pub(crate) fn final_log_end(&self, shard: ShardIndex) -> Option<Position> {
+        let config = self.active_config.as_ref()?;
+        let reports = config.members_of(shard).filter_map(|member| self.live(member.node));
+        reports.filter(|it| it.accepted_id() == Some(config.id)).map(|it| it.final_log_end).max()?
     }
 
     /// The report of a copy that is connected now, whichever term it has promised.

@@ -249,6 +249,7 @@ impl Proposer {
             group_backlog: self.group_backlog(node),
             lost: self.lost_sectors_for(node),
             watermark: None,
+            tail_limit: None,
             inherits: self.inheriting(),
             proposal,
         })

@@ -435,10 +435,11 @@ impl Replica {
                 self.needs_reconcile |= self.lacks_an_acknowledged_write(cx);
             }
             (Peer::Witness(witness), GroupMessage::Announcement(announcement)) => {
-                let answered = self.proposer_client.answered();
+                let (answered, limit) = (self.proposer_client.answered(), announcement.tail_limit);
                 if let Some(active_config) = self.proposer_client.hear(cx, witness, *announcement) {
                     self.learn(cx, &active_config);
                 }
+                limit.into_iter().for_each(|limit| self.limit_tail(cx, limit));
                 if self.proposer_client.answered() != answered {
                     self.ask_former_witnesses_again(cx);
                 }

@@ -6,9 +6,12 @@ use super::access::may_exit_cleanly;
 use super::omission::Omission;
 use crate::membership::{AcceptorStep, Fitness, Image, Report, TargetLayout};
 use crate::mutants::{self, Mutant};
+use crate::node::Step;
 use crate::node::shared::Cx;
+use crate::node::view::OpenView;
 use crate::types::config::{Config, LogPoint};
 use crate::types::ids::{NodeId, Peer, Site};
+use crate::types::log::TailLimit;
 use crate::types::scrub::{LostSectors, Rescrub};
 use crate::types::time::{LEASE, with_drift};
 use crate::util::tables::SmallVec;
@@ -34,6 +37,25 @@ impl Replica {
         self.peers.turn_over(cx);
         self.proposer_client.persist(cx, step);
         self.meet_peers(cx);
+    }
+
+    /// A log that may have gone back, or that the other members have not agreed on, limits no other.
+    pub(super) fn tail_limits(&self, cx: &Cx) -> Vec<TailLimit> {
+        let is_established = self.view.as_ref().is_some_and(OpenView::is_established);
+        match self.trust == Fitness::Trusted && is_established {
+            true => cx.durable.log.tail_limits().to_vec(),
+            false => Vec::new(),
+        }
+    }
+
+    /// As a copy that is out, discards what the members never had.
+    pub(super) fn limit_tail(&mut self, cx: &mut Cx, limit: TailLimit) {
+        if cx.membership().is_none()
+            && cx.durable.exceeds(limit)
+            && !mutants::active(Mutant::KeepLateWrites)
+        {
+            cx.record(Step::Truncate(limit));
+        }
     }
 
     /// Whether one more change could leave the group with no site that has every shard.
@@ -62,6 +84,9 @@ impl Replica {
         if let Some(config) = &mut peer_status.active_config {
             self.learn(cx, config);
             config.share_with(cx.durable.acceptor.active_config.as_ref());
+        }
+        if cx.durable.acceptor.active_config.as_ref().is_some_and(|config| config.has(from)) {
+            peer_status.tail_limits.iter().for_each(|limit| self.limit_tail(cx, *limit));
         }
         // An old or empty disk may have forgotten a promise that its peers still keep.
         let unvouched = cx.membership().is_none() || self.trust != Fitness::Trusted;
@@ -204,6 +229,7 @@ impl Replica {
             // the loss of a witness does not make every copy resend its status.
             has_witness: self.proposer_client.has_witness()
                 || !cx.membership().is_some_and(|it| it.has_two_a_site(cx.durable.placement.shard)),
+            tail_limits: self.tail_limits(cx),
         };
         if self.peer_status.as_ref() != Some(&peer_status) {
             self.peer_status = Some(peer_status);
@@ -271,6 +297,8 @@ impl Replica {
                 Fitness::Trusted => self.proposer_client.committed(),
                 _ => LogPoint { timeline: cx.durable.timeline, index: cx.durable.log.end().index },
             },
+            final_log_end: (fitness == Fitness::Trusted && acceptor.accepted.is_some())
+                .then(|| cx.durable.log.end()),
             sealed: cx.durable.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
             damaged: cx.durable.damage.exists(),
             completeness: self.completeness(cx.durable),

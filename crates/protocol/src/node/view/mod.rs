@@ -113,7 +113,12 @@ impl OpenView {
         let downstream = downstream.map(|placement| placement.node).collect();
         let upstream = upstream_of(me.site, me.node);
 
-        let lsn = cx.record_and_wait(Step::Enter(id, Box::new(tail)));
+        let absent = config.absent.iter().filter(|placement| placement.shard == me.shard);
+        let absent = Vec::from_iter(absent.map(|placement| placement.node).chain(omits));
+        let mut lsn = cx.record_and_wait(Step::Enter(id, Box::new(tail)));
+        if !cx.durable.log.tail_limits().iter().map(|it| &it.node).eq(&absent) {
+            lsn = cx.record_and_wait(Step::GoOnWithout(absent));
+        }
         Some(OpenView {
             id,
             sequencer,

@@ -8,7 +8,7 @@ use twinsite_protocol::types::status::{GroupStatus, ImageAge, PromotedImage};
 
 use super::{Verdict, p4_write_order, unless};
 use crate::agenda::{Time, ms};
-use crate::evidence::Evidence;
+use crate::evidence::{Evidence, Image};
 use crate::world::{Route, World};
 
 /// How long it may take until a witness has heard of a change, or has missed a silent node.
@@ -48,7 +48,8 @@ impl Previews {
             let mut ordered = Vec::new();
             for it in promoted {
                 let Some(horizon) = claim(world, evidence, witness, status, it) else { continue };
-                let image = evidence.image(world, group, it.placement.node);
+                let mut salvage = world.salvage_for_promotion(it.placement.node);
+                let image = Image::of(&mut salvage, group, it.placement, &evidence.history);
                 let gap = image.gap(&evidence.history, horizon);
                 unless(
                     "P2 a promotion would lose more than is said",

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{BLOCK, Extent};
-use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
-use twinsite_protocol::types::time::{LEASE, with_drift};
 
 use super::register::Register;
 use super::sector::{Value, sectors};
@@ -179,13 +178,6 @@ impl History {
         for register in self.written_by(request) {
             register.prolong(request.tag, clock_resumes + WRITE_LIFE);
         }
-    }
-
-    /// Whether the node may have put the write into its log on a lease that had run out, because its
-    /// clock had stood still. That is part of L13 too.
-    pub(crate) fn may_rest_on_old_lease(&self, write: &Request, node: NodeId) -> bool {
-        let mut stops = self.clock_stops.iter().filter(|it| it.placement.node == node);
-        stops.any(|it| (it.during.start..it.during.end + with_drift(LEASE)).contains(&write.issued))
     }
 
     /// Notes an answer. The acknowledgement of a write that spans a promotion proves nothing.

@@ -52,11 +52,7 @@ impl Image {
     /// When the newest write that it holds was issued.
     pub(crate) fn horizon(&self, history: &History) -> Time {
         let issued = |(_, _, value)| match value {
-            Value::Written(tag) => history
-                .requests
-                .get(tag.0 as usize)
-                .filter(|write| !history.may_rest_on_old_lease(write, self.placement.node))
-                .map(|write| write.issued),
+            Value::Written(tag) => history.requests.get(tag.0 as usize).map(|write| write.issued),
             Value::Zero | Value::Lost | Value::Garbage => None,
         };
         self.sectors().filter_map(issued).max().unwrap_or_default()

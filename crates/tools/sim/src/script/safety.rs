@@ -361,6 +361,29 @@ pub(crate) fn stopped_clock(rng: &mut Rng) -> Scenario {
     script.finish()
 }
 
+/// A site is left behind while its nodes' clocks stand still. It never hears the survivor again, and is
+/// promoted.
+pub(crate) fn stopped_site_is_promoted(rng: &mut Rng) -> Scenario {
+    let (shards, copies) = rng.one_of(&[(1, 1), (1, 1), (1, 2), (2, 1)]);
+    let mut script = Writer::new(rng, shards, copies);
+    let site = script.any_site();
+    let length = script.rng.within(ms(1500)..=ms(4000));
+    let nodes = Vec::from_iter((0..shards as u16).flat_map(|it| script.nodes_of(it, site)));
+    let witness_cut = script.begin(Outage::WitnessCut(site));
+    script.begin(Outage::LinkCut);
+    let stop = |node: &NodeId| Outage::ClockStopped(Peer::Node(*node), length);
+    let stops = nodes.iter().map(|node| script.begin(stop(node))).collect();
+    script.now += length;
+    script.end_each(stops);
+    script.wait(300..=1500);
+    script.cut_power(site.other());
+    script.end(witness_cut);
+    script.wait(1500..=2500);
+    script.act(Action::Promote(site));
+    script.wait(2000..=3000);
+    script.finish()
+}
+
 /// The scripts in which disks go back together.
 pub(crate) fn rollback(rng: &mut Rng) -> Scenario {
     let scripts: [fn(&mut Rng) -> Scenario; 2] =

@@ -105,6 +105,7 @@ impl World {
         }
         let cabinet = &mut self.cabinets[usize::from(witness.0)];
         let last = cabinet.save(self.rng.within(1..=cabinet.unsaved.len()));
+        self.note_saved_tail_limits(witness);
         if !self.has_saved_all(witness) {
             self.schedule_save(witness);
         }
@@ -118,6 +119,16 @@ impl World {
         let cabinet = &mut self.cabinets[usize::from(witness.0)];
         cabinet.save(self.rng.within(0..=cabinet.unsaved.len()));
         cabinet.unsaved.clear();
+        self.note_saved_tail_limits(witness);
+    }
+
+    fn note_saved_tail_limits(&mut self, witness: WitnessId) {
+        let records = self.group_records(witness).iter();
+        let limits =
+            records.flat_map(|(group, it)| it.tail_limits().iter().map(|it| (*group, *it)));
+        for (group, limit) in Vec::from_iter(limits) {
+            self.note_tail_limit(group, limit);
+        }
     }
 
     fn schedule_save(&mut self, witness: WitnessId) {

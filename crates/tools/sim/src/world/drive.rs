@@ -277,6 +277,14 @@ impl World {
         Salvage::new(self.copy_disk(node), self.drives[node.0 as usize].geometry, node)
     }
 
+    /// The same, as a promotion would find it if the node had heard what others have said of its
+    /// tail. It need not hear that before it is promoted.
+    pub(crate) fn salvage_for_promotion(&mut self, node: NodeId) -> Salvage {
+        let mut salvage = self.salvage(node);
+        self.tail_limits.iter().for_each(|(group, limit)| salvage.limit_tail(*group, *limit));
+        salvage
+    }
+
     /// The disk with all that has been written to it, as a node finds it that was only killed.
     pub(crate) fn salvage_unsynced(&self, node: NodeId) -> Salvage {
         let Drive { disk, geometry, .. } = &self.drives[node.0 as usize];

@@ -20,6 +20,7 @@ use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::log::TailLimit;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::wire::message::Lane;
@@ -56,6 +57,8 @@ pub(crate) struct World {
     disk_health: Vec<DiskHealth>,
     drives: Vec<drive::Drive>,
     has_harmed_a_disk: bool,
+    /// All that a member has sent to a copy, or a witness has saved.
+    tail_limits: Vec<(GroupId, TailLimit)>,
     cabinets: Vec<cabinet::Cabinet>,
 }
 
@@ -146,6 +149,7 @@ impl World {
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
             drives: topology.nodes().map(|_| drive::Drive::new(&mut rng, roomy)).collect(),
             has_harmed_a_disk: false,
+            tail_limits: Vec::new(),
             cabinets: topology.witnesses().map(|_| Default::default()).collect(),
             rng,
         }

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use twinsite_protocol::gateway::{Gateway, GatewayOutput};
-use twinsite_protocol::types::ids::{NodeId, Peer};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer};
+use twinsite_protocol::types::log::TailLimit;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{GroupMessage, Lane, Message, Reply};
@@ -255,6 +256,12 @@ impl World {
         }
     }
 
+    pub(super) fn note_tail_limit(&mut self, group: GroupId, limit: TailLimit) {
+        if !self.tail_limits.contains(&(group, limit)) {
+            self.tail_limits.push((group, limit));
+        }
+    }
+
     fn carry_out(&mut self, from: Peer, effect: Effect<Output>, cause: Option<NodeId>) {
         match (effect, from) {
             (Effect::Dial(to), _) => self.dial(Route { from, to }),
@@ -278,6 +285,11 @@ impl World {
                     && matches!(reply, Reply::Done(_) | Reply::Committed(_))
                 {
                     self.notices.push_back(Notice::Served(node, gateway, *group));
+                }
+                if let Message::Group(group, GroupMessage::PeerStatus { peer_status, .. }) =
+                    &message
+                {
+                    peer_status.tail_limits.iter().for_each(|it| self.note_tail_limit(*group, *it));
                 }
                 self.send(Route { from, to }, message);
             }

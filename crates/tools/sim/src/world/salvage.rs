@@ -1,10 +1,10 @@
 //! Reading a copy of a node's disk, with no node running on it.
 
-use twinsite_protocol::node::{Node, NodeOptions};
+use twinsite_protocol::node::{Node, NodeOptions, Record, Step};
 use twinsite_protocol::types::extent::{Extent, Piece};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
-use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::log::{Index, TailLimit};
 use twinsite_protocol::types::store::{Answer, ImageId, Query};
 use twinsite_protocol::types::time::Instant;
 use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};
@@ -51,6 +51,11 @@ impl Salvage {
 
     pub(crate) fn volumes(&self, group: GroupId) -> Vec<VolumeId> {
         self.recovered.durable_state.volumes(group)
+    }
+
+    pub(super) fn limit_tail(&mut self, group: GroupId, limit: TailLimit) {
+        let record = Record::Step(group, Step::Truncate(limit));
+        self.recovered.durable_state.apply(&record, &mut Vec::new());
     }
 
     /// Makes the store hold a copy's whole image, by applying its unsettled log.

@@ -76,6 +76,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         fitness: Fitness::Stale,
         damaged: false,
         log_point: log_point(index),
+        final_log_end: None,
         sealed: None,
         answered: HealthCheck(0),
         suspects: SmallVec::new(),
