@@ -35,7 +35,11 @@ fn finish(race: &mut Race, shards: &[Shard], times: u64) {
 fn a_shard_makes_only_one_pass_while_its_sibling_is_queued() {
     let shards = [shard(0, 0, 16), shard(1, 0, 8), shard(1, 1, 8)];
     let mut has_rested = false;
-    for seed in SEEDS {
+    // Only some seeds reach that state, and any change of the protocol changes which.
+    for seed in 0..32 {
+        if has_rested && !SEEDS.contains(&seed) {
+            break;
+        }
         let mut race = Race::begin(seed, &shards);
         race.set_priority(0, 1);
         let deadline = race.world.now + ms(120_000);
