@@ -145,7 +145,7 @@ Every inheritance costs one round trip and one sync, even with one witness. It n
 **One history remains that these rules cannot detect.** W leaves a group to a0 alone, a0 is rolled back to before that, and a standby that was never told of it takes over. The members that were
 removed know nothing, so this looks like a group in which nothing happened. Members tell every witness of each new configuration, so the standby must also have been out of touch, which makes its disk a second
 old one. The model's walk with a standby leaves this history out (`forgets_lone_membership`), but only while neither the removed members nor that witness know of the configuration.
-The real nodes and witnesses [wait for W](bugs/new-standby-forgets-a-split.md) in that history, by rules that the model does not have.
+The real nodes and witnesses [wait for W](bugs/new-standby-forgets-a-split.md) in that history, by rules that the model checks in `former_witness.rs`, with one copy a site.
 
 ## Wrong guesses
 - **We let the two members of a site vouch for each other,** so that a site could return alone after a loss of power everywhere. Both disks can lose their last moments together, so [that rule is gone](bugs/L11-sites-disagree-after-a-rollback.md).

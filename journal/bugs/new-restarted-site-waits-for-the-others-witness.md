@@ -6,12 +6,16 @@ They returned, and reached site b and both witnesses. The standby heard every me
 **Cause.** The new term must rule out that site a went on alone under the old witness, and then came back on an old disk (`may_have_missed_a_split`). It believes only the trusted members about which witnesses to ask, and each must ask for itself.
 Site b cannot. Site a has asked that same witness, but its report does not say so.
 
-**Fix.** None has been tried. The cut's end ends the wait. No data is lost.
+**Fix.** A member reports which witnesses have told its present run that they know of no newer configuration. For each witness that is unheard, the term waits only if the members that are neither trusted nor cleared by it could have gone on by themselves.
 
-**Test.** `known_issue_a_restarted_site_waits_until_the_other_reaches_its_last_witness`, in `crates/protocol/tests/histories/standby.rs`. The simulator does not excuse it.
+Such an answer stays true for the whole run, as far as configurations with that member go. The witness could later make one active only on an acceptance by this run, which the member reports, or by an earlier run.
+So a witness that is asked first forgets any acceptance from the asker's earlier connections. That also closes a gap in the old rule: a witness that was inheriting a proposal could make it active just after it had answered.
 
-**Cost.** None.
+The model's new walk found a fork that the old rule allowed too. A term inherited an admission, whose joiner had gone on alone under the other witness and was then rolled back. The rule now covers the members of that proposal as well.
 
-**What remains.** The wait. It looks needless if every member that has restarted has heard every listed witness since it promised the new term. Reports would have to say that, and the model would have to check it.
+**Test.** `a_restarted_site_does_not_wait_until_the_other_reaches_its_last_witness`. The model now has former witnesses (`former_witness.rs`), and its walk rolls a lone survivor back to before the split.
+Its histories catch the planted bugs `IgnoreFormerWitness`, `IgnoreForgetfulJoiner` and `KeepOldAcceptance`.
+
+**Cost.** A report and a witness's answer have new fields, so the wire's version is 14.
 
 **Review.** It has had none.

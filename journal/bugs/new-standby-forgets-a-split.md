@@ -14,7 +14,7 @@ Site a then returned on a disk from before the split, the standby was away, and 
 - With more than one witness, a member that is not trusted needs a new confirmation after each promise. Otherwise a witness that had not yet learnt of its replacement could confirm an old disk.
 
 **Test.** `a_split_that_only_the_standby_knows_of_is_not_forgotten` now restarts the nodes again, and `a_loser_that_kept_running_does_not_serve_beside_the_winners_old_disk` plays the second history in four ways.
-The model has only the third rule. It therefore allows more than the real code, and still leaves these histories out.
+The model has the rules in `former_witness.rs`. Its other tests have only the third, and leave these histories out.
 
 **Cost.** If all of a site's copies of a group restart while the deciding witness is away, and before a standby has taken over, the group waits for that witness or for `group promote`. A witness on an empty folder is enough.
 To everybody within reach, that looks like the second history. A takeover costs each member one more journal record. A report and a node's durable state each have one more field.

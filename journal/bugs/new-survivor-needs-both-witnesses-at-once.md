@@ -6,12 +6,10 @@ The survivor had now heard every [recorder](L12-survivor-loses-newest-writes.md)
 **Cause.** It promises the witness that has returned, which starts a new term. A member that is not yet trusted reports the witness that it last used as unheard while that is out of reach, and the term waits for it (`may_have_missed_a_split`).
 An earlier answer does not count, since that witness may since have activated a change that the survivor accepted before it restarted, and that an old disk would not show.
 
-**Fix.** None has been tried. The return of the other witness ends the wait. No data is lost.
+**Fix.** The witness now forgets such an acceptance before it answers, so [the answer counts for the member's whole run](new-restarted-site-waits-for-the-others-witness.md).
 
-**Test.** `known_issue_a_restarted_survivor_needs_both_witnesses_at_once`, in `crates/protocol/tests/histories/survivor.rs`. The simulator excuses the wait unless it is run with `--strict`.
+**Test.** `a_restarted_survivor_does_not_need_both_witnesses_at_once`. The simulator no longer excuses the wait.
 
-**Cost.** None.
-
-**What remains.** The wait. The earlier answer could count if it also said that the witness had no change under way.
+**Cost.** The answer does not rule out a later promotion by that witness. A survivor that runs out of its sight can then serve with the other, which is [L23](L23-promotion-does-not-stop-the-survivor.md).
 
 **Review.** It has had none.

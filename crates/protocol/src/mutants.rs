@@ -112,6 +112,14 @@ pub enum Mutant {
     InheritOnEarlyPromise,
     /// A witness prefers a later proposal to an earlier one that has been inherited since.
     PreferLaterEpoch,
+    /// A term does not wait for a witness that may have let the members that have restarted go on alone.
+    IgnoreFormerWitness,
+    /// The same, but only if those members are the joiners of a proposal that the term inherits.
+    IgnoreForgetfulJoiner,
+    /// A witness releases the members from a term in which it has already acted.
+    AbandonUsedTerm,
+    /// A witness tells a member what is active, and then still counts what its last run accepted.
+    KeepOldAcceptance,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
     /// Three members go on without the fourth, although its log does not say that they may.

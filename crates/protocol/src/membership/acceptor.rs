@@ -94,8 +94,24 @@ impl Acceptor {
         let worthwhile = announcement.hears_all
             || self.promised.is_none_or(|promised| promised.witness == announcement.term.witness)
             || announcement.proposal.as_ref().is_some_and(|proposal| self.is_promotion(proposal));
-        (Some(announcement.term) > self.promised && worthwhile)
+        (Some(announcement.term) > self.promised && worthwhile && !announcement.is_abandoned)
             .then_some(AcceptorStep::Promise(announcement.term))
+    }
+
+    /// The promise that a member could go back to after it has promised `term`. One that is not
+    /// trusted has none, since it may have forgotten a later one.
+    pub fn promise_before(&self, term: Term, is_trusted: bool) -> Option<Term> {
+        self.promised.filter(|last| is_trusted && *last < term && last.witness != term.witness)
+    }
+
+    /// The step that takes this copy back to its `earlier` promise, if the present one is abandoned.
+    pub fn go_back(
+        &self,
+        announcement: &Announcement,
+        earlier: Option<Term>,
+    ) -> Option<AcceptorStep> {
+        let is_released = announcement.is_abandoned && self.promised == Some(announcement.term);
+        earlier.filter(|_| is_released).map(AcceptorStep::Promise)
     }
 
     pub fn learn(&self, config: &Config) -> Option<AcceptorStep> {

@@ -31,7 +31,7 @@ pub use self::proposer::{Promotion, PromotionRefused, Proposer, StepContext, Tim
 pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term};
-use crate::types::ids::{Incarnation, NodeId, Site, newtype};
+use crate::types::ids::{Incarnation, NodeId, Site, WitnessId, newtype};
 use crate::types::layout::Placement;
 use crate::types::log::{Index, Position, TailLimit};
 use crate::types::scrub::{Completeness, LostSectors};
@@ -52,9 +52,14 @@ pub struct Report {
     /// Whether the copy's node knows of only one witness, or else has heard a witness decide since
     /// it started and has promised no other witness since.
     pub has_sole_witness: bool,
-    /// Whether the copy is a member that has turned from a listed witness, and is out of touch with
-    /// it. That witness may have let the other members go on alone.
-    pub has_unheard_witness: bool,
+    /// Whether the member would go back to a witness within its reach, if this term were abandoned.
+    pub can_go_back: bool,
+    /// The listed witnesses that this member has turned from, and is out of touch with. Each may have
+    /// let the other members go on alone.
+    pub unheard_witnesses: SmallVec<WitnessId>,
+    /// The witnesses that have told this incarnation that they know of no newer configuration. They
+    /// can have made none active with this copy that it has forgotten.
+    pub cleared_by: SmallVec<WitnessId>,
     pub active_config: Option<Config>,
     pub accepted: Option<Config>,
     /// The latest term in which the copy has accepted `accepted` again.
@@ -123,6 +128,7 @@ pub enum Fitness {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Announcement {
     pub term: Term,
+    /// Whether the witness is connected to every member, and some copy still reports to it.
     pub hears_all: bool,
     pub active_config: Option<Config>,
     pub proposal: Option<Config>,
@@ -131,6 +137,8 @@ pub struct Announcement {
     pub inherits: Option<ConfigId>,
     /// Whether the term has all the promises that it needs, this copy's included.
     pub decides: bool,
+    /// Whether the term has done nothing and never will, so that a promise to it may be taken back.
+    pub is_abandoned: bool,
     pub health_check: HealthCheck,
     /// The joiners whose sources should pause writes and seal them.
     pub sealing: Vec<NodeId>,

@@ -2,7 +2,7 @@
 //!
 //! The replica sends its report to the witness whose term it has promised, and takes announcements
 //! from it. If that witness is silent or cannot decide, the replica reports to the standbys as
-//! well. A member also sends its shard's progress to every witness, which keeps it as the
+//! well, and withdraws those reports once it has a witness that decides. A member also sends its shard's progress to every witness, which keeps it as the
 //! watermark.
 
 use std::time::Duration;
@@ -39,6 +39,8 @@ pub(super) struct ProposerClient {
     has_promised_since: bool,
     /// Whether this run has heard a witness decide, and has promised no other since.
     witness_has_decided: bool,
+    /// The promise before the present one, if the copy may go back to it.
+    earlier_promise: Option<Term>,
     /// The highest watermark from a witness that can decide. It outlasts the connection.
     watermark: Option<(Timeline, Option<Index>)>,
     /// Since when our own witness has been unable to decide.
@@ -65,6 +67,7 @@ impl ProposerClient {
             confirmed: false,
             has_promised_since: false,
             witness_has_decided: false,
+            earlier_promise: None,
             watermark: None,
             undecided_since: None,
             highest_term: None,
@@ -114,6 +117,11 @@ impl ProposerClient {
         self.witness_has_decided || cx.shared.witnesses.len() == 1
     }
 
+    pub(super) fn can_go_back(&self, cx: &Cx) -> bool {
+        self.earlier_promise
+            .is_some_and(|it| cx.shared.connections.is_up(Peer::Witness(it.witness)))
+    }
+
     /// The watermark in `timeline`. The outer `None` means that no witness has answered yet, and
     /// the inner one that the witness knows of no watermark.
     pub(super) fn watermark(&self, timeline: Timeline) -> Option<Option<Index>> {
@@ -142,7 +150,7 @@ impl ProposerClient {
             self.witness_has_decided &=
                 cx.durable.acceptor.promised.is_some_and(|last| last.witness == term.witness);
             (self.announcement, self.undecided_since, self.answered) = (None, None, HealthCheck(0));
-            self.has_promised_since = true;
+            (self.has_promised_since, self.earlier_promise) = (true, None);
             self.repeat_progress();
         }
         self.acceptor_lsn = cx.record_and_wait(Step::Acceptor(Box::new(step)));
@@ -165,6 +173,7 @@ impl ProposerClient {
         cx: &mut Cx,
         from: WitnessId,
         mut announcement: Announcement,
+        is_trusted: bool,
     ) -> Option<Config> {
         if let Some(config) = &mut announcement.active_config {
             config.share_with(cx.durable.acceptor.active_config.as_ref());
@@ -172,7 +181,15 @@ impl ProposerClient {
         }
         self.highest_term = self.highest_term.max(Some(announcement.term));
         if let Some(step) = cx.durable.acceptor.answer(&announcement) {
+            let earlier = cx.durable.acceptor.promise_before(announcement.term, is_trusted);
             self.persist(cx, step);
+            self.earlier_promise = earlier;
+        } else if let Some(step) = cx.durable.acceptor.go_back(&announcement, self.earlier_promise)
+        {
+            self.persist(cx, step);
+            // The first witness may still hold the very report that this copy would now send.
+            self.reported = SmallMap::default();
+            cx.shared.connections.send(Peer::Witness(from), cx.group, GroupMessage::Withdraw);
         }
         let promised = cx.durable.acceptor.promised.filter(|promised| promised.witness == from)?;
         self.announcement = Some(announcement).filter(|announcement| announcement.term == promised);
@@ -180,7 +197,7 @@ impl ProposerClient {
             self.announcement.clone()?;
         if let Some(config) = active_config.as_ref().filter(|_| decides) {
             self.confirm();
-            self.witness_has_decided = true;
+            (self.witness_has_decided, self.earlier_promise) = (true, None);
             self.watermark = self.watermark.max(Some((config.id.timeline, watermark)));
         }
         if health_check > self.answered {
@@ -216,6 +233,10 @@ impl ProposerClient {
                 let message = GroupMessage::Report(cx.durable.layout.key, Box::new(report.clone()));
                 cx.shared.connections.send(peer, cx.group, message);
                 self.reported.insert(*witness, report.clone());
+            }
+            if !wanted && self.has_witness() && self.reported.get(*witness).is_some() {
+                self.reported.remove(*witness);
+                cx.shared.connections.send(peer, cx.group, GroupMessage::Withdraw);
             }
         }
     }

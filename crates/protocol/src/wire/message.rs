@@ -90,6 +90,8 @@ pub enum GroupMessage {
 
     // Between a node and a witness. The key proves that the node has been given a placement.
     Report(GroupKey, Box<Report>),
+    /// The copy's own witness decides, so this one should no longer try to take over.
+    Withdraw,
     /// A member sends its active configuration to every witness, so that a standby is never far
     /// behind.
     Active {
@@ -257,6 +259,8 @@ pub struct Watermark {
     pub id: u32,
     /// Whether the request's [`Raise`] has been saved.
     pub is_raised: bool,
+    /// Whether it comes from a witness that has a record of the group.
+    pub knows_group: bool,
     /// A witness's configuration, if it is newer than the request's.
     pub newer: Option<Config>,
     /// The number of another run's [`Claim`], if the request is refused because of it.

@@ -169,6 +169,7 @@ impl GroupMessage {
             GroupMessage::Route(..)
             | GroupMessage::Reply(..)
             | GroupMessage::Active { .. }
+            | GroupMessage::Withdraw
             | GroupMessage::Progress(_)
             | GroupMessage::AskWatermark(..)
             | GroupMessage::Open(_)
@@ -186,6 +187,7 @@ impl Validate for GroupMessage {
     fn validate(&self) -> Validity {
         match self {
             GroupMessage::Watch { site: _, cut_off_in: _ }
+            | GroupMessage::Withdraw
             | GroupMessage::Receipt
             | GroupMessage::Probe => Ok(()),
             // A host may ask for a range that no volume has, so a node answers such a request with
@@ -225,6 +227,7 @@ impl Validate for GroupMessage {
                 let Watermark {
                     id: _,
                     is_raised: _,
+                    knows_group: _,
                     newer,
                     rival,
                     index,
@@ -393,7 +396,9 @@ impl Validate for Report {
             incarnation: _,
             promised: _,
             has_sole_witness: _,
-            has_unheard_witness: _,
+            can_go_back: _,
+            unheard_witnesses,
+            cleared_by,
             active_config,
             accepted,
             reaccepted: _,
@@ -423,6 +428,7 @@ impl Validate for Report {
         }
         at_most(trusted_members.len(), SHARD_MEMBERS_MAX)?;
         placement.validate().and(log_point.validate()).and(final_log_end.validate())?;
+        at_most(unheard_witnesses.len().max(cleared_by.len()), 1 << u8::BITS)?;
         sealed.map(|(_, log_point)| log_point).validate().and(lost.validate())?;
         active_config.validate().and(accepted.validate()).and(target.validate())
     }
@@ -446,6 +452,7 @@ impl Validate for Announcement {
             proposal,
             inherits: _,
             decides: _,
+            is_abandoned: _,
             health_check: _,
             sealing,
             group_backlog: _,

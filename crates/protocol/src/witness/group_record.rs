@@ -135,12 +135,13 @@ impl GroupRecord {
     pub(super) fn answer(&mut self, node: NodeId, request: WatermarkRequest) -> Watermark {
         let WatermarkRequest { id, config, claim, raise } = request;
         let active_config = &self.active_config;
+        let nothing = Watermark { id, knows_group: true, ..Watermark::default() };
         if active_config.id > config {
-            return Watermark { id, newer: Some(active_config.clone()), ..Watermark::default() };
+            return Watermark { newer: Some(active_config.clone()), ..nothing };
         }
         let is_related = active_config.id.timeline == config.timeline;
         let Some(shard) = self.shard_of(node).filter(|_| is_related) else {
-            return Watermark { id, ..Watermark::default() };
+            return nothing;
         };
         let progress = self.shards.get_or_insert_with(shard, Default::default);
         if let Some(claim) = claim {
@@ -171,8 +172,7 @@ impl GroupRecord {
         recorders.sort();
         recorders.dedup();
         let ShardProgress { committed: index, position, layout_revision, .. } = *progress;
-        let (newer, rival) = (None, None);
-        Watermark { id, is_raised, newer, rival, index, position, recorders, layout_revision }
+        Watermark { is_raised, index, position, recorders, layout_revision, ..nothing }
     }
 
     pub(super) fn claim_of(&self, node: NodeId) -> Option<Claim> {

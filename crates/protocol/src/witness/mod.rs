@@ -228,11 +228,20 @@ impl Witness {
                 // Send the announcement again. The node may not have known the group when it was
                 // last sent, or have dropped its copy since. A new copy can take its promise from a
                 // peer before it first reports.
-                if report.promised.is_none() || report.fitness == Fitness::Blank {
+                // A member that comes back from an abandoned term has dropped the last one.
+                let has_come_back =
+                    state.proposer.promise_of(node).is_none_or(|it| Some(it) > report.promised);
+                if report.promised.is_none() || report.fitness == Fitness::Blank || has_come_back {
                     state.told.remove(node);
                 }
                 state.proposer.hear(node, *report);
                 self.pending.push(group);
+            }
+            GroupMessage::Withdraw => {
+                if let Some(state) = self.groups.get_mut(&group) {
+                    state.proposer.lose(node);
+                    self.pending.push(group);
+                }
             }
             GroupMessage::Active { key, config, promised } => {
                 let Some(state) = self.admit(node, group, key, [&config]) else { return };
@@ -245,6 +254,7 @@ impl Witness {
             GroupMessage::AskWatermark(key, request) => match self.groups.get_mut(&group) {
                 Some(state) if state.key != key => {}
                 Some(state) => {
+                    state.proposer.forget_old_acceptance(node);
                     state.requests.insert(node, *request);
                     self.pending.push(group);
                 }

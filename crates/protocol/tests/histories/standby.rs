@@ -1,5 +1,6 @@
 //! Two witnesses that fail in turn.
 
+use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::types::ids::{NodeId, Peer};
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
@@ -41,11 +42,9 @@ fn a_standby_takes_over_once_it_hears_the_members_that_have_not_turned_to_it() {
     assert_eq!(cluster.serving_nodes(), [B0, B1]);
 }
 
-/// The standby was asked earlier, and takes over as soon as it hears every member. It then needs the
-/// promise of the node that has died.
+/// If it took over as soon as it heard every member, it would need the promise of the node that dies.
 #[test]
-#[should_panic = "three members serve"]
-fn known_issue_a_node_that_dies_as_a_standby_takes_over_stops_the_group() {
+fn a_standby_that_was_asked_earlier_does_not_take_over_from_a_witness_that_decides() {
     let mut cluster = Cluster::serving(1);
     cluster.cut(&[A0, A1], &[STANDBY]);
     cluster.run_for(1500);
@@ -60,10 +59,23 @@ fn known_issue_a_node_that_dies_as_a_standby_takes_over_stops_the_group() {
     assert_eq!(cluster.serving_nodes(), [A0, A1, B1], "three members serve");
 }
 
-/// Site b cannot ask its last witness whether site a went on alone. Site a has asked, which does not count.
+/// Site b has lost the first witness, so the takeover is needed. Site a has promised when site b dies.
 #[test]
-#[should_panic = "both serve with the cut"]
-fn known_issue_a_restarted_site_waits_until_the_other_reaches_its_last_witness() {
+fn the_first_witness_goes_on_if_a_node_dies_as_a_standby_takes_over() {
+    let (a, b) = (Peer::Node(NodeId(0)), Peer::Node(NodeId(1)));
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    cluster.cut(&[b], &[WITNESS]);
+    let is_standbys = |step: &_| matches!(step, AcceptorStep::Promise(it) if Peer::Witness(it.witness) == STANDBY);
+    cluster.run_until("site a has promised", |it| it.has_pledged(a, is_standbys));
+    cluster.stop(b);
+    cluster.run_for(10_000);
+    assert_eq!(cluster.serving_nodes(), [a], "site a serves");
+}
+
+/// Site b cannot ask its last witness whether site a went on alone. Site a has asked, which is enough.
+#[test]
+fn a_restarted_site_does_not_wait_until_the_other_reaches_its_last_witness() {
     let (a, b) = (Peer::Node(NodeId(0)), Peer::Node(NodeId(1)));
     let mut cluster = Cluster::new(&layout(), 2);
     cluster.run_for(2000);

@@ -97,10 +97,8 @@ fn what_it_committed_with_the_standby_is_not_lost_in_silence() {
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
 }
 
-/// The answer of the witness that it last used counts only while that witness is within reach.
 #[test]
-#[should_panic = "it has heard every recorder"]
-fn known_issue_a_restarted_survivor_needs_both_witnesses_at_once() {
+fn a_restarted_survivor_does_not_need_both_witnesses_at_once() {
     let mut cluster = split(2);
     commit(&mut cluster);
     cluster.stop(STANDBY);

@@ -41,6 +41,11 @@ pub(crate) enum Action {
         from: NodeId,
         to: WitnessId,
     },
+    /// A member asks any witness what is active, without turning to it.
+    Ask {
+        from: NodeId,
+        to: WitnessId,
+    },
     Step(WitnessId, Wait),
     Disconnect(WitnessId, NodeId),
     RestartWitness {
@@ -119,6 +124,8 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
     for witness in (0..scenario.witnesses).map(WitnessId) {
         actions.extend(of_witness(witness, scenario));
         actions.extend(nodes.iter().flat_map(|node| between(*node, witness, &nodes)));
+        let askers = nodes.iter().filter(|_| scenario.asks_witnesses);
+        actions.extend(askers.map(|node| Action::Ask { from: *node, to: witness }));
     }
     actions.extend(nodes.iter().flat_map(|node| of_node(*node, &nodes)));
     actions

@@ -66,6 +66,8 @@ pub(crate) enum Landmark {
     Enacted(Rule),
     /// The standby has put a active configuration.
     StandbyRules,
+    /// A member takes back its promise to an abandoned term.
+    WentBack,
     /// Both witnesses have a proposal out, and the proposals share no member.
     RivalProposals,
     /// A copy gives up a proposal that never became active, for a later one.
@@ -98,6 +100,8 @@ pub(crate) fn landmarks(
         let accepted = [before, after].map(|node| node.acceptor().accepted.as_ref());
         matches!(accepted, [Some(old), Some(new)] if old.id != new.id)
     });
+    let went_back = (before.nodes().zip(after.nodes()))
+        .any(|(before, after)| after.acceptor().promised < before.acceptor().promised);
     let admitting = after
         .nodes()
         .any(|node| node.acceptor().image != Image::Current && node.acceptor().accepted.is_some());
@@ -115,6 +119,7 @@ pub(crate) fn landmarks(
         (Landmark::Readmission, matches!(action, Action::Readmit(_))),
         (Landmark::OmittedRemoved, removes_omitted),
         (Landmark::StandbyRules, newest.id.term.witness.0 == 1),
+        (Landmark::WentBack, went_back && matches!(action, Action::Rule { .. })),
         (Landmark::RivalProposals, has_rival_proposals(after)),
         (Landmark::ProposalVoided, voided),
         (Landmark::ThawedTooSoon, matches!(action, Action::Thaw(_)) && admitting),

@@ -15,6 +15,7 @@
 
 mod action;
 mod check;
+mod former_witness;
 mod in_flight;
 mod node;
 mod scenario;
@@ -100,6 +101,14 @@ fn a_standby_takes_over() {
     is_safe(
         Scenario::new(PAIR, 2, Serving, "terms=3 health_checks=1 proposals=1"),
         &[StandbyRules, RivalProposals, Enacted(Inherited), UnderdogServes],
+    );
+}
+
+#[test]
+fn a_standby_loses_a_member_as_it_takes_over() {
+    is_safe(
+        Scenario::new(PAIR, 2, Serving, "terms=2 health_checks=1 proposals=1 cuts=1"),
+        &[StandbyRules, WentBack],
     );
 }
 

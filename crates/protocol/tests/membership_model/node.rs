@@ -8,8 +8,8 @@ use twinsite_protocol::membership::{
     Acceptor, AcceptorStep, Announcement, Fitness, HealthCheck, Image, Omissions, Report,
 };
 use twinsite_protocol::mutants::Mutant;
-use twinsite_protocol::types::config::{Config, Seal};
-use twinsite_protocol::types::ids::{Incarnation, NodeId};
+use twinsite_protocol::types::config::{Config, Seal, Term};
+use twinsite_protocol::types::ids::{Incarnation, NodeId, WitnessId};
 use twinsite_protocol::types::layout::Placement;
 
 use crate::scenario::{Flaw, Scenario};
@@ -28,6 +28,7 @@ struct Disk {
     /// Whether its log lets three of four members commit.
     may_be_omitted: bool,
     omitted: BTreeSet<NodeId>,
+    former_witnesses: BTreeSet<WitnessId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -35,6 +36,7 @@ pub(crate) struct Node {
     placement: Placement,
     flaw: Option<Flaw>,
     has_standby: bool,
+    asks_witnesses: bool,
     watermark_lags: bool,
     disk: Disk,
     /// What the disk may be rolled back to.
@@ -51,6 +53,10 @@ struct Run {
     trusted: bool,
     confirmed: bool,
     witness_has_decided: bool,
+    earlier_promise: Option<Term>,
+    /// The witnesses that have answered since its last promise or health check.
+    heard: BTreeSet<WitnessId>,
+    cleared_by: BTreeSet<WitnessId>,
     reconnected: BTreeSet<NodeId>,
     /// The peers that it has heard while they had no proposal accepted.
     heard_unbound: BTreeSet<NodeId>,
@@ -78,6 +84,9 @@ pub(crate) enum Input {
     Announcement(Shared<Announcement>),
     Accept(Shared<Announcement>),
     PeerStatus(Shared<Node>),
+    /// This witness knows of no newer configuration.
+    Cleared(WitnessId),
+    Learn(Config),
     Doubt,
     Trust,
     /// All its peers have confirmed its configuration.
@@ -130,6 +139,7 @@ impl Node {
             placement,
             flaw: scenario.flaw,
             has_standby: scenario.witnesses > 1,
+            asks_witnesses: scenario.asks_witnesses,
             watermark_lags: scenario.watermark_lags,
             disk: Disk::new(Acceptor::founder(placement.node, first.clone())),
             backup: None,
@@ -272,7 +282,14 @@ impl Node {
             answered: self.run.answered,
             suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             has_sole_witness: self.run.witness_has_decided || !self.has_standby,
-            has_unheard_witness: false,
+            can_go_back: self.run.earlier_promise.is_some(),
+            unheard_witnesses: self
+                .disk
+                .former_witnesses
+                .difference(&self.run.heard)
+                .copied()
+                .collect(),
+            cleared_by: self.run.cleared_by.iter().copied().collect(),
             omissions: self.omissions(),
             trusted_members: Default::default(),
             reaches_other_site: false,
@@ -295,6 +312,11 @@ impl Node {
             Input::Announcement(announcement) => self.hear_announcement(announcement),
             Input::Accept(announcement) => self.follow_proposal(announcement),
             Input::PeerStatus(peer) => self.hear_peer_status(peer),
+            Input::Cleared(witness) => {
+                self.run.heard.insert(*witness);
+                self.run.cleared_by.insert(*witness);
+            }
+            Input::Learn(config) => self.learn(config),
             Input::Doubt => self.run.doubtful = !self.watermark_lags,
             Input::Trust => self.run.trusted = true,
             Input::Confirm => self.run.confirmed = true,
@@ -348,13 +370,16 @@ impl Node {
     fn persist(&mut self, step: AcceptorStep) {
         match step {
             AcceptorStep::Promise(term) => {
-                self.run.answered = HealthCheck(0);
+                (self.run.answered, self.run.earlier_promise) = (HealthCheck(0), None);
                 // As `Replica::follow_promise`.
                 self.run.confirmed &= self.run.trusted
                     || !self.has_standby
                     || self.has(Flaw::Planted(Mutant::OmitUnheard));
                 if self.acceptor().promised.is_none_or(|last| last.witness != term.witness) {
                     self.run.witness_has_decided = false;
+                    self.run.heard.clear();
+                    let former = self.acceptor().promised.filter(|_| self.asks_witnesses);
+                    self.disk.former_witnesses.extend(former.map(|term| term.witness));
                 }
             }
             _ => self.run.seals.clear(),
@@ -366,16 +391,25 @@ impl Node {
     fn hear_announcement(&mut self, announcement: &Announcement) {
         let lapse = self.has(Flaw::FollowOlderTerm) && !self.heeds(announcement);
         if let Some(step) = self.acceptor().answer(announcement) {
+            let earlier = self.acceptor().promise_before(announcement.term, self.is_trusted());
+            self.persist(step);
+            self.run.earlier_promise = earlier;
+        } else if let Some(step) = self.acceptor().go_back(announcement, self.run.earlier_promise) {
             self.persist(step);
         } else if lapse {
             self.persist(AcceptorStep::Promise(announcement.term));
         }
         if self.heeds(announcement) {
             self.run.confirmed |= announcement.decides;
+            self.run.earlier_promise.take_if(|_| announcement.decides);
             self.run.witness_has_decided |= announcement.decides && self.has_standby;
             if announcement.health_check > self.run.answered {
                 self.run.answered = announcement.health_check;
                 self.run.reconnected.clear();
+                self.run.heard.clear();
+            }
+            if announcement.decides && self.is_trusted() {
+                self.disk.former_witnesses.clear();
             }
             announcement.active_config.iter().for_each(|config| self.learn(config));
         }
@@ -461,6 +495,7 @@ impl Disk {
             staged_complete: false,
             may_be_omitted: false,
             omitted: BTreeSet::new(),
+            former_witnesses: BTreeSet::new(),
         }
     }
 

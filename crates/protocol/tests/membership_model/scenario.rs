@@ -25,6 +25,9 @@ pub(crate) struct Scenario {
     pub(crate) overlooks_forks: bool,
     /// Whether every log meets the witness's watermark. Otherwise an informed witness's is exact.
     pub(crate) watermark_lags: bool,
+    /// Whether a member lists the witnesses that it turns from, and may ask any witness what is active.
+    /// Otherwise no term waits for that, which allows more than the real code does.
+    pub(crate) asks_witnesses: bool,
     pub(crate) restriction: Option<Restriction>,
     pub(crate) flaw: Option<Flaw>,
 }
@@ -104,6 +107,7 @@ impl Scenario {
             spares_lone_member: false,
             overlooks_forks: false,
             watermark_lags: false,
+            asks_witnesses: false,
             restriction: None,
             flaw: None,
         }
@@ -123,6 +127,18 @@ impl Scenario {
             explore()
         };
         std::thread::scope(|scope| scope.spawn(run).join()).expect("the model panicked")
+    }
+
+    /// The history is safe, and gives a wrong answer if `bug` is planted.
+    #[track_caller]
+    pub(crate) fn is_safe_but_for(self, bug: Mutant, history: fn(&mut Script)) {
+        let violation = |flaw| {
+            let scenario = Scenario { flaw, start: Start::After(history), ..self };
+            scenario.run(|| Script::start(&scenario).violation)
+        };
+        assert_eq!(violation(None), None);
+        let is_caught = violation(Some(Flaw::Planted(bug))).is_some();
+        assert!(is_caught || !cfg!(debug_assertions), "the history does not show {bug:?}");
     }
 
     pub(crate) fn placements(&self) -> Vec<Placement> {

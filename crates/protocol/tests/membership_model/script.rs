@@ -121,6 +121,14 @@ impl Script {
         self
     }
 
+    pub(crate) fn ask(&mut self, to: WitnessId, nodes: &[u32]) -> &mut Self {
+        self.each(nodes, |from| Action::Ask { from, to })
+    }
+
+    pub(crate) fn disconnect(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+        self.each(nodes, |node| Action::Disconnect(witness, node))
+    }
+
     pub(crate) fn stop_waiting(&mut self, witness: WitnessId) -> &mut Self {
         self.offer(Action::Step(witness, Wait::TooLong))
     }

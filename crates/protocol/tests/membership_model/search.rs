@@ -68,7 +68,9 @@ pub(crate) fn step(
         }
         Action::SetQuorum { .. } => scenario.restriction.is_some(),
         _ => {
+            let forgets_proposal = scenario.asks_witnesses && forgets_newest(world, action);
             scenario.spares_lone_member
+                && !forgets_proposal
                 && (robs_lone_member(world, action)
                     || scenario.witnesses > 1 && forgets_lone_membership(world, action))
         }
@@ -95,6 +97,16 @@ fn is_within(world: &World, bounds: Bounds) -> bool {
                     .is_none_or(|proposal| proposal.id.epoch <= bounds.proposals.into())
         },
     )
+}
+
+/// Whether `action` rolls a node back to a time when the newest configuration had not been proposed to
+/// it, and it was not the only member. The witness that decided is then all that can show the loss.
+fn forgets_newest(world: &World, action: Action) -> bool {
+    let Action::RestartNode(node, NodeDisk::Old) = action else { return false };
+    world.node(node).backup().is_some_and(|backup| {
+        let mut known = backup.active_config.iter().chain(&backup.accepted);
+        known.all(|it| it.id < world.history.newest().id && it.members.len() > 1)
+    })
 }
 
 fn robs_lone_member(world: &World, action: Action) -> bool {

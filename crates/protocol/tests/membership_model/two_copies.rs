@@ -156,13 +156,7 @@ mod counterexamples {
 
     #[track_caller]
     fn is_safe_but_for(bug: Mutant, witnesses: u8, history: fn(&mut Script)) {
-        let violation = |flaw| {
-            let scenario = Scenario { flaw, ..four(witnesses, After(history), "") };
-            scenario.run(|| Script::start(&scenario).violation)
-        };
-        assert_eq!(violation(None), None);
-        let is_caught = violation(Some(Flaw::Planted(bug))).is_some();
-        assert!(is_caught || !cfg!(debug_assertions), "the history does not show {bug:?}");
+        four(witnesses, Serving, "").is_safe_but_for(bug, history);
     }
 
     /// Counterexample A.

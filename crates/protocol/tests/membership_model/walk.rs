@@ -232,6 +232,9 @@ impl Walker<'_> {
                 if meets && peer != placement {
                     actions.push(Action::PeerStatus { from: peer.node, to: node });
                 }
+                if self.scenario.asks_witnesses && rng.random_bool(0.2) {
+                    actions.push(Action::Ask { from: node, to: WitnessId(1 - witness.0) });
+                }
                 if mute != Some(node) || round < muted_from {
                     let pace = Pace::Prompt;
                     actions.push(Action::Report { from: node, to: witness, suspects, pace });
@@ -242,6 +245,10 @@ impl Walker<'_> {
             }
             actions.push(Action::Write { omits: None });
             rounds.push(actions);
+        }
+        if is_faulty && self.scenario.witnesses > 1 && rng.random_bool(0.3) {
+            let lost = pick(rng, &self.scenario.placements()).node;
+            rounds[below(rng, 4)].push(Action::Disconnect(witness, lost));
         }
         if is_faulty && rng.random() {
             rounds.truncate(rng.random_range(1..=6));

@@ -92,6 +92,7 @@ impl World {
             Action::DeliverReport { from, to } => return self.deliver_report(from, to),
             Action::Rule { from, to, then } => return self.rule(from, to, then),
             Action::Announce { from, to } => return self.announce(from, to),
+            Action::Ask { from, to } => return self.ask(from, to),
             Action::Step(witness, wait) => return Some(self.step(witness, wait)),
             Action::Disconnect(witness, node) => return self.disconnect(witness, node),
             Action::DelayAnnouncement { from, to } => self.delay_announcement(from, to)?,
@@ -175,6 +176,19 @@ impl World {
         let known = self.witness(to).proposer.active_config().map(|config| config.id);
         self.witness(to).learn(node.acceptor().membership().filter(|it| Some(it.id) > known)?);
         Some(self.step(to, Wait::None))
+    }
+
+    /// As `Replica::ask_recorders` and `handle_watermark`.
+    fn ask(&mut self, from: NodeId, to: WitnessId) -> Outcome {
+        let ours = self.node(from).acceptor().membership()?.id;
+        let is_connected = *self.link(to, from) == Link::Up;
+        let enacted = if is_connected { None } else { self.relink(to, from, Link::Up) };
+        require(self.in_flight.report(to, from).is_none())?;
+        let witness = self.witness(to);
+        witness.proposer = witness.proposer.with(|it| it.forget_old_acceptance(from));
+        let newer = witness.proposer.active_config().filter(|it| it.id > ours).cloned();
+        self.tell(from, newer.map_or(Input::Cleared(to), Input::Learn));
+        Some(enacted)
     }
 
     fn delay_announcement(&mut self, from: WitnessId, to: NodeId) -> Option<()> {

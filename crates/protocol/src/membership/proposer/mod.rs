@@ -74,10 +74,20 @@ enum Phase {
     Proposed(Config, Rule),
 }
 
+/// Whether anything may depend on the promises that the present term has been given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Standing {
+    /// The term has decided nothing, and has neither made a proposal nor heard of one.
+    #[default]
+    Unused,
+    Used,
+    Abandoned,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct ReplicaRecord {
     report: Report,
-    /// Whether the connection that the report came on is still open.
+    /// Whether the report stands: its connection is open, and it has not been withdrawn.
     live: bool,
     /// The incarnations of this node that have promised the present term.
     promises: SmallVec<Incarnation>,
@@ -90,6 +100,7 @@ pub struct Proposer {
     /// Whether this witness has ever been able to decide for the group.
     has_decided: bool,
     term: Option<Term>,
+    standing: Standing,
     phase: Phase,
     admissions_held: bool,
     /// Whether a member has promised another witness a higher term, and no member has reported to
@@ -195,10 +206,28 @@ impl Proposer {
             promises.insert(0, report.incarnation);
             promises.truncate(PROMISES_KEPT);
         }
+        if self.standing == Standing::Unused
+            && report.accepted.is_some()
+            && report.promised == self.term
+        {
+            self.standing = Standing::Used;
+        }
         self.replicas.insert(node, ReplicaRecord { report, live: true, promises });
     }
 
-    /// Notes that the connection to `node` has closed. The node's promise still counts.
+    /// Called before `node` is told what is active. An acceptance from an earlier connection no longer
+    /// counts, since the node may have forgotten it, and will take the answer for final.
+    pub fn forget_old_acceptance(&mut self, node: NodeId) {
+        if let Some(ReplicaRecord { report, live: false, .. }) = self.replicas.get_mut(node)
+            && report.accepted.is_some()
+            && !mutants::active(Mutant::KeepOldAcceptance)
+        {
+            report.promised = None;
+        }
+    }
+
+    /// Notes that the connection to `node` has closed, or that it has withdrawn its report. The
+    /// node's promise still counts.
     pub fn lose(&mut self, node: NodeId) {
         if let Some(record) = self.replicas.get_mut(node) {
             record.live = false;
@@ -226,6 +255,7 @@ impl Proposer {
         if self.phase == Phase::Stable {
             self.look_for_change(context);
         }
+        self.abandon_if_stuck(context);
         enacted
     }
 
@@ -241,9 +271,10 @@ impl Proposer {
         };
         Some(Announcement {
             term: self.term?,
-            hears_all: self.hears_all(connected),
+            hears_all: self.hears_all(connected) && self.is_asked(),
             active_config: self.active_config.clone(),
             decides: self.decides() && self.present(node).is_some(),
+            is_abandoned: self.standing == Standing::Abandoned,
             health_check: self.health_check,
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
             group_backlog: self.group_backlog(node),
@@ -263,6 +294,11 @@ impl Proposer {
         nodes.sort();
         nodes.dedup();
         nodes
+    }
+
+    /// What the last report of `node` had promised, unless that report no longer stands.
+    pub(crate) fn promise_of(&self, node: NodeId) -> Option<Term> {
+        self.live(node)?.promised
     }
 
     pub(crate) fn hears_a_trusted_copy(&self) -> bool {
@@ -286,6 +322,10 @@ impl Proposer {
     /// The report of `node`, if it is connected now and has promised this term.
     fn present(&self, node: NodeId) -> Option<&Report> {
         self.live(node).filter(|report| report.promised == self.term)
+    }
+
+    fn is_asked(&self) -> bool {
+        self.replicas.values().any(|record| record.live)
     }
 
     fn hears_all(&self, connected: &dyn Fn(NodeId) -> bool) -> bool {

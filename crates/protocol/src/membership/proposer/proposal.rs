@@ -1,6 +1,6 @@
 //! Proposing a configuration, and waiting for all its members to accept it.
 
-use super::{Phase, Proposer, StepContext, Timeout};
+use super::{Phase, Proposer, Standing, StepContext, Timeout};
 use crate::membership::Report;
 use crate::types::config::{Config, ConfigId};
 use crate::types::ids::NodeId;
@@ -9,6 +9,7 @@ use crate::types::status::Rule;
 impl Proposer {
     pub(super) fn propose(&mut self, mut config: Config, rule: Rule, context: &StepContext) {
         self.epoch += 1;
+        self.standing = Standing::Used;
         let term = self.term.expect("a proposal without a term");
         config.id = ConfigId { timeline: config.id.timeline, term, epoch: self.epoch };
         let incarnation = |node| Some((node, self.replicas.get(node)?.report.incarnation));

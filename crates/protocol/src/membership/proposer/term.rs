@@ -19,10 +19,13 @@
 //! 4. **It has that proposal accepted again in this term,** and only then makes it active. This is
 //!    the second phase of Paxos. It makes every later term pick the same proposal in step 3.
 //!
+//! A term that has lost a member before it has done anything is **abandoned**, and the other members
+//! go back to the witness that they had before.
+//!
 //! The steps do not cover a rollback of the only member of a configuration. See
 //! `journal/two-faults.md` for that, and for the history that each rule prevents.
 
-use super::{Phase, Proposer, StepContext};
+use super::{Phase, Proposer, Standing, StepContext};
 use crate::membership::{Fitness, HealthCheck, Report};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, ConfigId, Term};
@@ -35,9 +38,28 @@ impl Proposer {
     /// Whether to start a new term. A term that can decide is given up only if every member is
     /// connected, since the new term might otherwise be unable to decide.
     pub(super) fn needs_term(&self, context: &StepContext) -> bool {
-        let asked = self.replicas.values().any(|record| record.live);
         let outranked = self.term.is_none() || self.highest_term_heard(true) > self.term;
-        asked && outranked && (self.phase == Phase::Preparing || self.hears_all(context.connected))
+        let can_do_better = match self.hears_all(context.connected) {
+            true => outranked || self.standing == Standing::Abandoned,
+            false => outranked && self.phase == Phase::Preparing,
+        };
+        self.is_asked() && can_do_better
+    }
+
+    /// Gives up a takeover that waits for a member which is gone, if another member can do better with
+    /// its last witness. That witness needs no new term, since this one has changed nothing.
+    pub(super) fn abandon_if_stuck(&mut self, context: &StepContext) {
+        let is_gone = |node| !(context.connected)(node);
+        let is_stuck = || match mutants::active(Mutant::AbandonUsedTerm) {
+            true => !self.hears_all(context.connected),
+            false => {
+                self.standing == Standing::Unused && self.waiting_for().into_iter().any(is_gone)
+            }
+        };
+        let can_go_back = |node| self.present(node).is_some_and(|it| it.can_go_back);
+        if self.replicas.keys().any(can_go_back) && is_stuck() {
+            self.standing = Standing::Abandoned;
+        }
     }
 
     pub(super) fn start_term(&mut self, context: &StepContext) {
@@ -45,7 +67,7 @@ impl Proposer {
         let (witness, nonce) = (context.witness, context.nonce);
         self.term = Some(Term { counter: highest.counter.saturating_add(1), witness, nonce });
         (self.phase, self.health_check, self.epoch) = (Phase::Preparing, HealthCheck(0), 0);
-        (self.deposed, self.rechecking) = (false, None);
+        (self.deposed, self.rechecking, self.standing) = (false, None, Standing::Unused);
         for record in self.replicas.values_mut() {
             record.promises.clear();
         }
@@ -76,7 +98,7 @@ impl Proposer {
         if !self.are_promises_final() || (open.is_some() != inherited.is_some() && !skip) {
             return None;
         }
-        self.has_decided = true;
+        (self.has_decided, self.standing) = (true, Standing::Used);
         self.phase = Phase::Stable;
         if self.rechecking.take() == Some(None) {
             self.phase = Phase::Checking;
@@ -186,18 +208,38 @@ impl Proposer {
             active_config.members.iter().all(|placement| self.promise(placement.node).is_some())
                 || !active_config
                     .could_go_on_with(|node| !self.promise(node).is_some_and(is_reliable));
-        are_enough && !self.may_have_missed_a_split(active_config)
+        are_enough
+            && self.standing != Standing::Abandoned
+            && !self.may_have_missed_a_split(active_config)
     }
 
     /// Whether the members that have restarted may have gone on alone under a witness that nobody has
     /// heard since. If their disks are old, a loser that is still trusted would vouch for them.
-    /// So would one that has just restarted, since they may still have its last run's status.
+    /// So would one that has just restarted, since they may still have its last run's status. A member
+    /// that has itself heard that witness since it restarted has forgotten nothing of the kind.
     fn may_have_missed_a_split(&self, active_config: &Config) -> bool {
         let is_trusted = |node| self.promise(node).is_some_and(|it| it.fitness == Fitness::Trusted);
         let has_trusted = active_config.members.iter().any(|it| is_trusted(it.node));
         let knows_best = |report: &&Report| !has_trusted || is_trusted(report.placement.node);
-        self.members_promises().filter(knows_best).any(|report| report.has_unheard_witness)
-            && active_config.could_go_on_with(|node| !is_trusted(node))
+        let open =
+            self.newest_open_proposal().filter(|_| !mutants::active(Mutant::IgnoreForgetfulJoiner));
+        let may_have_gone_on = |witness: &WitnessId| {
+            let is_cleared = |node| {
+                is_trusted(node)
+                    || self.promise(node).is_some_and(|it| it.cleared_by.contains(witness))
+            };
+            // The proposal may have become active too, and its joiners may have gone on from there.
+            let remembers = |proposal: &Config, node| {
+                self.promise(node).is_some_and(|it| proposal.is_proposed_to(node, it.incarnation))
+            };
+            active_config.could_go_on_with(|node| !is_cleared(node))
+                || open.is_some_and(|it| {
+                    it.could_go_on_with(|node| !is_cleared(node) && !remembers(it, node))
+                })
+        };
+        let reports = self.members_promises().filter(knows_best);
+        reports.flat_map(|report| &report.unheard_witnesses).any(may_have_gone_on)
+            && !mutants::active(Mutant::IgnoreFormerWitness)
     }
 
     /// Whether the term cannot begin to decide until some other witness has been heard.
@@ -213,7 +255,8 @@ impl Proposer {
         }
         let needed = self.active_config.iter().chain(self.newest_open_proposal());
         let mut nodes: Vec<_> = needed.flat_map(|config| &config.members).map(|s| s.node).collect();
-        nodes.retain(|node| self.deposed || self.promise(*node).is_none());
+        let is_over = self.deposed || self.standing == Standing::Abandoned;
+        nodes.retain(|node| is_over || self.promise(*node).is_none());
         nodes.extend(self.members_to_answer());
         let inherited = self.newest_open_proposal().filter(|_| self.inheriting().is_some());
         nodes.extend(inherited.into_iter().flat_map(|it| self.members_to_reaccept(it)));

@@ -30,12 +30,13 @@ use crate::membership::Fitness;
 use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
-use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId};
+use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
 use crate::types::log::View;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
 use crate::types::store::Answer;
 use crate::types::time::{Instant, TICK};
+use crate::util::tables::SmallVec;
 use crate::wire::message::{
     Absence, Attempt, GroupMessage, MemberState, PeerStatus, Progress, Reply, Request,
     ResyncMessage, Route, ViewMessage, ViewNonce,
@@ -71,6 +72,8 @@ pub(super) struct Replica {
     watermark_answers: Answers,
     /// As a stale copy, the last count of writes at risk that a member sent with its position.
     recorded_count: Option<Progress>,
+    /// See [`Report::cleared_by`](crate::membership::Report::cleared_by).
+    cleared_by: SmallVec<WitnessId>,
     /// The furthest write that any gateway has said was acknowledged.
     acknowledged: Option<LogPoint>,
     omission: Omission,
@@ -124,6 +127,7 @@ impl Replica {
             claim: None,
             watermark_answers: Answers::default(),
             recorded_count: None,
+            cleared_by: SmallVec::new(),
             acknowledged: None,
             omission: Omission::default(),
             trust: Fitness::Unvouched,
@@ -436,7 +440,10 @@ impl Replica {
             }
             (Peer::Witness(witness), GroupMessage::Announcement(announcement)) => {
                 let (answered, limit) = (self.proposer_client.answered(), announcement.tail_limit);
-                if let Some(active_config) = self.proposer_client.hear(cx, witness, *announcement) {
+                let is_trusted = self.trust == Fitness::Trusted && cx.membership().is_some();
+                if let Some(active_config) =
+                    self.proposer_client.hear(cx, witness, *announcement, is_trusted)
+                {
                     self.learn(cx, &active_config);
                 }
                 limit.into_iter().for_each(|limit| self.limit_tail(cx, limit));

@@ -170,11 +170,11 @@ impl Replica {
     }
 
     /// An answer counts only while its connection lasts, since that witness may decide at any time.
-    pub(super) fn has_unheard_former_witness(&self, cx: &Cx) -> bool {
-        let mut listed = cx.durable.former_witnesses.iter();
-        listed.any(|it| {
+    pub(super) fn unheard_former_witnesses(&self, cx: &Cx) -> SmallVec<WitnessId> {
+        let is_unheard = |it: &WitnessId| {
             cx.shared.witnesses.contains(it) && !self.recorders.can_use(Peer::Witness(*it))
-        })
+        };
+        cx.durable.former_witnesses.iter().copied().filter(is_unheard).collect()
     }
 
     /// Called at each health check. A term that may have a rival runs one once it has its promises, so
@@ -224,6 +224,7 @@ impl Replica {
     fn supersede(&mut self, cx: &mut Cx, rival: u64) {
         let Some(claim) = &mut self.claim else { return };
         claim.number = claim.number.max(rival) + 1;
+        self.cleared_by.clear();
         self.recorders = Recorders { highest: self.recorders.highest, ..Recorders::default() };
         if self.is_promoted(cx) {
             self.promotion = None;
@@ -284,6 +285,14 @@ impl Replica {
             return self.supersede(cx, rival);
         }
         self.needs_reconcile |= !std::mem::replace(&mut recorder.is_in_touch, true);
+        if let Peer::Witness(witness) = from
+            && answer.knows_group
+            && self.trust != Fitness::Trusted
+            && !self.cleared_by.contains(&witness)
+        {
+            self.cleared_by.push(witness);
+            self.needs_reconcile = true;
+        }
         if let Some(raise) = request.raise.filter(|_| answer.is_raised) {
             self.recorders.saved = self.recorders.saved.max(raise.position.index);
             if matches!(from, Peer::Witness(_)) && recorder.allows != raise.recorders {

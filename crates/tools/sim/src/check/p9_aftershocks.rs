@@ -114,20 +114,26 @@ impl Situation {
                 |id| self.used.contains(&(group, it.node, id)) && !self.hears(id, it.node);
             has_restarted(it.node) && self.topology.witnesses().any(is_away)
         };
-        config.members.iter().any(|member| match config.exposure_of(member.shard) {
-            Some(_) => {
-                let stale = config.absent.iter().filter(|it| it.shard == member.shard);
-                let witnesses = self.topology.witnesses().map(Peer::Witness);
-                let mut recorders = witnesses.chain(stale.map(|it| Peer::Node(it.node)));
-                misses_its_witness(*member) || recorders.any(|peer| misses(member.node, peer))
-            }
-            // They may have gone on alone under that witness, if they are a site's members or any two.
-            None => {
-                let members = || config.members_of(member.shard);
-                members().filter(|it| it.site == member.site).all(misses_its_witness)
-                    || members().filter(|it| misses_its_witness(*it)).count() >= 2
-            }
-        })
+        // So many members of a shard can go on by themselves, or vouch for the others.
+        let enough = |shard| 1 + usize::from(config.has_two_a_site(shard));
+        let missing = |shard| config.members_of(shard).filter(|it| misses_its_witness(*it)).count();
+        let may_have_gone_on =
+            config.members.iter().all(|it| missing(it.shard) >= enough(it.shard))
+                && config.members.iter().any(|it| config.exposure_of(it.shard).is_none());
+        may_have_gone_on
+            || config.members.iter().any(|member| match config.exposure_of(member.shard) {
+                Some(_) => {
+                    let stale = config.absent.iter().filter(|it| it.shard == member.shard);
+                    let witnesses = self.topology.witnesses().map(Peer::Witness);
+                    let mut recorders = witnesses.chain(stale.map(|it| Peer::Node(it.node)));
+                    recorders.any(|peer| misses(member.node, peer))
+                }
+                None => {
+                    let trusted =
+                        config.members_of(member.shard).filter(|it| !has_restarted(it.node));
+                    misses_its_witness(*member) && trusted.count() < enough(member.shard)
+                }
+            })
     }
 
     /// Whether the witness hears enough members at `site` to go on with that site alone.
