@@ -383,7 +383,9 @@ impl Witness {
         self.groups.entry(group).or_insert_with(new).proposer.learn(&config);
         self.save_group_record(now, group, None);
         let group_record = self.groups.get_mut(&group).and_then(|it| it.group_record.as_mut());
-        if let Some(group_record) = group_record.filter(|_| !watermarks.is_empty()) {
+        // The manager's watermarks would hide that planted bug.
+        let has_any = !watermarks.is_empty() && !mutants::active(Mutant::HearOneWitness);
+        if let Some(group_record) = group_record.filter(|_| has_any) {
             group_record.recall(config.id.timeline, &watermarks);
             self.progressed.insert(group);
         }

@@ -76,7 +76,12 @@ impl Replica {
     /// one that may have been omitted.
     pub(super) fn lacks_an_acknowledged_write(&self, cx: &Cx) -> bool {
         // This rule would hide those planted bugs, since either rule prevents their histories.
-        let hidden = [Mutant::TrustOwnDisk, Mutant::IgnoreRecall, Mutant::SkipRecallWait];
+        let hidden = [
+            Mutant::TrustOwnDisk,
+            Mutant::HearOneWitness,
+            Mutant::IgnoreRecall,
+            Mutant::SkipRecallWait,
+        ];
         self.acknowledged.zip(cx.membership()).is_some_and(|(point, config)| {
             point.timeline == config.id.timeline && point.index > cx.durable.log.end().index
         }) && cx.durable.quorum() == QuorumState::All
