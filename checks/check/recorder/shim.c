@@ -18,7 +18,7 @@ enum call { READ, WRITE, SYNC };
 /* The order of the fields is that of KNOBS in shim.py. */
 struct knobs {
     long errors_left, errors_given, error_call, error_number, error_from, error_to;
-    long delay_us[3], hung, lookup_us, clock_can_stop, hidden_ns, clock_reads;
+    long delay_us[3], hung, lookup_us, clock_can_stop, hidden_ns, clock_reads, wall_offset_s;
     char error_file[64];
 };
 
@@ -32,6 +32,7 @@ static int stoppable_clock(clockid_t id, struct timespec *time) {
         *time = (struct timespec){ns / 1000000000L, ns % 1000000000L};
         knobs->clock_reads++;
     }
+    if (id == CLOCK_REALTIME || id == CLOCK_REALTIME_COARSE) time->tv_sec += knobs->wall_offset_s;
     return result;
 }
 

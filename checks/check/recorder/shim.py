@@ -9,7 +9,7 @@ from pathlib import Path
 
 CALLS = ["read", "write", "sync"]
 KNOBS = """errors_left errors_given error_call error_number error_from error_to
-    read_delay_us write_delay_us sync_delay_us hung lookup_us clock_can_stop hidden_ns clock_reads""".split()
+    read_delay_us write_delay_us sync_delay_us hung lookup_us clock_can_stop hidden_ns clock_reads wall_offset_s""".split()
 
 
 class Knobs(ctypes.Structure):
