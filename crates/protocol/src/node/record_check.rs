@@ -31,7 +31,6 @@ impl DurableReplica {
         match step {
             Step::Commit(index) => self.check_commit(*index),
             Step::Enter(_, tail) => {
-                tail.base.index.validate()?;
                 let meet = self.log.contains(tail.base) && self.log.is_kept_by(tail);
                 require(meet, "the logs do not meet")
             }
