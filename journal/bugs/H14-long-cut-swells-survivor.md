@@ -44,7 +44,21 @@ If both copies of the checkpoint are rolled back, the bitmaps that they refer to
 
 **What remains.** The maps are still in memory, at 2 bytes for each scattered block and at most a bit for each block of the volumes. That meets the [target](../../docs/resync.md) of 64 MiB for each TB of volumes, but it is 470 MiB for each TB that was written,
 and `docs/limits.md` allows 256 for each TB that is stored. So a node that stores little else can exceed its allowance beyond about 400 million blocks, and copies that left at different times share few bitmaps or none.
-`known_issue_a_map_of_scattered_blocks_outgrows_the_memory_allowed_for_their_data` shows it. A fix would have to read bitmaps from the disk while it applies a write, and has not been tried.
+`known_issue_a_map_of_scattered_blocks_outgrows_the_memory_allowed_for_their_data` shows it.
+
+Two ways to bound the memory were built as prototypes, with the bound at zero so that the tests reach it. **Both lose data that the exact map keeps, so neither was adopted.**
+
+| Above the bound | What happened |
+|---|---|
+| A write makes its whole range of 8 blocks dirty | `a_write_to_part_of_a_rotten_block_leaves_the_joiner_the_rest` fails. Blocks that no host wrote, and that the survivor has lost, replace the joiner's good ones. |
+| The map is dropped, and the resync compares the images | The same loss, anywhere in the volume. Three tests of `lost_sectors/resync.rs` fail. |
+
+Neither changes a cut that stays below the bound, and with a bound of two blocks 1,600 seeds of the simulator passed with each. But no map that forgets can avoid this loss. In one history a host writes a block during the cut, and it then rots at the survivor.
+In the other a host writes only its neighbour, and the same block rots. The survivor's coarse map and its readable blocks are the same in both. The joiner's block must be served in the second history and must not be in the first, where it is out of date.
+So it can only be saved as diverged data, and hosts get errors for a block that was sound. After a promotion, a coarse map would also add unchanged blocks to the diverged data.
+
+An exact map needs at least 7.7 bits for each block at this test's density, and more when it is sparser, so a better encoding would halve the memory and not bound it. What is left is to keep exact parts on the disk and read them back during the resync.
+The handing of maps to a new member, the count of what is left and the space that a joiner needs would all have to work on such parts. That has not been built.
 
 A trim of more than 2 MiB that changes a map replaces its span's bitmap at once. Thousands of them between two checkpoints, each in another span, make the checkpoint save all those bitmaps, and can hold the old ones in memory until it ends.
 
