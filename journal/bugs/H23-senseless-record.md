@@ -23,4 +23,15 @@ checked, and applied with the 40 records after them. That found two sums that co
   **Review.** An independent review repeated the run on real processes: 32,768 trims of almost 4 GiB took the survivor to 147 MiB, where they had taken it to 1.29 GB. As many trims of 16 MiB still took it to 397 MiB,
   because only longer ones were compacted, so the limit was lowered, and they now take it to 75 MiB. The random test `long_and_scattered_ranges_lose_no_block` found no lost block in 1,500 seeds.
   Another review only read the change of the limit, which alters how a set is stored and not what it holds.
-- **Leases were lost at 1,034 nodes, and stalls were seen once.** These were not tried. The first needs 100 machines, and the others left no seed or log.
+- **Stalls were seen once.** They left no seed or log, and were not tried.
+- **Leases were lost at 1,034 nodes.** The same happens with 44 nodes, but only once their cores have no time left. These are single runs of 25 or 30 s on a busy machine, with 26 groups of four copies:
+
+  | Nodes to a core | Requests a second | The nodes' use of their cores | p99 of writes | Errors |
+  |---|---|---|---|---|
+  | 11 | 300, which is each node's share of the original load | 24% | 22 ms | 0 |
+  | 11 | 6,000 | 65% | 38 ms | 0 |
+  | 44 | 1,000 | All that they got, and each waited for 41% of the time | 4.6 s | 240 |
+  | 44, and the process that carries the link | 1,000 | The same core is shared with that process | 2.5 s | 6,221, and copies dropped out |
+
+  The original machines were 91% busy, and also carried their own tunnels. By reading, the size of the fleet does not enter into it: a group with both sites needs leases only among its members, and a node had at most 21 connections.
+  To its peers, a node that is not run for most of a second is the same as one that has died, so its leases must end. [Limits](../../docs/limits.md) says so. The original run has not been repeated, so a second cause is not ruled out.
