@@ -11,7 +11,7 @@ use crate::types::log::View;
 use crate::types::time::{Instant, LEASE, with_drift};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{
-    Credit, DiskSpeed, MemberState, PeerStatus, Reached, Readiness, ViewNonce,
+    Credit, DiskSpeed, HeardRun, MemberState, PeerStatus, Reached, Readiness, ViewNonce,
 };
 
 /// How long a member may be silent or unconfirmed before it is suspected.
@@ -39,6 +39,10 @@ pub(super) struct PeerReplica {
     pub(super) spent: Option<ViewNonce>,
     /// The peer's incarnation when we last heard from it as a member.
     met: Option<Incarnation>,
+    /// The last two runs of the peer that we have heard, the latest first.
+    pub(super) runs: SmallVec<HeardRun>,
+    /// The runs of this node that the peer listed, since it first listed this one.
+    our_runs: SmallVec<HeardRun>,
     /// Whether, since this node started, it has heard from the peer while that had no proposal
     /// accepted.
     pub(super) was_heard_unbound: bool,
@@ -61,6 +65,8 @@ impl PeerReplica {
             reached: None,
             spent: None,
             met: None,
+            runs: SmallVec::new(),
+            our_runs: SmallVec::new(),
             was_heard_unbound: false,
             // For all we know, our last run gave a lease just before it ended.
             leased_until: now + with_drift(LEASE),
@@ -103,11 +109,34 @@ impl PeerReplica {
 
     pub(super) fn hear(&mut self, now: Instant, peer_status: PeerStatus) {
         self.full_since = peer_status.full.then(|| self.full_since.unwrap_or(now));
+        let (node, incarnation) = (self.placement.node, peer_status.view_nonce.incarnation);
+        if self.runs.first().is_none_or(|it| it.incarnation != incarnation) {
+            let serial = self.runs.first().map_or(0, |it| it.serial.wrapping_add(1));
+            self.runs.truncate(1);
+            self.runs.insert(0, HeardRun { node, incarnation, serial });
+        }
         self.was_heard_unbound |= !peer_status.has_accepted;
         if matches!(peer_status.member_state, MemberState::Member { .. }) {
             self.met = Some(peer_status.view_nonce.incarnation);
         }
         self.peer_status = Some(peer_status);
+    }
+
+    /// Whether `peer_status` newly shows that the peer has heard another run of this node after this one.
+    pub(super) fn tells_of_a_later_run(
+        &mut self,
+        shared: &Shared,
+        peer_status: &PeerStatus,
+    ) -> bool {
+        let listed = peer_status.heard_runs.iter().filter(|it| it.node == shared.id);
+        let listed: SmallVec<HeardRun> = listed.take(2).copied().collect();
+        let is_ours = |run: &HeardRun| run.incarnation == shared.incarnation;
+        let was_heard = !self.our_runs.is_empty();
+        let is_news = listed.iter().any(|it| !is_ours(it) && !self.our_runs.contains(it));
+        if listed.iter().any(is_ours) || (was_heard && is_news) {
+            self.our_runs = listed;
+        }
+        was_heard && is_news
     }
 
     pub(super) fn lose(&mut self) {

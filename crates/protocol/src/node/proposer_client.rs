@@ -102,6 +102,11 @@ impl ProposerClient {
         (self.confirmed, self.has_promised_since) = (true, false);
     }
 
+    /// Waits for a witness's next word, as after a start.
+    pub(super) fn drop_confirmation(&mut self) {
+        (self.confirmed, self.witness_has_decided) = (false, false);
+    }
+
     /// Drops a confirmation from an earlier term, whose witness may have been replaced unawares.
     pub(super) fn require_recent_confirmation(&mut self) {
         self.confirmed &= !self.has_promised_since;

@@ -292,6 +292,17 @@ pub struct PeerStatus {
     pub has_witness: bool,
     /// Given only by a trusted member of an established view.
     pub tail_limits: Vec<TailLimit>,
+    /// The last two runs that it has heard of each other copy, from which a run can tell that it has
+    /// been replaced.
+    pub heard_runs: Vec<HeardRun>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeardRun {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// Counts how often that node's run has changed, since two runs may take turns.
+    pub serial: u32,
 }
 
 /// Whether a copy's disk keeps up the least pace that is asked of it.

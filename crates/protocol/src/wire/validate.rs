@@ -367,7 +367,9 @@ impl Validate for PeerStatus {
             disk: _,
             has_witness: _,
             tail_limits: limits,
+            heard_runs,
         } = self;
+        at_most(heard_runs.len(), 4 * PLACEMENTS_MAX)?;
         tail_limits(limits)?;
         placement.validate().and(active_config.validate())?;
         match member_state {

@@ -266,13 +266,54 @@ fn no_old_disk_of_a_witness_locks_a_survivor_out() {
 
 /// The clone starts while both sites are current, so it needs no recorder.
 #[test]
+fn a_replaced_process_does_not_serve_with_a_peer_that_its_clone_went_on_without() {
+    for restarts in [&[][..], &[A, A, A], &[B]] {
+        let mut cluster = Cluster::new(&layout(), 1);
+        cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+        commit(&mut cluster);
+        cluster.run_for(1000);
+        let sleeper = cluster.replace_by_clone(A);
+        cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
+        for node in restarts {
+            cluster.restart(*node, cluster.disk(*node));
+            cluster.run_until("both serve again", |it| it.serving_nodes() == [A, B]);
+        }
+        cluster.cut(&[B], &[A, WITNESS]);
+        cluster.run_for(3000);
+        commit(&mut cluster);
+        cluster.cut(&[A], &[WITNESS]);
+        cluster.run_for(1000);
+        cluster.wake(A, sleeper);
+        cluster.heal(&[A], &[B]);
+        assert_never_serves(&mut cluster, A);
+        assert_eq!(cluster.serving_nodes(), []);
+    }
+}
+
+#[test]
+fn a_replaced_process_that_wakes_among_healthy_peers_comes_back() {
+    for sleep in [0, 3000] {
+        let mut cluster = Cluster::new(&layout(), 1);
+        cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+        let sleeper = cluster.replace_by_clone(A);
+        cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
+        commit(&mut cluster);
+        cluster.run_for(sleep);
+        cluster.wake(A, sleeper);
+        cluster.run_for(8000);
+        assert_eq!(cluster.serving_nodes(), [A, B]);
+        assert_eq!(cluster.status(A).unwrap().volumes.len(), 1);
+    }
+}
+
+/// The clone starts while both sites are current, and the standby never hears it.
+#[test]
 #[should_panic = "it lacks what its clone acknowledged"]
-fn known_issue_a_replaced_process_serves_with_a_peer_that_its_clone_went_on_without() {
-    let mut cluster = Cluster::new(&layout(), 1);
-    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
-    commit(&mut cluster);
-    cluster.run_for(1000);
+fn known_issue_a_replaced_process_goes_on_alone_through_a_witness_that_never_heard_its_clone() {
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
     let sleeper = cluster.replace_by_clone(A);
+    cluster.cut(&[A, B], &[STANDBY]);
     cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
     cluster.cut(&[B], &[A, WITNESS]);
     cluster.run_for(3000);
@@ -280,7 +321,7 @@ fn known_issue_a_replaced_process_serves_with_a_peer_that_its_clone_went_on_with
     cluster.cut(&[A], &[WITNESS]);
     cluster.run_for(1000);
     cluster.wake(A, sleeper);
-    cluster.heal(&[A], &[B]);
+    cluster.heal(&[A, B], &[STANDBY]);
     assert_never_serves(&mut cluster, A);
 }
 

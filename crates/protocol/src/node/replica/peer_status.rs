@@ -109,7 +109,14 @@ impl Replica {
         if asks {
             self.recorders.lose(peer.id());
         }
+        let was_replaced = peer.tells_of_a_later_run(cx.shared, &peer_status);
         peer.hear(cx.now, peer_status);
+        // A clone of this node may have gone on without that member, which need not know. The witness's
+        // next announcement will tell, and it sends one at the latest when one of us suspects the other.
+        if was_replaced && cx.membership().is_some_and(|config| config.has(from)) {
+            self.proposer_client.drop_confirmation();
+            self.supersede(cx, 0);
+        }
         if asks {
             self.repeat_peer_status(cx, from);
         }
@@ -230,6 +237,7 @@ impl Replica {
             has_witness: self.proposer_client.has_witness()
                 || !cx.membership().is_some_and(|it| it.has_two_a_site(cx.durable.placement.shard)),
             tail_limits: self.tail_limits(cx),
+            heard_runs: self.peers.iter().flat_map(|peer| peer.runs.iter().copied()).collect(),
         };
         if self.peer_status.as_ref() != Some(&peer_status) {
             self.peer_status = Some(peer_status);

@@ -219,11 +219,12 @@ impl Replica {
         }
     }
 
-    /// A recorder has heard another run of this node, which may have served since. This run is now as
-    /// if it had just started, and must hear every recorder under a higher number.
-    fn supersede(&mut self, cx: &mut Cx, rival: u64) {
-        let Some(claim) = &mut self.claim else { return };
-        claim.number = claim.number.max(rival) + 1;
+    /// Another run of this node may have served since this one did. This run is now as if it had just
+    /// started, and must hear every recorder under a number above `rival`.
+    pub(super) fn supersede(&mut self, cx: &mut Cx, rival: u64) {
+        if let Some(claim) = &mut self.claim {
+            claim.number = claim.number.max(rival) + 1;
+        }
         self.cleared_by.clear();
         self.recorders = Recorders { highest: self.recorders.highest, ..Recorders::default() };
         if self.is_promoted(cx) {
