@@ -83,7 +83,7 @@ impl ValidateBody for WitnessReport {
 /// manager adopts. The other numbers are only shown.
 pub fn validate_copy(status: &ReplicaStatus) -> Validity {
     let ReplicaStatus { placement, layout_revision, settings, config, state, .. } = status;
-    let ReplicaStatus { volumes, fences, omitted, resyncs, .. } = status;
+    let ReplicaStatus { volumes, omitted, resyncs, .. } = status;
     let LayoutSettings { placements, vacating, verify, .. } = settings;
     placement.validate().and(config.validate())?;
     validate::counters([*layout_revision, *verify])?;
@@ -92,12 +92,14 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
     if let ReplicaState::Waiting(Wait::Members(members)) = state {
         per_copy(members)?;
     }
-    volumes.iter().try_for_each(|(_, size)| validate::volume_size(*size))?;
-    fences.iter().try_for_each(|(_, fence)| validate_fence(&fence.policy))
+    volumes.iter().try_for_each(|(_, size)| validate::volume_size(*size))
 }
 
 /// The catalog takes these counters, and a backup in which one cannot rise is not restored.
-fn validate_fence(policy: &FencePolicy) -> Validity {
+///
+/// Each fence of a status is validated by itself. A hostile member can put an invalid one into the
+/// log for good, which must not hide the honest copies of its group.
+pub fn validate_fence(policy: &FencePolicy) -> Validity {
     let FencePolicy { revoked, access, unfence_requests, takeover } = policy;
     validate::counters([revoked.bound().0, access.0, *unfence_requests])?;
     if let Some(it) = takeover {

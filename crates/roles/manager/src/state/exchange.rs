@@ -5,7 +5,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_api::admin::{Event, EventKind};
 use twinsite_api::sync::Removals;
-use twinsite_api::sync::validate::{ValidateBody, validate_copy, validate_group, validate_notice};
+use twinsite_api::sync::validate::{
+    ValidateBody, validate_copy, validate_fence, validate_group, validate_notice,
+};
 use twinsite_api::sync::wire::{
     Call, Cursor, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, RunId, WitnessOrder,
     WitnessReport,
@@ -94,6 +96,9 @@ impl Role for Nodes {
         diverged.changed.retain(|it| is_key_of(it.group, it.key));
         let invalid = copies.changed.extract_if(.., |it| validate_copy(it).is_err());
         copies.gone.extend(invalid.map(|it| it.group));
+        for copy in &mut copies.changed {
+            copy.fences.retain(|(_, fence)| validate_fence(&fence.policy).is_ok());
+        }
         for trouble in diverged.changed.iter_mut().filter_map(|it| it.trouble.as_mut()) {
             make_printable(trouble);
         }

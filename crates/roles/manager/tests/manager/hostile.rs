@@ -416,6 +416,21 @@ fn a_fence_that_cannot_rise_stays_out_of_the_backup() {
     assert_backup_can_be_restored(&lab);
 }
 
+/// A hostile member has put the fence into the log, so every copy reports it.
+#[test]
+fn a_fence_that_cannot_rise_does_not_hide_its_group() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&A0);
+    let mut copies = lab.world().node_status(A0);
+    let policy = FencePolicy { unfence_requests: 1 << 62, ..FencePolicy::default() };
+    let fence = FenceStatus { policy, fenced: Vec::new(), bars_a_client: false };
+    copies[0].fences = vec![(copies[0].volumes[0].0, fence)];
+    // The manager shows this only if it has kept the status.
+    copies[0].volumes.push((VolumeId(1), MIB));
+    assert_eq!(post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies, Vec::new()))).0, 200);
+    assert!(lab.client.status().unwrap().catalog_is_incomplete);
+}
+
 #[test]
 fn an_attachment_that_cannot_rise_is_not_adopted() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
