@@ -125,6 +125,28 @@ fn an_old_catalog_does_not_attach_a_detached_host_again() {
     assert_eq!(hosts(), [name("other")]);
 }
 
+/// See `journal/bugs/X8-detachment-goes-back.md`.
+#[test]
+#[should_panic(expected = "the detached host is attached again")]
+fn known_issue_an_old_catalog_attaches_a_detached_host_at_a_gateway_that_never_heard() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.client.attach(&name("v"), &name("detached")).unwrap();
+    lab.gateway = None;
+    let backup = back_up(&mut lab);
+    lab.client.detach(&name("v"), &name("detached")).unwrap();
+    lab.nodes.clear();
+    restore(&mut lab, &backup);
+    lab.world().directory = Default::default();
+    lab.start_gateway();
+
+    lab.client.attach(&name("v"), &name("other")).unwrap();
+    let is_attached = |host| {
+        lab.world().directory.volumes.get("v").is_some_and(|it| it.hosts.contains_key(&name(host)))
+    };
+    eventually(true, || is_attached("other"));
+    assert!(!is_attached("detached"), "the detached host is attached again");
+}
+
 #[test]
 fn a_group_creation_cut_short_by_a_crash_is_cleared_up() {
     let mut lab = Deployment::new(1);
