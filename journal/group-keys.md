@@ -38,4 +38,4 @@ node that once had a seat can keep the key; the remedy is to remove the node. A 
 chosen group takes about 2^64 hashes, and for any one of 100,000 groups about 2^47. A node's credential is needed as well.
 Wider ids would close that, and would add 8 bytes to every message.
 
-**Since then.** A key that was found by search is [refused](bugs/X9-suspected-holes.md) wherever the real one is known.
+**Since then.** An id [has 128 bits](bugs/X9-suspected-holes.md), so no key can be found by search.

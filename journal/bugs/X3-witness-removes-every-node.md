@@ -19,6 +19,7 @@ Once a node has been removed, each call is about 700 bytes longer, and each proc
 
 **What remains.** A process that was off for the whole replacement of the authority ignores its list, and is given the manager's. The certificates of the old authority are void by then.
 A signature outlasts its certificate, so a stolen manager's key that has expired can still sign a list until the authority is replaced. The thief also needs a witness's credential, and a node's or a gateway's.
+That is within what the documents say, since they name the replacement of the authority, and not an expiry, as the remedy for a stolen key. To refuse such signatures would make a manager that has lost its catalog and been given a new certificate forget genuine removals.
 
 **Review.** An independent review found no way to remove a node with one credential. A second one added the signatures. A third read those, following each step of a
 replacement of the authority and a renewal of the manager's credential. It found no way for a removed node to return, or for a process to fail to start.

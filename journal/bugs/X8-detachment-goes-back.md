@@ -12,5 +12,6 @@ same step in which it confirms a restored volume, so that such a volume is never
 **Cost.** New versions of the gateways' sync route and of their cache. An old cache counts as empty.
 
 **What remains.** A gateway that never heard of the detachment, or has lost its folder, believes a catalog that was rolled back until the manager hears a node of the group. Writes are fenced meanwhile.
+`known_issue_an_old_catalog_attaches_a_detached_host_at_a_gateway_that_never_heard` shows that. The manager and that gateway see the same as if nobody had been detached. Only the nodes could refuse, and a read carries no attachment for them to check.
 
 **Review.** An independent review read the change and reran the case, and found nothing.

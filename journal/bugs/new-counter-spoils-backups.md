@@ -5,14 +5,14 @@ groups in it. A gateway could do the same through an adoption, with the epoch of
 
 **Cause.** The catalog merged these counters unchecked, while a restore requires that they can rise.
 
-**Fix.** A copy's status is invalid if a counter of a fence has no room to rise. An adoption leaves out an attachment whose epoch is 2^61 or more.
+**Fix.** The manager ignores a fence with a counter that has no room to rise. It keeps the rest of the status, or one such entry in a log would hide every honest copy of the group for good. An adoption leaves out an attachment whose epoch is 2^61 or more.
 
-**Test.** `a_fence_that_cannot_rise_stays_out_of_the_backup` and `an_attachment_that_cannot_rise_is_not_adopted` in `crates/roles/manager/tests/manager/hostile.rs`.
+**Test.** `a_fence_that_cannot_rise_stays_out_of_the_backup`, `a_fence_that_cannot_rise_does_not_hide_its_group` and `an_attachment_that_cannot_rise_is_not_adopted` in `crates/roles/manager/tests/manager/hostile.rs`.
 
 **Cost.** None.
 
-**What remains.** A thief that puts such a counter into its own group's log makes the manager ignore the statuses of that group. By reading, so does a member that reports the highest valid
-counter, once a command or a takeover has raised it. Backups can still be restored then.
+**What remains.** A member can still give a counter of its own group the highest valid value. The manager then cannot confirm a later change of that volume's fences, or of that group if the counter is the layout's revision.
+That is corruption of the thief's own group, which the [limits](../../docs/limits.md) allow. Backups can still be restored.
 
 **Review.** An independent review had a gateway offer the highest valid epoch. It was adopted, the next detachment raised it, and the manager then ignored every copy of that group.
 The bound for an adoption is now half of that for a status, and `an_adopted_attachment_leaves_room_for_later_detachments` tests it. Nobody else has reviewed that change.

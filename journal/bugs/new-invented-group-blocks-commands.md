@@ -16,8 +16,9 @@ that group's nodes.
 1. A thief invents a key and a group with one volume, and reports its own copy.
 2. The group is genuine, the catalog has gone back to before its creation, and the disks of its other copies and of the witness have been lost.
 
-In the second, a new volume could take the name of one that holds data, and a backup would replace a better one. So the manager refuses in both. Only a manager's signature of each group's creation, which its nodes
-would keep, could tell them apart. That changes every layout and status, and has not been tried. The refusal names the group, and `group show` names its nodes. I/O and failover go on.
+In the second, a new volume could take the name of one that holds data, and a backup would replace a better one. So the manager refuses in both. A manager's signature of each group would not be enough, because a member can block the same commands
+with a volume that it invents in a genuine group, and can put that volume into the honest members' logs. Each volume would need a signature, renewed with each new authority, and a genuine volume whose signature had lapsed would lose its name to a new one.
+That would risk a wrong answer to end a refusal, so it has not been built. The refusal names the group, and `group show` names its nodes. I/O and failover go on. The remedy is to replace the authority, since `node remove` refuses a node that reports a copy.
 
 **Review.** An independent review did the same with a witness's credential, which the bound did not cover. With one node unheard, 3,000 invented groups kept `status` from answering for 15 s.
 The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change.

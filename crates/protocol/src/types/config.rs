@@ -159,7 +159,7 @@ impl Config {
         Config::from(ConfigInner {
             id: ConfigId::default(),
             prefer: layout.prefer,
-            leader_seed: Rng::new(layout.group.0).next_u32(),
+            leader_seed: Rng::new(layout.group.0 as u64).next_u32(),
             members,
             absent: SmallVec::new(),
             removed_replicas: SmallVec::new(),

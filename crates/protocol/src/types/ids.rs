@@ -1,6 +1,6 @@
 //! The identifiers of nodes, groups, volumes and the like.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Declares an integer that cannot be mistaken for another.
 macro_rules! newtype {
@@ -26,10 +26,6 @@ newtype! {
     WitnessId(u8)
 }
 newtype! {
-    /// A group. It is a hash of a random [`GroupKey`], so that a group created again is a different group.
-    GroupId(u64)
-}
-newtype! {
     /// A volume. Drawn at random and never reused.
     VolumeId(u64)
 }
@@ -44,6 +40,37 @@ newtype! {
 newtype! {
     /// The number of a record in a node's journal. The first is 1, and 0 means none.
     Lsn(u64)
+}
+
+/// A group. It is a hash of a random [`GroupKey`], so that a group created again is a different group.
+/// It is too long for anybody to find another key with the same hash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GroupId(pub u128);
+
+impl std::fmt::Display for GroupId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+/// In JSON an id is a string, because few readers can hold so large a number.
+impl Serialize for GroupId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => serializer.collect_str(self),
+            false => self.0.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for GroupId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<GroupId, D::Error> {
+        if !deserializer.is_human_readable() {
+            return u128::deserialize(deserializer).map(GroupId);
+        }
+        let digits = String::deserialize(deserializer)?;
+        u128::from_str_radix(&digits, 16).map(GroupId).map_err(serde::de::Error::custom)
+    }
 }
 
 /// A group's secret, which the manager gives only to nodes that it gives a placement. The [`GroupId`] is

@@ -20,7 +20,7 @@ fn stuck_survivor(groups: u64) -> Cluster {
     let Record::Layout(_, first) = &cluster.disk(A0)[0] else { panic!("a layout comes first") };
     for group in 0..groups {
         let volume = VolumeSpec { id: VolumeId(group), shard: ShardIndex(0), size: MIB as u64 };
-        let (group, volumes) = (GroupId(group), vec![volume]);
+        let (group, volumes) = (GroupId(group.into()), vec![volume]);
         let layout = Layout { group, revision: 2, volumes, ..Layout::clone(first) };
         for node in NODES {
             cluster.tell_node(node, NodeInput::Layout(layout.clone()));
@@ -51,7 +51,7 @@ fn flood(cluster: &mut Cluster, group: u64) {
         let write = Write { origin, volume, token, piece, first: true };
         Request::Write { write, expires: Instant(1 << 50) }
     };
-    cluster.request(A0, GroupId(group), (0..300).map(request).collect());
+    cluster.request(A0, GroupId(group.into()), (0..300).map(request).collect());
     cluster.run_for(100);
 }
 

@@ -103,7 +103,7 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         proposed_to: Default::default(),
     });
     config.id.timeline.promotions = 9;
-    let group = GroupId(record["id"].as_u64().unwrap());
+    let group = serde_json::from_value::<GroupId>(record["id"].clone()).unwrap();
     Message::Group(group, GroupMessage::Active { key, config, promised: None })
 }
 

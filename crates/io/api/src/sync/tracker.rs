@@ -75,7 +75,7 @@ mod tests {
     use super::*;
 
     fn tracker_knowing(statuses: &[(u64, char)]) -> Tracker<(u64, char)> {
-        let mut tracker = Tracker::new(|status: &(u64, char)| GroupId(status.0));
+        let mut tracker = Tracker::new(|status: &(u64, char)| GroupId(status.0.into()));
         tracker.changes(statuses.to_vec(), true);
         tracker.confirm();
         tracker

@@ -22,9 +22,9 @@ use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/10/node";
-pub const EXPORT_CHUNK_PATH: &str = "/sync/2/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/10/gateway";
-pub const WITNESS_PATH: &str = "/sync/6/witness";
+pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
+pub const GATEWAY_PATH: &str = "/sync/11/gateway";
+pub const WITNESS_PATH: &str = "/sync/7/witness";
 
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);

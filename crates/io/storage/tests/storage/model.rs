@@ -60,7 +60,7 @@ pub(crate) struct Model {
 }
 
 pub(crate) fn image_id(volume: u64) -> ImageId {
-    ImageId { group: GroupId(volume % 2), volume: VolumeId(volume) }
+    ImageId { group: GroupId((volume % 2).into()), volume: VolumeId(volume) }
 }
 
 impl Op {
@@ -78,8 +78,8 @@ impl Op {
                     .map(|(sectors, value)| piece(sectors, value))
                     .collect(),
             },
-            Op::Admit { group } => Change::AdmitStaged { group: GroupId(group) },
-            Op::Discard { group } => Change::DiscardStaged { group: GroupId(group) },
+            Op::Admit { group } => Change::AdmitStaged { group: GroupId(group.into()) },
+            Op::Discard { group } => Change::DiscardStaged { group: GroupId(group.into()) },
             Op::Drop { volume } => Change::DropVolume { volume: image_id(volume) },
             Op::Filler(_) | Op::Damaged => return None,
         })

@@ -108,8 +108,8 @@ mod tests {
     #[test]
     fn a_frozen_shard_passes_the_others_and_each_keeps_its_own_order() {
         let mut path = Path::default();
-        let chunk = |bytes, urgency| {
-            let group = GroupId(bytes / 10);
+        let chunk = |bytes: u64, urgency| {
+            let group = GroupId((bytes / 10).into());
             QueuedChunk { group, message: GroupMessage::Receipt, bytes, urgency }
         };
         for bytes in [10, 20, 11, 21, 12] {

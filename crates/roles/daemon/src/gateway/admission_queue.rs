@@ -294,7 +294,7 @@ mod tests {
         last_admitted: Option<Instant>,
     ) -> Asker<'_> {
         let since = tokio::time::Instant::now() - Duration::from_secs(seconds);
-        let (group, volume) = (GroupId(volume / 10), VolumeId(volume));
+        let (group, volume) = (GroupId((volume / 10).into()), VolumeId(volume));
         let address = VolumeAddress { group, shard: ShardIndex(0), volume };
         let (info, last_admitted) =
             (RequestInfo { bytes, writes, since }, Cell::new(last_admitted));

@@ -239,7 +239,7 @@ impl Environment<Node> for NodeEnvironment {
             NodeOutput::GiveUp(id, diverged) => self.diverged_data.save(id, diverged),
             NodeOutput::GroupDeleted(group) => self.diverged_data.discard(group),
             NodeOutput::Refused(group, refusal) => {
-                tracing::error!(group = group.0, "refused an order of the manager: {refusal}");
+                tracing::error!(%group, "refused an order of the manager: {refusal}");
             }
             NodeOutput::Store(op) => self.ops.push(op),
         }

@@ -16,7 +16,7 @@ use crate::checksummed::{create_private, decode, encode};
 const FILE: &str = "group-records.redb";
 const DRAFT: &str = "group-records.draft";
 const SET_ASIDE: &str = "group-records.unreadable";
-const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("group-records");
+const TABLE: TableDefinition<u128, &[u8]> = TableDefinition::new("group-records");
 
 /// Group records to store, or with `None` to remove.
 pub(super) type Batch<D> = BTreeMap<GroupId, Option<D>>;
@@ -53,7 +53,7 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
             match decode(value.value()) {
                 Ok(entry) => known.push(entry),
                 Err(damage) => {
-                    tracing::warn!(group = key.value(), %damage, "ignored a group record")
+                    tracing::warn!(group = %GroupId(key.value()), %damage, "ignored a group record")
                 }
             }
         }
@@ -107,7 +107,7 @@ mod tests {
     fn batch(entries: &[(u64, Option<&str>)]) -> Batch<String> {
         entries
             .iter()
-            .map(|(group, group_record)| (GroupId(*group), group_record.map(Into::into)))
+            .map(|(group, group_record)| (GroupId((*group).into()), group_record.map(Into::into)))
             .collect()
     }
 

@@ -85,8 +85,8 @@ impl Record {
 impl std::fmt::Display for Key {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
-            Key::Group(group) => write!(f, "group/{:016x}", group.0),
-            Key::LastKnown(group) => write!(f, "memory/{:016x}", group.0),
+            Key::Group(group) => write!(f, "group/{group}"),
+            Key::LastKnown(group) => write!(f, "memory/{group}"),
             Key::Event(number) => write!(f, "event/{number:016x}"),
             Key::ResyncControl => f.write_str("resync"),
             Key::Node(node) => write!(f, "node/{:08x}", node.0),

@@ -22,7 +22,7 @@ use crate::manager::Manager;
 use crate::rules::unlisted;
 use crate::state::{REPORT_TTL, State};
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Backup {
@@ -124,7 +124,7 @@ fn check(records: &[Record]) -> Result<(), String> {
             Record::LastKnown(group, LastKnown { config, .. }) => {
                 if config.members.is_empty() || config.placements().any(|it| it.shard.0 == u16::MAX)
                 {
-                    return Err(format!("the members of group {:016x} are invalid", group.0));
+                    return Err(format!("the members of group {group} are invalid"));
                 }
             }
             Record::ResyncControl(ResyncControl {
@@ -207,7 +207,7 @@ fn plan(
                 if state.reports.has_live_volume(tombstone.id, &tombstone.volume_ids()) {
                     let id = tombstone.id.0;
                     return Err(refusal(format!(
-                        "it would delete group {id:016x}, which is in use"
+                        "it would delete group {id:032x}, which is in use"
                     )));
                 }
                 edits.push(tombstone.into());

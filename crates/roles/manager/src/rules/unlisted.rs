@@ -42,7 +42,7 @@ impl UnlistedGroup {
 
 /// The name of a group whose own name has been lost.
 pub(crate) fn group_name(id: GroupId) -> Name {
-    format!("group-{:016x}", id.0).parse().expect("that is a plain name")
+    format!("group-{id}").parse().expect("that is a plain name")
 }
 
 /// The name of a volume whose own name has been lost.

@@ -377,7 +377,7 @@ fn invent_group(lab: &Deployment, volume: VolumeId) {
     }
     eventually(true, || {
         let groups = lab.client.status().unwrap().groups;
-        groups.iter().any(|it| it.name.as_str().ends_with(&format!("{:016x}", layout.group.0)))
+        groups.iter().any(|it| it.name.as_str().ends_with(&layout.group.to_string()))
     });
 }
 

@@ -131,15 +131,15 @@ impl Evidence {
     }
 
     pub(crate) fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
-        (0..self.layouts.len() as u64).map(GroupId)
+        (0..self.layouts.len() as u128).map(GroupId)
     }
 
     pub(crate) fn is_deleted(&self, group: GroupId) -> bool {
-        group.0 >= self.layouts.len() as u64
+        group.0 >= self.layouts.len() as u128
     }
 
     pub(crate) fn deleted_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
-        (self.layouts.len() as u64..self.scenario.layouts.len() as u64).map(GroupId)
+        (self.layouts.len() as u128..self.scenario.layouts.len() as u128).map(GroupId)
     }
 
     pub(crate) fn delete_last_group(&mut self) {

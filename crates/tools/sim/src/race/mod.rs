@@ -117,7 +117,7 @@ impl Race {
     }
 
     fn add(&mut self, volume: VolumeId, shard: Shard) -> (VolumeAddress, u64) {
-        let group = GroupId(shard.group);
+        let group = GroupId(shard.group.into());
         let layout = self.layouts.entry(group).or_insert_with(|| plain_layout(group));
         let index = ShardIndex(layout.placements.len() as u16 / 2);
         layout.placements.extend(Site::BOTH.map(|site| shard.placement(index, site)));
@@ -125,7 +125,7 @@ impl Race {
     }
 
     fn set_priority(&mut self, group: u64, priority: i32) {
-        self.layouts.get_mut(&GroupId(group)).unwrap().resync.priority = priority;
+        self.layouts.get_mut(&GroupId(group.into())).unwrap().resync.priority = priority;
         self.publish();
     }
 
@@ -213,7 +213,10 @@ impl Race {
     }
 
     fn resyncs(&self, group: u64) -> impl Iterator<Item = &ResyncStatus> {
-        self.resyncs.iter().filter(move |((of, _), _)| of.0 == group).map(|(_, resync)| resync)
+        self.resyncs
+            .iter()
+            .filter(move |((of, _), _)| of.0 == group.into())
+            .map(|(_, resync)| resync)
     }
 
     fn copied(&self, group: u64) -> u64 {
@@ -221,7 +224,7 @@ impl Race {
     }
 
     fn is_in_sync(&self, group: u64) -> bool {
-        let layout = &self.layouts[&GroupId(group)];
+        let layout = &self.layouts[&GroupId(group.into())];
         let copies = self.world.copies(layout.placements[0].node);
         let config = copies.into_iter().find(|copy| copy.group == layout.group).unwrap().config;
         config.is_some_and(|config| config.sole_site().is_none())

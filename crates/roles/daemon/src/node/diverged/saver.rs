@@ -164,7 +164,7 @@ mod tests {
     fn a_group_that_cannot_save_holds_up_no_other() {
         let folder = tempfile::tempdir().unwrap();
         let store = DivergedStore::load(folder.path().into()).unwrap();
-        std::fs::write(folder.path().join(format!("{:016x}", block(0).group.0)), "").unwrap();
+        std::fs::write(folder.path().join(block(0).group.to_string()), "").unwrap();
         let other = Diverged { group: GroupId(0xac), ..block(0) };
         assert_eq!(save(store, [block(0), other]), [GiveUpId(2)]);
     }

@@ -147,7 +147,7 @@ pub(super) fn place(root: &Path, set: DivergedSetId) -> Place {
 }
 
 fn group_folder(root: &Path, group: GroupId) -> PathBuf {
-    root.join(format!("{:016x}", group.0))
+    root.join(group.to_string())
 }
 
 fn parcel_at(list: &Path) -> Option<DivergedSetId> {
@@ -167,7 +167,7 @@ fn parcel_at(list: &Path) -> Option<DivergedSetId> {
         (Some("at"), Some(index)) => Some(Index(u64::from_str_radix(index, 16).ok()?)),
         _ => return None,
     };
-    let group = u64::from_str_radix(names.next()??, 16).ok()?;
+    let group = u128::from_str_radix(names.next()??, 16).ok()?;
     let (group, volume) = (GroupId(group), VolumeId(volume));
     Some(DivergedSetId { group, timeline, salvaged_at, volume, part: part.parse().ok()? })
 }
