@@ -8,21 +8,19 @@ If they were of the two copies of the checkpoint, the node moved its files to `q
 **Fix.** Recovery reads as described in [L4](L4-passing-read-error.md), so it fails, and gives nothing up, while the disk fails other reads too. A batch of the journal is retried for sixteen seconds.
 An unreadable copy of the checkpoint is given up only for one that the journal shows to be current, and an unreadable copy of the map only for one that passes its checksum. Otherwise the node does not start, and changes nothing.
 
-A batch that is still unreadable after that ends the journal only if every shard of the node has another member. Otherwise the node does not start, changes nothing, and tries again at its next start.
-The record that left a copy alone may itself be unreadable, so `last-durable` names the last such record, and is synced before that record counts as durable. If the disk cannot be mended,
-the operator creates the file `give-up-journal` in the folder, which counts for one start.
+A batch that is still unreadable after that does not end the journal, even if every shard of the node has another member, since those may be lost before it has caught up.
+The node does not start, changes nothing, and tries again at its next start. If the disk cannot be mended, the operator creates the file `give-up-journal` in the folder, which counts for one start.
 
 **Test.** `read_faults::recovery_loses_nothing_to_failed_reads` strikes each read of a recovery in turn. `an_unreadable_checkpoint_or_map_is_not_called_corrupt_and_is_left_as_it_is` covers the rest.
 A fifth of the simulator's recoveries now meet such a fault.
-`lone_copy.rs` of the storage crate covers a journal that stays unreadable, with the split before the checkpoint and after it.
+`lone_copy.rs` of the storage crate covers a journal that stays unreadable, with a split and without one.
 `a_survivor_that_cannot_read_its_journal_ends_and_has_lost_nothing_at_its_next_start` does so on real processes.
 
 **Cost.** A bad sector in the journal's live part delays a start by sixteen seconds, and one elsewhere in the journal by two. With bad sectors in both copies of the checkpoint, the operator has to empty the folder.
-A bad sector in the live part of a lone survivor's journal keeps the whole node down, and its other groups go on without it. Its lone copies already had to wait for the operator.
-A change of members that leaves a copy alone takes two more syncs. `last-durable` has a new field.
+A bad sector in the live part of a journal keeps the whole node down until the operator acts, and its groups go on with one copy fewer, or are rebuilt on other nodes.
 
-**What remains.** A node whose shards all have other members still ends its journal at a batch that is unreadable for sixteen seconds, and reports damage. If the other members lose the same writes before it has caught up, they are gone.
+**What remains.** Nothing that is known.
 
 **Review.** An independent review followed each read of a recovery to what is done if it fails, and reran the reproduction. It found no fault.
 Another tried the rule for a lone copy on real processes. A survivor refused to start, and had every write once the sector worked. With `give-up-journal` it started, and its group waited for a promotion.
-A node whose group was in sync started by itself and was resynced. No test had noticed whether `last-durable` is synced, so `a_power_loss_does_not_hide_that_the_unreadable_records_left_a_copy_alone` was added.
+At that time a node whose shards all had other members still ended its journal by itself. The rule for those has had no review.

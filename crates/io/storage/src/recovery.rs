@@ -9,14 +9,10 @@
 //! record or reports damage. It also reports a store file that is missing or too short, although it
 //! does not read the store's blocks.
 //!
-//! A batch that cannot be read may yet be intact. It ends the journal only if every shard has another
-//! member, or the operator has said so. Otherwise recovery fails, and the next start tries again. The
-//! same holds for a record that passes its checksum and [makes no sense](Senseless).
-//!
-//! The exception is a journal that has lost only its last batches, if a power loss has also taken
-//! the file that says where it ends back to before them. That file is synced whenever the journal
-//! is idle. The folder is then exactly as it was at an earlier moment, so only the witness or
-//! another replica can detect the loss.
+//! A batch that cannot be read may yet be intact, and the other members may be lost before this node
+//! has caught up. It ends the journal only if the operator has said so. Otherwise recovery fails, and the
+//! next start tries again. The same holds for a record that passes its checksum and
+//! [makes no sense](Senseless), unless every shard has another member.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -215,7 +211,9 @@ pub fn recover_as<L: Fold>(
     let may_give_up = disk.size(FileId::GiveUpJournal)?.is_some();
     if let Some(obstacle) = replay.obstacle()
         && !may_give_up
-        && (durable_state.has_lone_copy() || replay.rest_may_leave_alone(disk)?)
+        && (matches!(obstacle, OpenError::UnreadableJournal { .. })
+            || durable_state.has_lone_copy()
+            || replay.rest_may_leave_alone(disk)?)
     {
         return Err(obstacle);
     }

@@ -7,7 +7,7 @@
 //! power loss it may be behind, and it may also be missing or damaged. It then proves less.
 //!
 //! It also names the last record that left one of the node's copies as the only member of its shard.
-//! That is synced at once, because a recovery that cannot read the record must still know of it.
+//! That is synced at once, because a recovery that stops before the record must still know of it.
 
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::Lsn;

@@ -242,7 +242,14 @@ proptest! {
             true => rig.disk.ruin(FileKind::Journal, rng(seed)),
             false => rig.disk.rot(FileKind::Journal, rng(seed)),
         };
-        let found = Rig::recover(&mut rig.disk, GEOMETRY).unwrap().ops;
+        let found = match Rig::recover(&mut rig.disk, GEOMETRY) {
+            Err(OpenError::UnreadableJournal { .. }) if unreadable => {
+                rig.disk.write_at(FileId::GiveUpJournal, 0, b"\n").unwrap();
+                Rig::recover(&mut rig.disk, GEOMETRY)
+            }
+            recovered => recovered,
+        };
+        let found = found.unwrap().ops;
         match found.strip_suffix(&[Op::Damaged]) {
             Some(prefix) => prop_assert!(rig.ops.starts_with(prefix)),
             None => prop_assert_eq!(found, rig.ops),

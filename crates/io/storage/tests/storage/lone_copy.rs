@@ -100,21 +100,23 @@ fn a_lone_copy_keeps_a_journal_that_cannot_be_read() {
 }
 
 #[test]
-fn a_power_loss_does_not_hide_that_the_unreadable_records_left_a_copy_alone() {
+fn so_does_a_node_whose_shards_have_other_members() {
     let mut disk = in_sync();
-    write_batches(&mut disk, going_on_alone());
-    // Everything that has not been synced is lost.
-    disk.power_loss(|_| 0);
+    let last = run(&mut disk, [Record::Flush]);
     set_ring_unreadable(&mut disk, true);
     assert!(matches!(recover(&mut disk), Err(OpenError::UnreadableJournal { .. })));
+    set_ring_unreadable(&mut disk, false);
+    let recovered = recover(&mut disk).unwrap();
+    assert_eq!((recovered.last, recovered.damaged), (last, false));
 }
 
 #[test]
-fn a_node_whose_shards_have_other_members_starts_without_it() {
+fn a_power_loss_does_not_hide_that_the_records_after_a_senseless_one_left_a_copy_alone() {
     let mut disk = in_sync();
-    run(&mut disk, [Record::Flush]);
-    set_ring_unreadable(&mut disk, true);
-    assert!(recover(&mut disk).unwrap().damaged);
+    write_batches(&mut disk, senseless_records().take(1).chain(going_on_alone()));
+    // Everything that has not been synced is lost.
+    disk.power_loss(|_| 0);
+    assert!(matches!(recover(&mut disk), Err(OpenError::SenselessJournal { .. })));
 }
 
 /// Records that only faulty memory can have written.
