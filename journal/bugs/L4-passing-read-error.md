@@ -18,6 +18,7 @@ checksum is ever saved as lost, once the volume has 1,024 overlays.
 
 A replaced copy is not dropped while it cannot read something that it should save. The store tells an export whether a sector failed to be read or failed its checksum. In the first case the copy saves the rest, and repeats the export
 after ten seconds, or after ten times as long as it took. What it then reads [is saved](new-diverged-sector-stays-lost.md).
+A block that has been reported as lost stays so only until the scrub can read it.
 
 **Test.** `read_faults.rs` of the storage crate strikes every read of a checkpoint and of a query in turn, with a sector that fails up to nine times, an outage of three seconds, and an outage without end.
 In the simulator, a fifth of the disks now fail reads in passing all the time, which excuses nothing.
@@ -25,10 +26,11 @@ In the simulator, a fifth of the disks now fail reads in passing all the time, w
 through writes, resyncs, checkpoints and restarts, and finds every sector when they work again.
 `a_checkpoint_fails_rather_than_give_up_more_unreadable_places_than_it_can_keep` and `corrupt_blocks_stop_no_checkpoint_and_leave_room_for_1024_unreadable_ones` cover the limits.
 `lost_sectors/moves.rs` keeps a replaced copy through a failed read, and `an_export_is_told_of_a_read_that_fails_and_not_of_a_wrong_checksum` covers the store's part.
+`the_scrub_ends_the_report_of_a_lost_block_that_can_be_read_again` covers the report.
 `an_index_page_that_a_checkpoint_could_not_read_is_served_and_copied_later` fails a survivor's index for over ten seconds on real processes.
 
 **Cost.** A sector that really is bad delays a host's read by a quarter of a second, and a checkpoint, a resync or the scrub by two seconds. The bad sectors of one query or checkpoint [share that wait](new-a-wait-for-each-bad-sector.md). A node whose disk fails all reads stops, where it used to serve from other copies.
-The checkpoint's format changes. An overlay keeps up to 256 replaced blocks allocated, or takes up to 3.5 KiB of the map, and every lookup in its volume tries it.
+The checkpoint's format changes, and the journal has a new record. An overlay keeps up to 256 replaced blocks allocated, or takes up to 3.5 KiB of the map, and every lookup in its volume tries it.
 Each checkpoint that has a write to part of a block that is still unreadable waits two seconds, where only the first one did.
 A node on which hosts write to more than 1,024 to 2,048 unreadable places of one volume stops, and does not start until they can be read, or its folder has been copied to another disk.
 A drain does not end while the old copy has a bad sector that it should save. Its node logs that at each attempt.
@@ -37,7 +39,6 @@ A drain does not end while the old copy has a bad sector that it should save. It
 - A copy that a resync is about to overwrite goes on without a sector that it should save and cannot read for two seconds. No fix is possible that keeps the promise that a resync ends by itself. In one history the sector
   works again after some time, and in the other it never does, and until that time the two are the same. Waiting in the second lets one bad sector keep a group on one site for good. The sector is listed as `lost`.
   `known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it` shows it.
-- A lone survivor goes on reporting a block as lost after it can be read again, until the block is written or another copy is admitted.
 
 **Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.
 Another looked for an overlay that serves stale data after a write, a trim, a fold, a deletion, the reuse of space or a power loss, by reading and in 8,000 cases of the property test, and found none.

@@ -76,6 +76,8 @@ pub enum Step {
     ForgetFormerWitnesses,
     /// The store has lost blocks of this copy, so the copy is owed a pass of the scrub.
     BlocksLost,
+    /// The scrub has read these sectors, which could not be read before.
+    Readable(VolumeId, Vec<Extent>),
     /// This copy is a recorder, and saves which run of a member may use it.
     Claim(NodeId, Claim),
     /// These copies take no part in the view that has just been entered.
@@ -413,6 +415,9 @@ impl DurableReplica {
                     }
                 }
                 self.scrub_if_overflowed();
+            }
+            Step::Readable(volume, extents) => {
+                extents.iter().for_each(|extent| self.lacking.note_readable(*volume, *extent))
             }
             Step::LostEverywhere(volume, extents) => {
                 for extent in extents.iter().filter(|_| self.log.volumes().contains_key(volume)) {

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Step;
 use super::shared::Cx;
-use crate::types::extent::Extent;
+use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
 use crate::types::scrub::{LostSectors, Rescrub};
+use crate::types::store::Digests;
 use crate::util::extent_set::ExtentSet;
 use crate::wire::message::PART_MAX;
 
@@ -132,6 +133,24 @@ impl Lacking {
 }
 
 impl Cx<'_> {
+    /// Takes out of the record what a step of the scrub, which began at block `from`, could read.
+    pub(super) fn note_scrubbed(&mut self, volume: VolumeId, from: u64, digests: &Digests) {
+        let end = digests.next.min(VOLUME_SIZE_MAX / BLOCK);
+        let mut failed = ExtentSet::default();
+        for (block, _) in digests.blocks.iter().filter(|(_, fingerprint)| fingerprint.is_none()) {
+            failed.insert(volume, Extent::of_blocks(*block..block + 1));
+        }
+        let Lacking { unasked, unavailable, .. } = &self.durable.lacking;
+        let mut readable = ExtentSet::default();
+        for extent in failed.gaps(volume, Extent::of_blocks(from.min(end)..end)) {
+            let runs = unasked.within(volume, extent).chain(unavailable.within(volume, extent));
+            runs.for_each(|run| readable.insert(volume, run));
+        }
+        if !readable.is_empty() {
+            self.record(Step::Readable(volume, readable.iter().map(|(_, run)| run).collect()));
+        }
+    }
+
     /// Records sectors that could not be read, unless they are known or a pass will find them.
     pub(super) fn note_lacking(&mut self, volume: VolumeId, mut lost: Vec<Extent>) {
         let (lacking, rescrub) = (&self.durable.lacking, self.durable.rescrub);

@@ -114,3 +114,19 @@ fn lost_sectors_need_no_room_at_a_joiner() {
     cluster.await_members(&[A, SPARE_B]);
     assert!(cluster.holds(SPARE_B, 0..8, 1));
 }
+
+#[test]
+fn the_scrub_ends_the_report_of_a_lost_block_that_can_be_read_again() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..16, 1);
+    cluster.run_for(100);
+    [A, B].into_iter().for_each(|node| cluster.rot(node, 0..16));
+    let lost_after_a_pass = |cluster: &mut Cluster| {
+        cluster.change_layout(|layout| layout.verify += 1);
+        cluster.run_for(2000);
+        [A, B].map(|node| cluster.status(node).unwrap().lost_blocks)
+    };
+    assert_eq!(lost_after_a_pass(&mut cluster), [2, 2]);
+    cluster.mend(A, 0..8, 1);
+    assert_eq!(lost_after_a_pass(&mut cluster), [1, 1]);
+}

@@ -50,7 +50,8 @@ const FORWARDED_MAX: usize = 1 << 15;
 /// Why a view sent a query to the store.
 pub(super) enum ViewQuery {
     Fetch(NodeId, VolumeId),
-    Compare(Index, VolumeId),
+    /// A step of the scrub, with its first block.
+    Compare(Index, VolumeId, u64),
 }
 
 /// The error for a message that is invalid in the view's current state. It ends the view.
@@ -333,7 +334,7 @@ impl OpenView {
         self.follows_layout &= was_wanted || cx.durable.rescrub != Rescrub::Wanted;
         self.service.note_refusals(&cx.durable.refused);
         if let Some((index, volume, from)) = comparison {
-            let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume));
+            let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume, from));
             cx.query(verify::digest_query(volume, from), purpose);
         }
     }
@@ -414,7 +415,8 @@ impl OpenView {
                 self.note_damage(cx, volume, &pieces);
                 self.send(cx, node, ViewMessage::Fetched(pieces));
             }
-            (ViewQuery::Compare(index, volume), Answer::Digest(digests)) => {
+            (ViewQuery::Compare(index, volume, from), Answer::Digest(digests)) => {
+                cx.note_scrubbed(volume, from, &digests);
                 self.repair_blocks(cx, volume, &digests);
                 self.unsent_digests = Some((index, digests));
             }
