@@ -97,6 +97,19 @@ impl Writer {
         Ok(())
     }
 
+    /// Whether it has something else for a sector of these data, so that adding would leave them out.
+    pub fn contradicts<'a>(&self, pieces: impl IntoIterator<Item = &'a Piece>) -> bool {
+        pieces.into_iter().filter(|piece| piece.payload() > 0).any(|piece| {
+            let mut stored = RoaringTreemap::new();
+            stored.insert_range(sectors(piece.extent()));
+            stored &= &self.sectors;
+            runs(&stored).filter_map(|run| piece.clip(run)).any(|part| {
+                let found = image::read(&self.place, part.extent());
+                !found.is_ok_and(|found| Content::Data(found.into()) == part.content)
+            })
+        })
+    }
+
     /// Ends an export. It rewrites the list in order of offset, and as short as it can be, and
     /// removes the checksums. Only ordinary tools can read the files after that.
     pub fn finish(self) -> io::Result<Totals> {

@@ -188,3 +188,17 @@ fn a_replaced_survivor_is_kept_until_it_has_read_its_whole_image() {
     cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
     assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
 }
+
+#[test]
+#[should_panic(expected = "the staged sectors were saved")]
+fn known_issue_a_layer_that_is_begun_anew_is_not_asked_for_rot_that_the_source_has_yet_to_read() {
+    let mut cluster = staged_in_part();
+    cluster.rot(A, 0..8);
+    cluster.stop(SPARE_B);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.run_for(100);
+    cluster.place(&[A, B], &[]);
+    cluster.restart(B);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.diverged(B).contains(&(0, Some(2))), "the staged sectors were saved");
+}

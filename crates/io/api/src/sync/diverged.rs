@@ -31,7 +31,7 @@ pub struct DivergedSetId {
     /// The log index of the image, if the extents are kept because the members could not read theirs.
     pub salvaged_at: Option<Index>,
     pub volume: VolumeId,
-    /// How many earlier sets of the same image and volume were damaged, and could take no more.
+    /// How many earlier sets of the same image and volume were damaged, or had other data for a sector.
     pub part: u32,
 }
 

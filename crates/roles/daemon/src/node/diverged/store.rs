@@ -50,15 +50,17 @@ impl DivergedStore {
         Ok(store)
     }
 
-    /// Adds to `set`, or else to its first later part that can be opened or is new.
+    /// Adds to `set`, or else to its first later part that can be opened and has no other data there.
     pub(super) fn add<'a>(
         &mut self,
         mut set: DivergedSetId,
         key: GroupKey,
-        pieces: impl IntoIterator<Item = &'a Piece>,
+        pieces: impl IntoIterator<Item = &'a Piece> + Clone,
     ) -> io::Result<()> {
         self.save_key(set.group, key)?;
-        while self.unopened.contains(&set) && self.writer(set).is_err() {
+        while (self.unopened.contains(&set) && self.writer(set).is_err())
+            || self.writer(set)?.contradicts(pieces.clone())
+        {
             set.part += 1;
         }
         self.writer(set)?.add(pieces).inspect_err(|error| {
@@ -194,6 +196,19 @@ mod tests {
     use twinsite_protocol::types::extent::Content;
 
     use super::*;
+
+    #[test]
+    fn other_data_for_a_sector_that_has_been_saved_goes_to_another_part() {
+        let folder = tempfile::tempdir().unwrap();
+        let set = parcel_at(Path::new("ab/timeline-1-2-0-feed-at-7/cd.extents")).unwrap();
+        let piece = |byte| Piece { offset: 0, content: Content::Data(vec![byte; 4096].into()) };
+        let mut store = DivergedStore::load(folder.path().into()).unwrap();
+        for byte in [7, 7, 8, 8] {
+            store.add(set, GroupKey([9; 16]), [&piece(byte)]).unwrap();
+        }
+        let read = |set| place(folder.path(), set).read(0, u64::MAX).unwrap().0;
+        assert_eq!(Vec::from_iter(store.status().flat_map(|it| read(it.set))), [7, 8].map(piece));
+    }
 
     #[test]
     fn a_set_is_still_listed_whichever_file_is_damaged_or_lost() {
