@@ -22,6 +22,7 @@ A manager that had not heard a node since it started knew neither of its diverge
 the set complete without them. A node that has not been heard is also kept while any group has lost blocks, whether or not it ever had a copy. The tests are `a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard` and
 `a_node_that_a_new_manager_has_not_heard_is_kept_while_any_members_have_lost_blocks`.
 
-**What remains.** If the catalog is also older than a node's diverged data, nothing that the manager can reach knows of that data until the node is heard.
+**What remains.** If the catalog is also older than a node's diverged data, nothing that the manager can reach knows of that data until the node is heard. No fix is possible: a history in which the node
+saved nothing gives the manager the same catalog and the same reports. `known_issue_an_old_catalog_does_not_know_of_the_diverged_data_of_an_unheard_node` shows it.
 
 **Review of the rules for unheard nodes.** An independent review saw both tests fail without them, and found no fault. `node remove --accept-data-loss` still removes such a node once it counts as lost.

@@ -153,6 +153,10 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
 /// Makes a node without a placement report a set of diverged data, and returns that node.
 fn keep_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
     lab.create_group("g", GroupOptions::default()).unwrap();
+    report_diverged(lab, salvaged_at)
+}
+
+fn report_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
     let member = lab.world().only_group().config.members[0];
     let keeper = NodeId(member.node.0 ^ 2);
     let copy = lab.world().node_status(member.node).remove(0);
@@ -191,6 +195,28 @@ fn a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard() {
     eventually(GroupState::InSync, || lab.group().state);
     assert!(!lab.client.diverged(&name("g")).unwrap().complete);
     assert_refused(lab.client.check_node(&name_of(&lab, keeper)), "keeps extents");
+}
+
+/// To the manager this is the history in which the node never had diverged data.
+#[test]
+#[should_panic(expected = "the node is kept")]
+fn known_issue_an_old_catalog_does_not_know_of_the_diverged_data_of_an_unheard_node() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(SHORT);
+    let keeper = report_diverged(&mut lab, None);
+    lab.nodes.remove(&keeper);
+    lab.manager = None;
+    std::fs::write(lab.catalog_file(), old).unwrap();
+    lab.restart_manager(SHORT);
+    eventually(GroupState::InSync, || lab.group().state);
+    let keeper = name_of(&lab, keeper);
+    eventually(true, || match lab.client.check_node(&keeper) {
+        Ok(_) => panic!("the node is kept"),
+        Err(error) => error.to_string().contains("keeps extents"),
+    });
 }
 
 #[test]
