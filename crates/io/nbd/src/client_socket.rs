@@ -18,7 +18,7 @@ use rustix::net::sockopt::set_tcp_keepidle;
 use tokio::io::{AsyncWrite, Interest};
 use tokio::time::{Instant, sleep};
 
-use crate::socket::{WriteHalf, peer_state, unacknowledged};
+use crate::socket::{PeerState, WriteHalf, peer_state, unacknowledged};
 
 /// How often a connection looks at the earlier ones that it waits for.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -142,10 +142,14 @@ impl ClientSocket {
         unacknowledged(&self.socket).map_or(0, |bytes| self.sent().saturating_sub(bytes))
     }
 
+    pub(crate) fn peer(&self) -> PeerState {
+        peer_state(&self.socket).unwrap_or_default()
+    }
+
     /// For how long the client's machine has been silent. It is zero if the kernel does not say, and
     /// while the client's window is closed, because the kernel then asks it only at long intervals.
     pub(crate) fn silence(&self) -> Duration {
-        let peer = peer_state(&self.socket).unwrap_or_default();
+        let peer = self.peer();
         if peer.is_window_closed { Duration::ZERO } else { peer.silence }
     }
 

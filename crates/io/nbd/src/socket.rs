@@ -107,6 +107,7 @@ pub(crate) struct PeerState {
     pub(crate) silence: Duration,
     /// Whether data waits for room at the peer, which therefore has some that it has not read.
     pub(crate) is_window_closed: bool,
+    pub(crate) shortest_round_trip: Duration,
 }
 
 #[allow(unsafe_code)]
@@ -126,6 +127,8 @@ pub(crate) fn peer_state(socket: impl AsFd) -> io::Result<PeerState> {
         silence: Duration::from_millis(silence.into()),
         is_window_closed: info.tcpi_unacked == 0
             && unacknowledged(socket)? > info.tcpi_snd_wnd.into(),
+        // The former is `u32::MAX` until there has been a measurement.
+        shortest_round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
     })
 }
 

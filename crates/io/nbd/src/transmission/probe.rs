@@ -13,6 +13,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::outbox::Outbox;
+use super::sightings::RECENT;
 use crate::client_socket::ClientSocket;
 use crate::socket::KEEPALIVE;
 
@@ -25,13 +26,10 @@ const KEEPALIVE_MIN: Duration = Duration::from_secs(1);
 /// How many keepalives a client's machine may leave unanswered.
 const KEEPALIVES: u32 = 3;
 
-/// How many bytes of a reply may go to checks for lack of a recent sighting. Beyond that the client
-/// need only have acknowledged them, so that [`ClientProbe::is_present`] has some left.
-const ROUTINE_BYTES_MAX: usize = 3;
-
 /// An answer that is late may have been held up by a cut, during which the client has closed. So the
-/// client is checked again. If that answer is late too, the client is taken to be far away.
-const ROUTINE_CHECKS: usize = 2;
+/// client is checked again. Its path may only be slow, so a further answer counts however late it is,
+/// unless its machine has been silent for this long meanwhile. No delayed acknowledgement takes so long.
+const CUT_MIN: Duration = Duration::from_millis(250);
 
 /// For how long a check looks at the socket without a pause. A timer takes a millisecond or two.
 const BUSY_POLL: Duration = Duration::from_micros(300);
@@ -50,12 +48,16 @@ struct Check {
     /// How many were acknowledged at the last look, and how often that number has grown.
     acknowledged: u64,
     advances: u32,
+    /// When the client's machine had last been heard at that look, and its longest silence so far.
+    heard: Instant,
+    longest_silence: Duration,
 }
 
 impl Check {
     fn begin(socket: &ClientSocket) -> Check {
         let (sent, acknowledged) = (socket.sent(), socket.acknowledged());
-        Check { began: Instant::now(), sent, acknowledged, advances: 0 }
+        let (began, longest_silence) = (Instant::now(), Duration::ZERO);
+        Check { began, sent, acknowledged, advances: 0, heard: began, longest_silence }
     }
 
     /// The last two kinds of proof are for a client that has many replies still to take. A closed
@@ -66,6 +68,9 @@ impl Check {
             (socket.acknowledged(), self.began.elapsed().saturating_sub(TRANSIT_MAX));
         self.advances += u32::from(acknowledged > self.acknowledged && !late.is_zero());
         self.acknowledged = acknowledged;
+        let silence = self.heard.elapsed();
+        self.longest_silence = self.longest_silence.max(silence);
+        self.heard += silence.saturating_sub(socket.peer().silence);
         acknowledged > self.sent
             || self.advances >= 2
             || !late.is_zero() && socket.has_reported_no_room(late)
@@ -80,7 +85,7 @@ impl ClientProbe {
     /// Whether the client's socket is shown to be open at some moment after this call. Call it only
     /// while a request waits for its reply, because the client may get the start of that reply.
     pub async fn is_present(&self) -> bool {
-        self.check(true, |_| true).await
+        self.check(|_| true).await.is_some()
     }
 
     /// Whether the client's socket has been open within the last moments. If its machine is silent
@@ -88,20 +93,22 @@ impl ClientProbe {
     /// while a request waits for its reply.
     pub async fn is_still_there(&self) -> bool {
         let _checking = self.0.checking.lock().await;
-        for _ in 0..ROUTINE_CHECKS {
-            if self.was_seen_lately() {
-                return !self.is_gone();
-            }
-            let is_followed =
-                |socket: &ClientSocket| socket.has_newer_connection_since(self.0.sightings.last());
-            let may_send = self.0.sent_ahead() < ROUTINE_BYTES_MAX;
-            let has_passed = self.check(may_send, is_followed).await;
-            if !has_passed || !may_send {
-                return has_passed;
+        let is_followed =
+            |socket: &ClientSocket| socket.has_newer_connection_since(self.0.sightings.last());
+        let mut is_first = true;
+        while !self.was_seen_lately() {
+            let began = Instant::now();
+            let Some(silence) = self.check(is_followed).await else { return false };
+            let (delay, limit) = match std::mem::take(&mut is_first) {
+                true => (began.elapsed(), RECENT),
+                false => (silence, CUT_MIN),
+            };
+            let round_trip = self.tcp_socket().map(|socket| socket.peer().shortest_round_trip);
+            if delay < limit + round_trip.unwrap_or_default() {
+                self.0.sightings.note_seen(Instant::now());
             }
         }
-        self.0.sightings.note_seen(Instant::now());
-        true
+        !self.is_gone()
     }
 
     /// The same for a write that has not been submitted. It leaves the next reply's bytes to those that have.
@@ -110,33 +117,29 @@ impl ClientProbe {
         self.is_still_there().await
     }
 
-    /// Whether the client needs no check. A machine whose window is closed has replies unread, so
-    /// it would have discarded its unsent requests at a close.
+    /// Whether the client needs no check. A machine that reports a closed window has replies unread,
+    /// so it would have reset the connection instead if the socket were closed.
     pub(super) fn was_seen_lately(&self) -> bool {
         let sightings = &self.0.sightings;
         let Some(socket) = self.tcp_socket().filter(|_| !sightings.is_recent()) else {
             return true;
         };
         sightings.note_acknowledged(socket.acknowledged());
-        sightings.is_recent() || socket.has_reported_no_room(Duration::MAX)
+        sightings.is_recent() || socket.has_reported_no_room(RECENT)
     }
 
-    /// Sends the client something, and waits for proof that it is there. After [`PROBE_TIMEOUT`] it
-    /// fails as soon as it `may_give_up`. Unless it `may_send`, the last byte that was sent must serve.
-    async fn check(&self, may_send: bool, may_give_up: impl Fn(&ClientSocket) -> bool) -> bool {
+    /// Sends the client something, waits for proof that it is there, and returns the longest silence
+    /// of its machine meanwhile. After [`PROBE_TIMEOUT`] it fails as soon as it `may_give_up`.
+    async fn check(&self, may_give_up: impl Fn(&ClientSocket) -> bool) -> Option<Duration> {
         let Some(mut check) = self.tcp_socket().map(|socket| Check::begin(&socket)) else {
-            return !self.is_gone();
+            return (!self.is_gone()).then_some(Duration::ZERO);
         };
-        check.sent = check.sent.saturating_sub(u64::from(!may_send));
-        let mut is_asked = !may_send;
+        let mut is_asked = false;
         while let Some(socket) = self.0.socket().filter(|_| !self.is_gone()) {
             let waited = check.began.elapsed();
             if check.has_passed(&socket) {
-                // The answer to an earlier byte does not show that the client is there now.
-                if may_send {
-                    self.0.sightings.note_seen(check.began);
-                }
-                return true;
+                self.0.sightings.note_seen(check.began);
+                return Some(check.longest_silence);
             }
             if waited > PROBE_TIMEOUT && may_give_up(&socket) {
                 break;
@@ -148,7 +151,7 @@ impl ClientProbe {
                 false => sleep(waited.min(PAUSE_MAX)).await,
             }
         }
-        false
+        None
     }
 
     /// Whether the client's machine has stopped answering on this connection, or has reset it. This

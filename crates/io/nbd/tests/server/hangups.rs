@@ -69,6 +69,15 @@ impl Backend for Recorder {
 }
 
 impl Recorder {
+    async fn next_probe(&self) -> ClientProbe {
+        loop {
+            match self.probe.take() {
+                Some(probe) => return probe,
+                None => settle().await,
+            }
+        }
+    }
+
     async fn until(&self, holds: impl Fn(&[u8]) -> bool) {
         while !holds(&self.writes.borrow()) {
             settle().await;
@@ -414,24 +423,71 @@ fn a_client_must_answer_its_last_routine_check_too() {
 }
 
 #[test]
-fn a_check_that_sends_nothing_does_not_vouch_for_the_next_write() {
+fn earlier_checks_do_not_vouch_for_a_client_however_many_there_were() {
+    for checks in [3, 7] {
+        with_server(async |recorder, address| {
+            let mut client = connect(address).await;
+            client.write_all(&request(WRITE, OLD)).await.unwrap();
+            recorder.until(|writes| writes == [OLD]).await;
+            let probe = recorder.probe.take().unwrap();
+            while probe.checks_since_reply() < checks {
+                assert!(probe.is_present().await);
+            }
+            tokio::time::sleep(Duration::from_millis(150)).await;
+            drop_all_that_arrives(&client, true);
+            client.write_all(&request(WRITE, NEW)).await.unwrap();
+            let check = tokio::time::timeout(Duration::from_millis(150), probe.is_still_there());
+            assert_ne!(check.await, Ok(true), "a silent machine has passed");
+            recorder.held.take().into_iter().for_each(|reply| reply.send(Ok(Answer::Written)));
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            assert_eq!(*recorder.writes.borrow(), [OLD], "it was taken from a silent machine");
+            drop_all_that_arrives(&client, false);
+            recorder.until(|writes| writes == [OLD, NEW]).await;
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_window_that_was_closed_when_its_machine_was_last_heard() {
+    with_server(async |recorder, address| {
+        let (mut client, mut read) = (connect(address).await, Vec::new());
+        header(READ, 0, 16 << 20).encode(&mut read);
+        client.write_all(&read).await.unwrap();
+        client.peek(&mut [0]).await.unwrap();
+        let probe = recorder.probe.take().unwrap();
+        // The second check ends with the answer to a probe of the closed window.
+        assert!(probe.is_present().await && probe.is_present().await);
+        drop_all_that_arrives(&client, true);
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        let check = tokio::time::timeout(Duration::from_millis(150), probe.is_still_there());
+        assert_ne!(check.await, Ok(true), "a silent machine has passed");
+        drop_all_that_arrives(&client, false);
+        assert!(probe.is_still_there().await);
+    });
+}
+
+/// The runtime has one thread, so no check can begin between a heal and the next cut.
+#[test]
+fn a_client_whose_answers_are_held_up_by_two_cuts_in_a_row_is_checked_a_third_time() {
     with_server(async |recorder, address| {
         let mut client = connect(address).await;
-        client.write_all(&request(WRITE, OLD)).await.unwrap();
-        recorder.until(|writes| writes == [OLD]).await;
-        let probe = recorder.probe.take().unwrap();
-        while probe.checks_since_reply() < 3 {
-            assert!(probe.is_present().await);
-        }
+        let probe = recorder.next_probe().await;
         tokio::time::sleep(Duration::from_millis(150)).await;
         drop_all_that_arrives(&client, true);
-        client.write_all(&request(WRITE, NEW)).await.unwrap();
-        assert!(probe.is_still_there().await);
-        recorder.held.take().into_iter().for_each(|reply| reply.send(Ok(Answer::Written)));
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        assert_eq!(*recorder.writes.borrow(), [OLD], "it was taken from a silent machine");
+        client.write_all(&request(WRITE, OLD)).await.unwrap();
+        for checks in 1..=2 {
+            recorder.until(|_| probe.checks_since_reply() == checks).await;
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            drop_all_that_arrives(&client, false);
+            while rustix::io::ioctl_fionread(&client).unwrap() < checks as u64 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            drop_all_that_arrives(&client, true);
+        }
+        recorder.until(|writes| !writes.is_empty() || probe.checks_since_reply() == 3).await;
+        assert!(recorder.writes.borrow().is_empty(), "it was taken from a silent machine");
         drop_all_that_arrives(&client, false);
-        recorder.until(|writes| writes == [OLD, NEW]).await;
+        recorder.until(|writes| writes == [OLD]).await;
     });
 }
 
@@ -441,12 +497,7 @@ fn a_check_that_sends_nothing_does_not_vouch_for_the_next_write() {
 fn a_client_whose_answer_to_a_check_is_late_is_checked_again() {
     with_server(async |recorder, address| {
         let mut client = connect(address).await;
-        let probe = loop {
-            match recorder.probe.take() {
-                Some(probe) => break probe,
-                None => settle().await,
-            }
-        };
+        let probe = recorder.next_probe().await;
         tokio::time::sleep(Duration::from_millis(150)).await;
         drop_all_that_arrives(&client, true);
         client.write_all(&request(WRITE, OLD)).await.unwrap();
@@ -454,7 +505,7 @@ fn a_client_whose_answer_to_a_check_is_late_is_checked_again() {
         tokio::time::sleep(Duration::from_millis(150)).await;
         drop_all_that_arrives(&client, false);
         recorder.until(|writes| writes == [OLD]).await;
-        assert_eq!(probe.checks_since_reply(), 2);
+        assert!(probe.checks_since_reply() >= 2);
     });
 }
 
