@@ -146,13 +146,6 @@ impl ClientSocket {
         peer_state(&self.socket).unwrap_or_default()
     }
 
-    /// For how long the client's machine has been silent. It is zero if the kernel does not say, and
-    /// while the client's window is closed, because the kernel then asks it only at long intervals.
-    pub(crate) fn silence(&self) -> Duration {
-        let peer = self.peer();
-        if peer.is_window_closed { Duration::ZERO } else { peer.silence }
-    }
-
     /// Whether the client's machine has said, within that `time`, that it has no room for replies.
     pub(crate) fn has_reported_no_room(&self, time: Duration) -> bool {
         peer_state(&self.socket).is_ok_and(|peer| peer.is_window_closed && peer.silence < time)

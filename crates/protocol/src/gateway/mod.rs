@@ -124,6 +124,8 @@ pub struct Description {
     /// In bytes.
     pub size: u64,
     pub stamp: WriterStamp,
+    /// Whether some client would gain by a new session that is not known to be a reconnection.
+    pub is_contested: bool,
 }
 
 /// Why a request failed.

@@ -338,8 +338,12 @@ impl Log {
     }
 
     pub(crate) fn describe(&self, volume: VolumeId) -> Option<Description> {
-        let stamp = self.fences.get(&volume).map(Fences::stamp).unwrap_or_default();
-        Some(Description { size: *self.volumes.get(&volume)?, stamp })
+        let fences = self.fences.get(&volume);
+        Some(Description {
+            size: *self.volumes.get(&volume)?,
+            stamp: fences.map(Fences::stamp).unwrap_or_default(),
+            is_contested: fences.is_some_and(Fences::is_contested),
+        })
     }
 
     /// The sum of the committed volumes' sizes.
@@ -450,6 +454,9 @@ impl Log {
     /// writes and writes to deleted volumes are dropped here and the sequencer need check nothing.
     pub(crate) fn apply_next(&mut self) -> Option<Applied> {
         let (view, entry) = self.tail.entries.pop_front().expect("committed beyond the log");
+        if view.promotions > self.tail.base.view.promotions {
+            self.fences.values_mut().for_each(Fences::retire_stamp);
+        }
         self.tail.base = Position { view, index: self.tail.base.index.next() };
         match entry {
             Entry::Write(write) => self.apply_write(view, write),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 
-use crate::harness::nbd::{Connection, DISCONNECT, EIO, Failure, WRITE};
+use crate::harness::nbd::{Connection, DISCONNECT, EIO, Failure, READ, WRITE};
 use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
 
 const BLOCK: u64 = 4 * KIB;
@@ -196,6 +196,49 @@ fn so_is_one_that_has_given_up_a_connection_which_its_gateway_still_holds() {
     std::thread::sleep(Duration::from_secs(2));
     assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
     let _beside_an_idle_one = connect(&lab, "b");
+    write(&mut new, 3).unwrap();
+}
+
+#[test]
+fn even_if_it_was_heard_a_moment_ago_or_had_no_room_for_replies() {
+    for unread in [0, 8 * MIB] {
+        let lab = exclusive_lab();
+        let (mut old, mut new) = (writer(&lab, "a", 0), connect(&lab, "b"));
+        new.write(0, &noise(1, 8 * MIB)).unwrap();
+        old.read(0, BLOCK).unwrap();
+        if unread > 0 {
+            old.send(READ, 0, unread, &[]).unwrap();
+            old.socket.peek(&mut [0]).unwrap();
+            // This lets the window close.
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        SockRef::from(&old.socket).attach_filter(&[SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+        assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+        let _beside_an_idle_one = connect(&lab, "b");
+        write(&mut new, 3).unwrap();
+    }
+}
+
+#[test]
+fn so_is_one_whose_connection_a_proxy_closed_while_the_volume_was_shared() {
+    for has_written in [true, false] {
+        let lab = Lab::with_volume("8MiB");
+        let mut old = if has_written { writer(&lab, "a", 0) } else { connect(&lab, "a") };
+        old.read(0, BLOCK).unwrap();
+        old.socket.shutdown(Shutdown::Write).unwrap();
+        old.expect_hang_up();
+        expect_a_to_be_barred_once_b_writes_exclusively(&lab);
+    }
+}
+
+#[track_caller]
+fn expect_a_to_be_barred_once_b_writes_exclusively(lab: &Lab) {
+    lab.admin("volume set v --access exclusive").succeeds();
+    let mut new = writer(lab, "b", 1);
+    eventually("the reconnection is fenced", || {
+        lab.admin("volume list").succeeds().contains("volume unfence v")
+    });
+    assert_eq!(write(&mut connect(lab, "a"), 2), REFUSED);
     write(&mut new, 3).unwrap();
 }
 

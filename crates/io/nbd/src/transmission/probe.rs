@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::outbox::Outbox;
 use super::sightings::RECENT;
 use crate::client_socket::ClientSocket;
-use crate::socket::KEEPALIVE;
+use crate::socket::{KEEPALIVE, PeerState};
 
 /// How long a client's machine may take to acknowledge a byte. TCP sends it four times by then.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -155,14 +155,19 @@ impl ClientProbe {
     }
 
     /// Whether the client's machine has stopped answering on this connection, or has reset it. This
-    /// uses a keepalive, which sends no byte, so it suits an idle connection. It shows less than
-    /// [`ClientProbe::is_present`]: a machine that was heard in the last second is not asked.
-    pub async fn is_cut_off(&self) -> bool {
+    /// uses a keepalive, which sends no byte, so it suits an idle connection. That can take a second, so
+    /// unless it `must_answer`, a machine passes if it was heard in the last second or its window is closed.
+    pub async fn is_cut_off(&self, must_answer: bool) -> bool {
         let began = Instant::now();
         let (mut keepalives, mut next_keepalive) = (0, began);
         let is_cut_off = loop {
             let Some(socket) = self.0.socket() else { return false };
-            if socket.silence() <= began.elapsed() + KEEPALIVE_MIN {
+            let PeerState { silence, is_window_closed, .. } = socket.peer();
+            let passes = match must_answer && !socket.is_local() {
+                true => silence + TRANSIT_MAX <= began.elapsed(),
+                false => is_window_closed || silence <= began.elapsed() + KEEPALIVE_MIN,
+            };
+            if passes {
                 break false;
             }
             let is_due = Instant::now() >= next_keepalive;

@@ -80,7 +80,7 @@ pub struct FenceStatus {
     pub bars_a_client: bool,
 }
 
-/// The fence state of one volume. A volume that is shared, and was never detached or written, has none.
+/// The fence state of one volume. A volume that is shared, and was never detached or used, has none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Fences {
     policy: FencePolicy,
@@ -96,6 +96,18 @@ impl Fences {
 
     pub(crate) fn stamp(&self) -> WriterStamp {
         self.stamp
+    }
+
+    /// A promotion may have given up a change of the stamp, so it makes one too. No write
+    /// from before it carries the default stamp, so that can stay.
+    pub(crate) fn retire_stamp(&mut self) {
+        if self.stamp != WriterStamp::default() {
+            self.stamp.0 = self.stamp.0.wrapping_add(1);
+        }
+    }
+
+    pub(crate) fn is_contested(&self) -> bool {
+        self.sessions.is_contested()
     }
 
     /// There is none for a volume that has always been shared, and was never detached.
@@ -196,12 +208,11 @@ impl Fences {
             SessionChange::Register { host, since, writes } => {
                 let writer =
                     Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
-                self.sessions.register(
-                    id,
-                    host,
-                    self.check_sessionless(writer, *since).err(),
-                    *writes,
-                );
+                let may_crowd = *writes || self.policy.access.access() == Access::Exclusive;
+                if may_crowd || self.sessions.has_ample_room_for(id.gateway) {
+                    let fenced = self.check_sessionless(writer, *since).err();
+                    self.sessions.register(id, host, fenced, *writes);
+                }
             }
             SessionChange::StartWriting { token, stamp, waited, .. } => {
                 let is_its_turn = match *waited {

@@ -1,5 +1,5 @@
 //! The connections to one exclusive volume, ranked by the order in which the log opened them. Those
-//! that write to a shared volume are listed too, in case it becomes exclusive.
+//! to a shared volume are listed too, in case it becomes exclusive.
 //!
 //! A session that is not in the table may not write. So a session can always be dropped safely, and
 //! one is kept after it has been fenced or lost only to recognise its client when that reconnects.
@@ -62,7 +62,8 @@ pub enum SessionChange {
     Register {
         host: Option<String>,
         since: AccessEpoch,
-        /// Whether it has begun to write, and so takes the place of one that its client lost.
+        /// Whether it has begun to write, and so takes the place of one that its client lost. A
+        /// connection registers when it opens, and again when that changes.
         writes: bool,
     },
     /// Gives the volume a new stamp, before a connection's first write. It needs no session. The
@@ -262,6 +263,20 @@ impl SessionTable {
         self.sessions.len() < SESSIONS_MAX && self.count_of(gateway) < GATEWAY_SESSIONS_MAX
     }
 
+    /// Connections that only read a shared volume leave three quarters of the room to the others.
+    pub(super) fn has_ample_room_for(&self, gateway: GatewayId) -> bool {
+        self.sessions.len() < SESSIONS_MAX / 4 && self.count_of(gateway) < GATEWAY_SESSIONS_MAX / 4
+    }
+
+    /// Whether a connection that is still open has been fenced, or two clients may write.
+    pub(super) fn is_contested(&self) -> bool {
+        let first = self.unfenced().next().map(Session::writer);
+        self.sessions.iter().any(|it| match it.fenced {
+            Some(_) => !it.lost,
+            None => Some(it.writer()) != first,
+        })
+    }
+
     pub(super) fn register(
         &mut self,
         id: SessionId,
@@ -270,10 +285,11 @@ impl SessionTable {
         writes: bool,
     ) {
         self.note_run(id);
-        // An attempt that failed may have reached the log, and is then made again.
         if !self.contains(id) {
-            let resumed = writes && fenced.is_none();
+            let resumed = fenced.is_none();
             self.insert(Session { fenced, resumed, ..Session::new(id, host, Rank::OLDEST) });
+        }
+        if writes {
             self.note_write(id);
         }
     }

@@ -578,3 +578,73 @@ fn one_gateway_cannot_fill_the_table() {
     assert_eq!(scene.try_open(A, None).1, Err(Failure::TooManySessions));
     scene.writer(B);
 }
+
+#[test]
+fn a_promotion_does_not_bring_back_a_stamp_that_the_survivor_had_replaced() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let mut old = scene.open(B);
+    let (known, stamp) = (Some(old.token.stamp), WriterStamp(7));
+    let start = SessionChange::StartWriting { token: old.token, known, stamp, waited: None };
+    scene.change(old, start).unwrap();
+    old.token.stamp = stamp;
+    scene.change_views(1);
+    scene.write(old).unwrap();
+
+    scene.promote();
+    let Err(Failure::OldStamp(current)) = scene.write(old) else { panic!("it has landed") };
+    old.token.stamp = current;
+    scene.write(old).unwrap();
+}
+
+#[test]
+fn readers_of_a_shared_volume_leave_room_for_its_writers() {
+    let mut scene = Scene::new(Access::Shared);
+    let mut register = |number, writes| {
+        let host = scene.host(A, Connection::Session(SessionNumber(number as u64)));
+        scene.change(host, SessionChange::Register { host: None, since: AccessEpoch(0), writes })
+    };
+    (0..=GATEWAY_SESSIONS_MAX).for_each(|number| _ = register(number, false));
+    register(GATEWAY_SESSIONS_MAX, true).unwrap();
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`.
+#[test]
+#[should_panic(expected = "it has taken the volume back")]
+fn known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back() {
+    let mut promoted = Scene::new(Access::Exclusive);
+    let mut survivor = promoted.clone();
+    survivor.writer(A);
+    promoted.promote();
+    promoted.writer(B);
+    promoted.boots[A] += 1;
+    let (again, _) = promoted.try_open(A, None);
+    assert!(promoted.write(again).is_err(), "it has taken the volume back");
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`.
+#[test]
+#[should_panic(expected = "it has taken the volume back")]
+fn known_issue_a_reader_that_the_log_had_no_room_for_takes_the_volume_back() {
+    let mut scene = Scene::new(Access::Shared);
+    for number in 0..GATEWAY_SESSIONS_MAX / 2 {
+        let reader = scene.host(A, Connection::Session(SessionNumber(number as u64)));
+        let (host, since) = (Some(format!("vm{number}")), AccessEpoch(0));
+        _ = scene.change(reader, SessionChange::Register { host, since, writes: false });
+    }
+    scene.boots[A] += 1;
+    scene.set(Access::Exclusive);
+    scene.writer(B);
+    let (again, _) = scene.try_open(A, Some("vm20"));
+    assert!(scene.write(again).is_err(), "it has taken the volume back");
+}
+
+/// See `journal/bugs/L9-detached-host-writes-on.md`.
+#[test]
+#[should_panic(expected = "the detached host has written")]
+fn known_issue_a_detached_host_that_shows_no_certificate_writes_as_any_other_would() {
+    let mut scene = Scene::new(Access::Shared);
+    let revoked = Revocations::default().and_name(NameHash::of("vm"));
+    scene.order(FencePolicy { revoked, ..FencePolicy::default() });
+    let unnamed = scene.sessionless(A);
+    assert!(scene.write(unnamed).is_err(), "the detached host has written");
+}

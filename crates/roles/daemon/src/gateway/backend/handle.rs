@@ -33,6 +33,8 @@ pub(super) struct OpenVolume {
     pub(super) stamp: Cell<WriterStamp>,
     /// Held by the session whose change is being sent.
     pub(super) session_lock: Mutex<()>,
+    /// How many new sessions wait to be registered.
+    pub(super) registering: Cell<usize>,
     handles: RefCell<Vec<Weak<ExportHandle>>>,
 }
 
@@ -49,8 +51,10 @@ pub(in crate::gateway) struct ExportHandle {
     /// Its stamp is left out. That is in `stamps`.
     pub(super) token: Cell<FencingToken>,
     pub(super) stamps: Stamps,
-    /// The volume's access, as the directory has last given it.
-    pub(super) access: Cell<AccessEpoch>,
+    /// Whether it has registered since it began to write, or since the volume became exclusive.
+    is_fully_registered: Cell<bool>,
+    /// False if the shard has said in the handshake that no client has anything to gain by it.
+    pub(super) is_contested: Cell<bool>,
     /// It is set when the handshake is complete.
     pub(super) client: OnceCell<ClientProbe>,
     /// The size that the client was told, until the shard has confirmed it.
@@ -67,8 +71,9 @@ pub(in crate::gateway) struct ExportHandle {
 
 impl OpenVolume {
     pub(super) fn new(name: &str, address: VolumeAddress, queue: Rc<InputQueue>) -> Self {
-        let (deleted, stamp, session_lock, handles) = Default::default();
-        OpenVolume { name: name.into(), address, deleted, queue, stamp, session_lock, handles }
+        let (deleted, stamp, session_lock, registering, handles) = Default::default();
+        let name = name.into();
+        OpenVolume { name, address, deleted, queue, stamp, session_lock, registering, handles }
     }
 
     pub(super) fn handles(&self) -> Vec<Rc<ExportHandle>> {
@@ -96,7 +101,8 @@ impl OpenVolume {
             .into(),
             fencing_name,
             stamps: Stamps::default(),
-            access: Cell::new(access),
+            is_fully_registered: Cell::new(false),
+            is_contested: Cell::new(true),
             client: OnceCell::new(),
             unconfirmed_size: Cell::new(None),
             describing: SingleCall::default(),
@@ -129,9 +135,13 @@ impl ExportHandle {
         Some(since)
     }
 
-    /// Opens a session if the volume was exclusive when the connection looked it up.
+    /// Opens a session if the volume was exclusive when the connection looked it up. Otherwise the
+    /// handshake does not wait for the log, so that hosts can connect during an outage.
     pub(super) async fn open(&self) -> Result<(), Failure> {
         if self.sessionless_since().is_none_or(|since| since.access() == Access::Shared) {
+            if self.volume.has_room_to_register() {
+                self.send_registration(false);
+            }
             return Ok(());
         }
         self.token.update(|it| FencingToken { connection: Connection::Session(self.number), ..it });
@@ -158,8 +168,9 @@ impl ExportHandle {
     async fn end_cut_off_connections(&self) {
         let mut others = self.volume.handles();
         others.retain(|other| other.host == self.host && other.client.get().is_some());
+        let must_answer = self.is_contested.get();
         let check = |other: Rc<ExportHandle>| async move {
-            if other.client().is_cut_off().await {
+            if other.client().is_cut_off(must_answer).await {
                 other.end(Ending::Lost);
                 other
                     .client()
@@ -173,7 +184,6 @@ impl ExportHandle {
 
     /// Registers a session for a connection that has none, once its volume has become exclusive.
     pub(super) fn follow_access(&self, listing: &Listing) {
-        self.access.set(listing.access);
         if self.sessionless_since().is_some_and(|since| since < listing.access)
             && listing.access.access() == Access::Exclusive
         {
@@ -181,12 +191,21 @@ impl ExportHandle {
         }
     }
 
-    /// Registers a session for a connection that has none, so that the log notices if it is lost.
+    /// Registers the connection, although the log may have had no room for it as a reader.
     pub(super) fn register(&self, writes: bool) {
+        if !self.is_fully_registered.replace(true) {
+            self.send_registration(writes);
+        }
+    }
+
+    /// Registers a session for a sessionless connection, so that the log notices if it is lost.
+    fn send_registration(&self, writes: bool) {
         let Some(since) = self.sessionless_since() else { return };
         let change = SessionChange::Register { host: self.fencing_name.clone(), since, writes };
-        let register = || self.volume.clone().register_session(self.number, change);
-        self.session.borrow_mut().get_or_insert_with(register);
+        match &mut *self.session.borrow_mut() {
+            Some(_) => self.volume.clone().register_again(self.number, change),
+            none => *none = Some(self.volume.clone().register_session(self.number, change)),
+        }
     }
 
     pub(super) fn end(&self, ending: Ending) {

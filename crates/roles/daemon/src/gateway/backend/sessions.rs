@@ -1,5 +1,4 @@
-//! Records in a shard's log when connections open and close: all those to an exclusive volume, and
-//! those that write to a shared one.
+//! Records in a shard's log when connections open and close.
 //!
 //! Each session has a task, which outlives the connection until the log has recorded how it ended.
 //! A volume's session changes are sent one at a time, in the order in which they happened. The log
@@ -19,6 +18,9 @@ use super::handle::OpenVolume;
 
 /// The pause before a change that found its shard unavailable is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// While a shard is unavailable, at most this many connections to a shared volume leave a task behind.
+const EARLY_SESSIONS_MAX: usize = 64;
 
 /// A connection's handle on its session. Dropping it closes the session as [`Ending::Unused`].
 pub(super) struct Session(oneshot::Sender<Ending>);
@@ -71,12 +73,26 @@ impl OpenVolume {
         register: SessionChange,
     ) -> Session {
         let (sender, ended) = oneshot::channel();
+        self.registering.update(|count| count + 1);
         spawn_local(async move {
             let guard = self.session_lock.lock().await;
             self.send_until_answered(number, register).await;
+            self.registering.update(|count| count - 1);
             self.close_after(ended, number, guard).await;
         });
         Session(sender)
+    }
+
+    pub(super) fn has_room_to_register(&self) -> bool {
+        self.registering.get() < EARLY_SESSIONS_MAX
+    }
+
+    /// Registers a session again. Its close follows this, since the lock is fair.
+    pub(super) fn register_again(self: Rc<Self>, number: SessionNumber, register: SessionChange) {
+        spawn_local(async move {
+            let _guard = self.session_lock.lock().await;
+            self.send_until_answered(number, register).await;
+        });
     }
 
     async fn close_after(

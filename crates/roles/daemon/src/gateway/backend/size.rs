@@ -24,6 +24,7 @@ impl ExportHandle {
     pub(super) async fn choose_size(&self, listed: u64) -> u64 {
         if let Ok(Ok(description)) = timeout(HANDSHAKE_WAIT, self.describe()).await {
             self.set_first_stamp(description.stamp);
+            self.is_contested.set(description.is_contested);
             return listed.max(description.size);
         }
         self.unconfirmed_size.set(Some(listed));

@@ -79,7 +79,11 @@ async fn serve_shard(backend: &NbdBackend, size: u64) -> Vec<GatewayInput> {
                 answer(
                     backend,
                     *tag,
-                    Ok(Outcome::Described(Description { size, stamp: WriterStamp(0) })),
+                    Ok(Outcome::Described(Description {
+                        size,
+                        stamp: WriterStamp(0),
+                        is_contested: false,
+                    })),
                 );
                 false
             }
