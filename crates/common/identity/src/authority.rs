@@ -21,9 +21,10 @@ pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     /// Its own certificate, and during a rotation that of the other authority too.
     trusted: String,
-    /// Its key as certified by its predecessor, or nothing. Holders show it with their own
-    /// certificates, so that an etcd which still trusts only the predecessor accepts them.
-    cross_certificate: String,
+    /// Its key as certified by its predecessor, that one's likewise, and so on, or nothing. Holders
+    /// show these with their own certificates, so that an etcd which still trusts only an earlier
+    /// authority accepts them.
+    cross_certificates: String,
 }
 
 /// A certificate is valid from the distant past, so that a slow clock refuses nobody.
@@ -83,7 +84,7 @@ impl Authority {
         let issuer = Issuer::from_ca_cert_pem(certificate, key)?;
         let second = certificate.match_indices(CERTIFICATE_START).nth(1);
         let (own, cross) = certificate.split_at(second.map_or(certificate.len(), |it| it.0));
-        Ok(Authority { issuer, trusted: own.into(), cross_certificate: cross.into() })
+        Ok(Authority { issuer, trusted: own.into(), cross_certificates: cross.into() })
     }
 
     /// Returns the file of a new authority that this one has certified.
@@ -91,7 +92,8 @@ impl Authority {
         let (mut params, key) = generate()?;
         let own = params.self_signed(&key)?.pem();
         params.use_authority_key_identifier_extension = true;
-        Ok(key.serialize_pem() + &own + &params.signed_by(&key, &self.issuer)?.pem())
+        let cross = params.signed_by(&key, &self.issuer)?.pem();
+        Ok(key.serialize_pem() + &own + &cross + &self.cross_certificates)
     }
 
     /// Writes the file that [`Credential::load`] reads.
@@ -134,7 +136,7 @@ impl Authority {
         // The authority's own end, two thousand years off, is also the latest that can be asked for.
         params.not_after = terms.expires.min(params.not_after.into()).into();
         let key = KeyPair::generate()?;
-        let certificate = params.signed_by(&key, &self.issuer)?.pem() + &self.cross_certificate;
+        let certificate = params.signed_by(&key, &self.issuer)?.pem() + &self.cross_certificates;
         Ok(Pem { key: key.serialize_pem(), certificate, authority: self.trusted.clone() })
     }
 }
@@ -149,8 +151,8 @@ fn generate() -> Result<(CertificateParams, KeyPair), Error> {
     // With a name of its own, another cluster's certificate is unknown rather than forged.
     let tail = key.public_key_raw().last_chunk().expect("a key is longer than 8 bytes");
     params.distinguished_name = subject(&format!("twinsite {:016x}", u64::from_be_bytes(*tail)));
-    // The one authority that may stand below it is its successor.
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+    // The only authorities that stand below it are its successors.
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     Ok((params, key))
 }

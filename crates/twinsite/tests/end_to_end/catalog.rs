@@ -375,13 +375,12 @@ fn etcds_authority_is_replaced_whether_or_not_its_members_are_restarted() {
     }
 }
 
-/// etcd reads its authorities only when it starts, and each certifies only the next.
+/// etcd reads its authorities only when it starts.
 #[test]
-#[should_panic(expected = "etcd has locked the managers out")]
-fn known_issue_etcd_locks_out_the_managers_after_two_rotations_without_a_restart() {
+fn etcd_accepts_the_managers_after_many_rotations_without_a_restart() {
     let lab = Lab::up(ETCD);
     lab.control("kill manager").succeeds();
-    for step in ["begin", "switch", "finish"].repeat(2) {
+    for step in ["begin", "switch", "finish"].repeat(10) {
         let rotate = format!("certificates --dir lab/credentials/etcd --rotate {step}");
         lab.run(TWINSITE, &rotate).succeeds();
     }
@@ -389,10 +388,6 @@ fn known_issue_etcd_locks_out_the_managers_after_two_rotations_without_a_restart
     let start = log().len();
     lab.control("start manager").succeeds();
     eventually("the preferred manager is in office", || {
-        assert!(
-            !log()[start..].contains("the catalog is down"),
-            "etcd has locked the managers out"
-        );
         log()[start..].contains("is the active one")
     });
 }
