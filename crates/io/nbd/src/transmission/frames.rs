@@ -6,6 +6,7 @@ use std::io::IoSlice;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::time::Instant;
 
 use super::slow_buffer::BufferShare;
 use crate::ConnectionError;
@@ -51,6 +52,7 @@ impl Frames {
         &mut self,
         out: &mut (impl AsyncWrite + Unpin),
         share: &BufferShare,
+        began: Instant,
     ) -> Result<(), ConnectionError> {
         self.freeze_tail();
         while !self.pieces.is_empty() {
@@ -59,12 +61,12 @@ impl Frames {
                 *slice = IoSlice::new(piece);
             }
             let slices = &slices[..self.pieces.len().min(SLICES)];
-            match share.wait_for_client(out.write_vectored(slices)).await?? {
+            match share.wait_for_client(began, out.write_vectored(slices)).await?? {
                 0 => return Err(ConnectionError::Gone),
                 written => self.advance(written),
             }
         }
-        Ok(share.wait_for_client(out.flush()).await??)
+        Ok(share.wait_for_client(began, out.flush()).await??)
     }
 
     fn freeze_tail(&mut self) {

@@ -51,6 +51,10 @@ pub(super) struct Inbox<'a, R> {
     caught_up: Instant,
     /// Whether the read-ahead budget has run out since `caught_up`.
     exhausted: bool,
+    /// Since when the latest request's wait has been spent reading ahead, and the longest earlier
+    /// stretch of that. Nothing but the client holds its payload up at such times.
+    reading_ahead_since: Option<Instant>,
+    read_ahead_for: Duration,
     buffer: BytesMut,
     /// The size of the buffer's allocation, and the longest read into it.
     slab: usize,
@@ -65,6 +69,8 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
             reader,
             caught_up,
             exhausted: false,
+            reading_ahead_since: None,
+            read_ahead_for: Duration::ZERO,
             buffer,
             slab: 0,
             longest_read: 0,
@@ -77,6 +83,7 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
     pub(super) async fn header(&mut self) -> Result<(RequestHeader, Instant), ConnectionError> {
         let header = self.peek_header().await?;
         self.buffer.advance(RequestHeader::SIZE);
+        (self.reading_ahead_since, self.read_ahead_for) = (None, Duration::ZERO);
         Ok((header, self.reader.arrived()))
     }
 
@@ -108,13 +115,20 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         }
         loop {
             if wanted() {
+                self.reading_ahead_since.get_or_insert_with(Instant::now);
                 match self.reader.read_ahead().await {
                     ReadAheadEnd::Exhausted => self.exhausted = true,
                     ReadAheadEnd::Ended => pending().await,
                 }
             }
+            self.end_stretch();
             sleep(READ_AHEAD_DELAY).await;
         }
+    }
+
+    fn end_stretch(&mut self) {
+        let stretch = self.reading_ahead_since.take().map(|since| since.elapsed());
+        self.read_ahead_for = self.read_ahead_for.max(stretch.unwrap_or_default());
     }
 
     /// Whether the read-ahead budget ran out during this backlog, in which case later requests may
@@ -133,8 +147,16 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         self.fill(RequestHeader::SIZE).await
     }
 
-    /// Waits for the next `len` bytes. Returns false if the client is slow to send them.
+    /// Waits for the next `len` bytes. Returns false if the client is slow to send them. One that
+    /// has shown this while its request waited gets no more time, or a line of them would add up.
     pub(super) async fn arrives_promptly(&mut self, len: usize) -> io::Result<bool> {
+        self.end_stretch();
+        let arrived = self.buffer.len() + self.reader.held();
+        if self.read_ahead_for >= PAYLOAD_TIME && arrived < len
+            || self.read_ahead_for >= PAYLOAD_TIME / 4 && arrived < len.min(PAYLOAD_START)
+        {
+            return Ok(false);
+        }
         for (wanted, time) in
             [(len.min(PAYLOAD_START), PAYLOAD_TIME / 4), (len, PAYLOAD_TIME * 3 / 4)]
         {

@@ -262,7 +262,7 @@ impl Outbox {
             self.state.borrow_mut().send_blocked = true;
             let began = Instant::now();
             self.socket().inspect(|socket| self.sightings.note_sending(began, socket.sent()));
-            if let Err(error) = frames.write_to(&mut out, &self.share).await {
+            if let Err(error) = frames.write_to(&mut out, &self.share, began).await {
                 return error;
             }
             self.share.remove(buffered);

@@ -63,8 +63,12 @@ impl<'a, R: AsyncRead + Unpin> ReadAhead<'a, R> {
 
     /// Records that all the bytes which have been returned are dealt with, but the last `buffered`.
     pub(super) fn note_taken_but(&self, buffered: usize) {
-        let read_ahead = self.borrowed - self.pieces.len() * OVERHEAD;
-        self.socket.inspect(|socket| socket.note_taken_but(buffered + read_ahead));
+        self.socket.inspect(|socket| socket.note_taken_but(buffered + self.held()));
+    }
+
+    /// How many bytes have been read ahead and not yet returned.
+    pub(super) fn held(&self) -> usize {
+        self.borrowed - self.pieces.len() * OVERHEAD
     }
 
     pub(super) fn borrowed(&self) -> usize {

@@ -96,14 +96,15 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         &mut self,
         request: PendingRequest<'_, B>,
     ) -> Result<B::Permit, Stop> {
-        let share = &self.outbox.share;
+        let (share, mut full_since) = (&self.outbox.share, None);
         loop {
             let permit = self.permit(request).await?;
             if share.has_room(request.info.bytes) {
                 return Ok(permit);
             }
             drop(permit);
-            self.wait_for(request, share.room_for(request.info.bytes)).await?;
+            let since = *full_since.get_or_insert_with(Instant::now);
+            self.wait_for(request, share.room_for(request.info.bytes, since)).await?;
         }
     }
 
@@ -140,10 +141,10 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
             return Ok((data, self.wait(0, ready(permit)).await?));
         }
         drop(permit);
-        let share = &self.outbox.share;
+        let (share, began) = (&self.outbox.share, began.unwrap_or_else(Instant::now));
         share.add(request.info.bytes);
         while !self.inbox.holds(len) {
-            share.wait_for_client(self.inbox.read_quarter_of(len)).await??;
+            share.wait_for_client(began, self.inbox.read_quarter_of(len)).await??;
         }
         let data = self.inbox.payload(len).await?;
         request.info.since = Instant::now();

@@ -2,7 +2,8 @@
 //! they are slow to send. The backend does not count this memory, so it is limited here, over
 //! all connections.
 //!
-//! While the buffer is full, large requests wait and a client that stalls is disconnected.
+//! While the buffer is full, large requests wait and a client that stalls is disconnected. So are
+//! clients that are only slow, once they have kept another waiting for some seconds.
 //! Otherwise a client may stall indefinitely. See `journal/gateway-budget.md`.
 
 use std::cell::Cell;
@@ -10,13 +11,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::ConnectionError;
 
 /// While the buffer is full, a client that exceeds [`OWN_SHARE`] and in this time takes nothing
 /// of its replies, or sends less than a quarter of its payload, is disconnected.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Once a connection that is within [`OWN_SHARE`] has waited this long for room, clients whose
+/// transfers have lasted as long are disconnected until there is some.
+const WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// How often both kinds of connection look at the time while they wait.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The bytes that a connection may hold even when the buffer is full, so that small requests never
 /// wait.
@@ -27,11 +35,19 @@ pub(crate) struct SlowClientBuffer {
     limit: u64,
     bytes: Cell<u64>,
     room_freed: Notify,
+    /// Until this time some connection is known to have waited for [`WAIT_MAX`].
+    demanded_until: Cell<Instant>,
 }
 
 impl SlowClientBuffer {
     pub(crate) fn new(limit: u64) -> Rc<SlowClientBuffer> {
-        Rc::new(SlowClientBuffer { limit, bytes: Cell::new(0), room_freed: Notify::new() })
+        let (bytes, room_freed) = Default::default();
+        Rc::new(SlowClientBuffer {
+            limit,
+            bytes,
+            room_freed,
+            demanded_until: Instant::now().into(),
+        })
     }
 
     fn is_full(&self) -> bool {
@@ -72,24 +88,35 @@ impl BufferShare {
         !self.slow_buffer.is_full() || self.bytes.get() + bytes <= OWN_SHARE
     }
 
-    pub(super) async fn room_for(&self, bytes: u64) {
+    /// Waits for room for a request that has waited `since`.
+    pub(super) async fn room_for(&self, bytes: u64, since: Instant) {
         while !self.has_room(bytes) {
-            self.slow_buffer.room_freed.notified().await;
+            if since.elapsed() >= WAIT_MAX && self.has_room(0) {
+                self.slow_buffer.demanded_until.set(Instant::now() + 2 * POLL_INTERVAL);
+            }
+            _ = timeout(POLL_INTERVAL, self.slow_buffer.room_freed.notified()).await;
         }
     }
 
-    /// Awaits a read or write that depends on the client. Fails if the client stalls while it holds
-    /// memory that other connections need.
+    /// Awaits a read or write that depends on the client, as one step of a transfer that `began`
+    /// earlier. Fails if the client is too slow while it holds memory that other connections need.
     pub(super) async fn wait_for_client<T>(
         &self,
+        began: Instant,
         step: impl Future<Output = T>,
     ) -> Result<T, ConnectionError> {
-        let mut step = std::pin::pin!(step);
+        let (mut step, mut stalled_for) = (std::pin::pin!(step), Duration::ZERO);
         loop {
-            match timeout(STALL_TIMEOUT, &mut step).await {
+            let is_in_the_way = || {
+                began.elapsed() >= WAIT_MAX
+                    && Instant::now() < self.slow_buffer.demanded_until.get()
+            };
+            if !self.has_room(0) && (stalled_for >= STALL_TIMEOUT || is_in_the_way()) {
+                return Err(ConnectionError::SlowClient);
+            }
+            match timeout(POLL_INTERVAL, &mut step).await {
                 Ok(done) => return Ok(done),
-                Err(_) if self.has_room(0) => {}
-                Err(_) => return Err(ConnectionError::SlowClient),
+                Err(_) => stalled_for += POLL_INTERVAL,
             }
         }
     }
@@ -103,10 +130,8 @@ mod tests {
     use super::super::frames::Frames;
     use super::*;
 
-    /// See `journal/bugs/H7-slow-host-fails-others.md`.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a slow reader keeps another client's request waiting")]
-    async fn known_issue_a_client_that_reads_slowly_but_steadily_keeps_the_buffer_full() {
+    async fn a_client_that_reads_slowly_but_steadily_gives_way_to_another() {
         const LEN: usize = 1 << 20;
         let buffer = SlowClientBuffer::new(LEN as u64);
         let (slow, other) = (BufferShare::new(buffer.clone()), BufferShare::new(buffer));
@@ -114,7 +139,7 @@ mod tests {
         reply.data(vec![1; LEN].into());
         slow.add(LEN as u64);
         let deliver = async {
-            _ = reply.write_to(&mut socket, &slow).await;
+            _ = reply.write_to(&mut socket, &slow, Instant::now()).await;
             slow.clear();
             std::future::pending::<()>().await;
         };
@@ -125,7 +150,7 @@ mod tests {
             }
         };
         tokio::select! {
-            () = other.room_for(LEN as u64) => {}
+            () = other.room_for(LEN as u64, Instant::now()) => {}
             () = deliver => {}
             () = read_slowly => panic!("a slow reader keeps another client's request waiting"),
         }

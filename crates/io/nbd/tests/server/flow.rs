@@ -278,15 +278,14 @@ fn a_client_cannot_keep_the_slow_client_buffer_full_by_sending_a_little() {
     });
 }
 
-/// See `journal/bugs/H7-slow-host-fails-others.md`.
-#[test]
-#[should_panic(expected = "the write waits behind slow payloads")]
-fn known_issue_many_slow_payloads_keep_another_write_waiting() {
+/// Queues a write behind those of 64 clients that each send `step` bytes ten times a second.
+fn write_behind_slow_payloads(limits: Limits, step: usize) {
     run(async {
         let holder =
             Rc::new(Holder { room: Some(Arc::new(Semaphore::new(1))), ..Holder::default() });
         for _ in 0..64 {
-            tokio::task::spawn_local(trickle(Client::new(holder.clone()).open(false).await, 1));
+            let client = Client::raw(holder.clone(), limits, 64 << 10).open(false).await;
+            tokio::task::spawn_local(trickle(client, step));
         }
         settle().await;
         let mut other = Client::new(holder.clone()).open(false).await;
@@ -294,4 +293,18 @@ fn known_issue_many_slow_payloads_keep_another_write_waiting() {
         tokio::time::sleep(Duration::from_secs(5)).await;
         assert!(holder.count().await == 1, "the write waits behind slow payloads");
     });
+}
+
+#[test]
+fn the_delays_of_many_slow_payloads_do_not_add_up() {
+    for step in [1, 16 << 10] {
+        write_behind_slow_payloads(Limits::default(), step);
+    }
+}
+
+/// See `journal/bugs/H7-slow-host-fails-others.md`.
+#[test]
+#[should_panic(expected = "the write waits behind slow payloads")]
+fn known_issue_slow_payloads_add_up_while_nothing_can_be_read_ahead() {
+    write_behind_slow_payloads(Limits { read_ahead_bytes: 0, ..Limits::default() }, 16 << 10);
 }
