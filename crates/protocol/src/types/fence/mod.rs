@@ -87,6 +87,8 @@ pub(crate) struct Fences {
     sessions: SessionTable,
     stamp: WriterStamp,
     hold: Option<StampHold>,
+    /// The connection that has asked for `hold`, unless several have.
+    holder: Option<SessionId>,
 }
 
 impl Fences {
@@ -225,8 +227,12 @@ impl Fences {
             }
             SessionChange::HoldStamp { token, hold } => {
                 if self.check(*origin, *token).is_ok() {
+                    self.holder = (self.hold.is_none() || self.holder == Some(id)).then_some(id);
                     self.hold = self.hold.max(Some(*hold));
                 }
+            }
+            SessionChange::ReleaseStamp => {
+                self.hold = self.hold.filter(|_| self.holder != Some(id))
             }
             SessionChange::Close(ending) => self.sessions.close(id, *ending),
         }
@@ -258,7 +264,7 @@ impl Fences {
                 self.check(*origin, *token).map_err(Failure::Fenced)?;
                 Err(Failure::OldStamp(self.stamp))
             }
-            SessionChange::Close(_) => Ok(()),
+            SessionChange::Close(_) | SessionChange::ReleaseStamp => Ok(()),
             _ if !self.sessions.contains(id) => Err(Failure::TooManySessions),
             _ => self.sessions.check(id).map_err(Failure::Fenced),
         }
@@ -267,7 +273,7 @@ impl Fences {
 
 impl Validate for Fences {
     fn validate(&self) -> Validity {
-        let Fences { policy, sessions, stamp: _, hold: _ } = self;
+        let Fences { policy, sessions, stamp: _, hold: _, holder: _ } = self;
         policy.validate().and(sessions.validate())
     }
 }

@@ -85,6 +85,8 @@ pub enum SessionChange {
         hold: StampHold,
     },
     Close(Ending),
+    /// Ends the hold on the stamp, if no other connection has asked for it too.
+    ReleaseStamp,
 }
 
 impl SessionChange {
@@ -95,6 +97,7 @@ impl SessionChange {
             }
             SessionChange::StartWriting { .. }
             | SessionChange::HoldStamp { .. }
+            | SessionChange::ReleaseStamp
             | SessionChange::Close(_) => true,
         }
     }

@@ -24,7 +24,7 @@ newtype! {
     WriterStamp(u32)
 }
 
-/// How long a new writer must wait before it changes the stamp. Only such a change ends a hold.
+/// How long a new writer must wait before it changes the stamp. Such a change ends the hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum StampHold {
     Short,

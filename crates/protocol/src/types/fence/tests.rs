@@ -232,6 +232,23 @@ fn a_held_stamp_changes_only_for_a_new_writer_that_has_waited_and_that_change_se
 }
 
 #[test]
+fn a_hold_is_released_only_by_its_sole_holder() {
+    for (holders, is_released) in [(&[0][..], true), (&[1], false), (&[1, 0], false)] {
+        let mut scene = Scene::new(Access::Exclusive);
+        let hosts = [scene.open(A), scene.open(A), scene.open(B)];
+        let (token, stamp) = (hosts[2].token, WriterStamp(7));
+        for host in holders.iter().map(|it| hosts[*it]) {
+            let hold = SessionChange::HoldStamp { token: host.token, hold: StampHold::Long };
+            _ = scene.change(host, hold);
+        }
+        scene.change(hosts[0], SessionChange::ReleaseStamp).unwrap();
+        let start =
+            SessionChange::StartWriting { token, known: Some(token.stamp), stamp, waited: None };
+        assert_eq!(scene.change(hosts[2], start).is_ok(), is_released);
+    }
+}
+
+#[test]
 fn a_fenced_client_cannot_hold_the_stamp() {
     let mut scene = Scene::new(Access::Exclusive);
     let (old, new) = (scene.writer(A), scene.writer(B));

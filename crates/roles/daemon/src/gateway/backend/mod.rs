@@ -37,6 +37,7 @@ use twinsite_protocol::wire::message::Message;
 
 use self::handle::{ExportHandle, OpenVolume};
 use self::queue::InputQueue;
+use self::stamps::head_start;
 use super::admission_queue::{AdmissionQueue, Permit};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
@@ -241,19 +242,31 @@ impl NbdBackend {
     /// Has a write that the log has refused for its stamp sent again, if its client still waits.
     fn confirm(&self, tag: Tag, stamp: WriterStamp) {
         let running = self.running.borrow();
-        let Some((handle, probes_before)) =
-            running.get(&tag).and_then(|it| Some((it.handle.upgrade()?, it.probes_before)))
+        let Some((handle, write)) =
+            running.get(&tag).and_then(|it| Some((it.handle.upgrade()?, it)))
         else {
             return self.queue.push(GatewayInput::Abandon(tag));
         };
         handle.volume.stamp.set(stamp);
+        let probes = handle.probes() - write.probes_before + head_start(write.data_bytes);
         spawn_local(async move {
-            let (now, probes) = (tokio::time::Instant::now(), handle.probes() - probes_before);
+            let now = tokio::time::Instant::now();
             handle.volume.queue.push(match handle.renew_stamp(now, probes).await {
                 Ok(()) => GatewayInput::Confirmed(tag, handle.stamp()),
                 Err(_) => GatewayInput::Abandon(tag),
             });
         });
+    }
+
+    /// Ends a connection's hold on the stamp once the last of its writes has `finished`.
+    fn release_stamp_after(&self, finished: &Running) {
+        let is_alike = |other: &Running| other.writes && other.handle.ptr_eq(&finished.handle);
+        if let Some(handle) = finished.handle.upgrade()
+            && handle.stamps.has_held.get()
+            && !self.running.borrow().values().any(is_alike)
+        {
+            handle.release_stamp();
+        }
     }
 
     /// Has a write that has waited through an outage sent, if its client still waits.
@@ -451,6 +464,9 @@ impl Environment<Gateway> for &NbdBackend {
         let Some(mut running) = self.running.borrow_mut().remove(&tag) else {
             return self.queue.answer_call(tag, result);
         };
+        if running.writes {
+            self.release_stamp_after(&running);
+        }
         running.permit.note_peer_wait(peer_wait);
         if matches!(result, Err(twinsite_protocol::gateway::Failure::Unavailable)) {
             self.monitor.borrow_mut().vitals.unserved += 1;

@@ -42,7 +42,11 @@ impl InputQueue {
         self.start(address, command).await.expect("every request is answered")
     }
 
-    fn start(&self, address: VolumeAddress, command: Command) -> oneshot::Receiver<Answer> {
+    pub(super) fn start(
+        &self,
+        address: VolumeAddress,
+        command: Command,
+    ) -> oneshot::Receiver<Answer> {
         let (tag, (sender, answer)) = (self.new_tag(), oneshot::channel());
         self.calls.borrow_mut().insert(tag, sender);
         self.push(GatewayInput::Request(tag, address, command, Duration::ZERO));

@@ -4,7 +4,8 @@
 //! of that stamp. The handshake shows that for the stamp that it is told, since a client writes only
 //! after the handshake. A stamp of the connection's own is as good as the one that it replaces. Any
 //! other needs a probe of the client. Only a few probes are possible for each reply, so a connection
-//! that needs one after another holds the stamp first, each time for longer.
+//! that needs one after another holds the stamp first, each time for longer. A large write that is
+//! refused holds it at once, because each refusal wastes all of that write which is on its way.
 
 use std::cell::Cell;
 
@@ -20,6 +21,16 @@ use super::queue::SingleCall;
 const HOLDS: [Option<StampHold>; 5] =
     [None, None, Some(StampHold::Short), Some(StampHold::Medium), Some(StampHold::Long)];
 
+/// How many places further along [`HOLDS`] a refused write of so many bytes begins.
+pub(super) fn head_start(bytes: u64) -> usize {
+    match bytes >> 20 {
+        0..2 => 0,
+        2..4 => 2,
+        4..8 => 3,
+        8.. => 4,
+    }
+}
+
 /// A connection's stamp, and its progress towards a newer one.
 #[derive(Default)]
 pub(super) struct Stamps {
@@ -29,6 +40,8 @@ pub(super) struct Stamps {
     starting: SingleCall,
     has_started: Cell<bool>,
     holding: SingleCall,
+    /// Whether it has asked for a hold since it last released one.
+    pub(super) has_held: Cell<bool>,
     /// How many probes have succeeded.
     probes: Cell<usize>,
     /// Held during a probe.
@@ -97,12 +110,20 @@ impl ExportHandle {
 
     /// Holds the volume's stamp, and returns it.
     async fn hold_stamp(&self, hold: StampHold) -> Result<WriterStamp, Failure> {
+        self.stamps.has_held.set(true);
         let change = SessionChange::HoldStamp { token: self.token.get(), hold };
         let command = || Command::Session(self.number, change);
         match self.stamps.holding.call(&self.volume.queue, self.volume.address, command).await {
             Err(Failure::OldStamp(stamp)) => Ok(stamp),
             other => Err(other.err().unwrap_or(Failure::Unavailable)),
         }
+    }
+
+    /// Spares the next new writer its wait. Nothing else depends on it, so it is tried only once.
+    pub(super) fn release_stamp(&self) {
+        self.stamps.has_held.set(false);
+        let command = Command::Session(self.number, SessionChange::ReleaseStamp);
+        drop(self.volume.queue.start(self.volume.address, command));
     }
 
     /// Makes the newest stamp that the gateway knows of usable, for a write that has waited `since`

@@ -45,10 +45,14 @@ impl Client {
 
     /// For the first sector.
     async fn send(&mut self, command: u16) {
-        let payload: &[u8] = if command == WRITE { &[7; 512] } else { &[] };
+        self.send_sized(command, 512).await;
+    }
+
+    async fn send_sized(&mut self, command: u16, len: u32) {
+        let payload = vec![7; if command == WRITE { len as usize } else { 0 }];
         let magic_and_flags = b"\x25\x60\x95\x13\0\0".as_slice();
         let request =
-            [magic_and_flags, &command.to_be_bytes(), &[0; 16], &512u32.to_be_bytes(), payload];
+            [magic_and_flags, &command.to_be_bytes(), &[0; 16], &len.to_be_bytes(), &payload];
         self.stream.write_all(&request.concat()).await.unwrap();
     }
 
@@ -285,32 +289,53 @@ async fn a_write_with_an_old_stamp_is_sent_again_only_while_its_client_is_there(
     .await;
 }
 
+/// Refuses a write for one stamp after another, and returns the holds that the gateway asks for.
+async fn refuse(mut backend: &NbdBackend, write: Tag, times: u32) -> Vec<StampHold> {
+    let mut holds = Vec::new();
+    for stamp in (1..=times).map(WriterStamp) {
+        backend.output(GatewayOutput::Confirm(write, stamp));
+        let mut is_confirmed = false;
+        while !is_confirmed {
+            for input in take_inputs(backend).await {
+                match input {
+                    GatewayInput::Confirmed(_, confirmed) => is_confirmed = confirmed == stamp,
+                    GatewayInput::Request(tag, _, Command::Session(_, change), _) => {
+                        if let SessionChange::HoldStamp { hold, .. } = change {
+                            holds.push(hold);
+                        }
+                        answer(backend, tag, Err(Failure::OldStamp(stamp)));
+                    }
+                    other => panic!("{other:?}"),
+                }
+            }
+        }
+    }
+    holds
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_that_is_refused_again_and_again_holds_the_stamp_for_longer_each_time() {
     use StampHold::{Long, Medium, Short};
     with_backend(async |backend, _manager, mut client| {
         client.send(WRITE).await;
         let write = next_request(&backend).await;
-        let mut holds = Vec::new();
-        for stamp in (1..=5).map(WriterStamp) {
-            (&*backend).output(GatewayOutput::Confirm(write, stamp));
-            let mut is_confirmed = false;
-            while !is_confirmed {
-                for input in take_inputs(&backend).await {
-                    match input {
-                        GatewayInput::Confirmed(_, confirmed) => is_confirmed = confirmed == stamp,
-                        GatewayInput::Request(tag, _, Command::Session(_, change), _) => {
-                            if let SessionChange::HoldStamp { hold, .. } = change {
-                                holds.push(hold);
-                            }
-                            answer(&backend, tag, Err(Failure::OldStamp(stamp)));
-                        }
-                        other => panic!("{other:?}"),
-                    }
-                }
-            }
-        }
-        assert_eq!(holds, [Short, Medium, Long]);
+        assert_eq!(refuse(&backend, write, 5).await, [Short, Medium, Long]);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_write_holds_the_stamp_from_its_first_refusal_until_it_is_answered() {
+    with_backend(async |backend, manager, _small| {
+        manager.send_replace(directory_of(&[("v", 1, 8 << 20)]));
+        let mut client = Client::connect(&backend, 2).await;
+        let ((), write) = tokio::join!(client.send_sized(WRITE, 8 << 20), next_request(&backend));
+        assert_eq!(refuse(&backend, write, 2).await, [StampHold::Long; 2]);
+        answer(&backend, write, Ok(Outcome::Written));
+        assert!(take_inputs(&backend).await.iter().any(|input| matches!(
+            input,
+            GatewayInput::Request(_, _, Command::Session(_, SessionChange::ReleaseStamp), _)
+        )));
     })
     .await;
 }
