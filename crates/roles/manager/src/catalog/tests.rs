@@ -197,16 +197,19 @@ impl StorageBackend for FailingSyncs {
     }
 }
 
+fn open_with_failing_syncs(folder: &TempDir, failures: Arc<AtomicUsize>) -> Embedded {
+    let open_database = move |file| {
+        let backend = FailingSyncs(FileBackend::new(file)?, failures.clone());
+        redb::Database::builder().create_with_backend(backend)
+    };
+    Embedded::open_with(folder.path(), Box::new(open_database)).unwrap()
+}
+
 #[test]
 fn a_commit_that_failed_does_not_appear_after_a_restart() {
     for failing_syncs in [1, 2] {
         let (folder, failures) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
-        let shared = failures.clone();
-        let open_database = move |file| {
-            let backend = FailingSyncs(FileBackend::new(file)?, shared.clone());
-            redb::Database::builder().create_with_backend(backend)
-        };
-        let mut catalog = Embedded::open_with(folder.path(), Box::new(open_database)).unwrap();
+        let mut catalog = open_with_failing_syncs(&folder, failures.clone());
         catalog.commit(&[put(1, "kept")]).unwrap();
         failures.store(failing_syncs, Ordering::SeqCst);
         let error = catalog.commit(&[Edit::Remove(Key::Node(NodeId(1)))]).unwrap_err();
@@ -221,6 +224,37 @@ fn a_commit_that_failed_does_not_appear_after_a_restart() {
         drop(catalog);
         let mut catalog = Embedded::open(folder.path()).unwrap();
         assert_eq!(Vec::from_iter(contents(&mut catalog).into_values()), ["kept"]);
+    }
+}
+
+/// See `journal/bugs/L18-failed-commit-runs-later.md`.
+#[test]
+#[should_panic(expected = "the change that failed has taken effect")]
+fn known_issue_a_commit_that_failed_appears_if_the_disk_fails_until_the_restart() {
+    let (folder, failures) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let mut catalog = open_with_failing_syncs(&folder, failures.clone());
+    catalog.commit(&[put(1, "kept")]).unwrap();
+    failures.store(usize::MAX, Ordering::SeqCst);
+    catalog.commit(&[Edit::Remove(Key::Node(NodeId(1)))]).unwrap_err();
+    drop(catalog);
+    let mut catalog = Embedded::open(folder.path()).unwrap();
+    assert!(!contents(&mut catalog).is_empty(), "the change that failed has taken effect");
+}
+
+/// See `journal/bugs/L19-flipped-bit-in-the-catalog.md`.
+#[test]
+#[should_panic(expected = "redb has panicked")]
+fn known_issue_some_damage_to_an_embedded_catalog_makes_redb_panic() {
+    let folder = TempDir::new().unwrap();
+    Embedded::open(folder.path()).unwrap().commit(&[put(1, "db-1")]).unwrap();
+    let path = folder.path().join("catalog.redb");
+    let file = std::fs::read(&path).unwrap();
+    for page in (0..file.len()).step_by(4096) {
+        let mut damaged = file.clone();
+        damaged[page] ^= 4;
+        std::fs::write(&path, damaged).unwrap();
+        let opened = std::panic::catch_unwind(|| Embedded::open(folder.path()).map(drop));
+        assert!(opened.is_ok(), "redb has panicked");
     }
 }
 

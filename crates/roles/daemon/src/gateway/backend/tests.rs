@@ -248,6 +248,17 @@ async fn a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_
     .await;
 }
 
+/// See `journal/bugs/L20-old-size.md`. The shard, whose volume has grown, does not answer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the handshake has named an old size")]
+async fn known_issue_a_handshake_during_an_outage_names_the_size_in_an_old_directory() {
+    with_backend(async |backend, _manager, _old| {
+        let told = Client::connect(&backend, 2).await.size;
+        assert!(told == 8192, "the handshake has named an old size");
+    })
+    .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_clean_stop_answers_the_writes_under_way_and_starts_no_others() {
     with_backend(async |backend, _manager, mut client| {
