@@ -61,5 +61,5 @@ The memory comes back because a gateway that has over 256 MiB asks its allocator
 what is free. Below that it [keeps what it has touched](fresh-memory.md), as before.
 
 **Limits of this.** Sixteen hosts that each take a large reply slowly, but never stop for 2 s, keep other hosts'
-large requests waiting for as long as they take. Hosts of a group share its part of the budget, so
+large requests waiting for as long as they take. That was [changed later](bugs/H7-slow-host-fails-others.md). Hosts of a group share its part of the budget, so
 bulk in the stalling hosts' own group waits its turn behind them.

@@ -14,4 +14,5 @@ The blocks to which no page refers are then freed. A restart begins the search a
 **Review.** An independent review looked for a way to free a block that is in use, through folding, reuse of a page's address, a passing read error or a restart. It found none.
 A later review found that a search which met an unreadable page was forgotten, because the page's repair was to start the next. A page that worked again needed no repair, so the leaked blocks stayed.
 The search now stays due, and `a_search_for_leaked_blocks_outlives_a_page_that_it_could_not_read_for_a_time` tests it. As a cost, each start repeats the search as far as a page that is still damaged.
-A third review only read that change, and found no way to free a block that is in use. If the page works again and is never freed, the leaked blocks stay until a restart.
+A third review only read that change, and found no way to free a block that is in use. If the page works again and is never freed, the leaked blocks stay until a restart,
+as `known_issue_a_postponed_search_for_leaked_blocks_waits_for_a_restart` shows. To ask that page again at each checkpoint would make each wait for a bad sector.

@@ -7,11 +7,14 @@
 **Fix.** A write gives its permit back unless its payload is complete within a second, and its first 32 KiB within a quarter of one. It takes a new permit once it is complete. While the buffer for slow clients is full,
 a client that sends less than a quarter of its payload in 2 s is disconnected.
 
-**Test.** The last two tests of `crates/io/nbd/tests/server/flow.rs`.
+The delays of many slow hosts still added up. Now the time for which the gateway has been reading ahead while a write waited counts towards those limits, so a client that has shown itself slow gives its permit back at once.
+And hosts that read slowly but steadily kept the buffer full. Once another host has waited 3 s for room there, clients whose transfers have lasted as long are disconnected until there is some.
 
-**Cost.** A write whose payload takes over a second waits for its turn twice.
+**Test.** `a_client_that_sends_a_payload_slowly_lets_another_have_its_room`, `a_client_cannot_keep_the_slow_client_buffer_full_by_sending_a_little` and `the_delays_of_many_slow_payloads_do_not_add_up` in
+`crates/io/nbd/tests/server/flow.rs`, and `a_client_that_reads_slowly_but_steadily_gives_way_to_another` in `slow_buffer.rs`.
 
-**What remains.** Each slow connection can still hold a permit for up to a second, so many at once add up. And hosts that read their replies slowly but steadily are not disconnected, so sixteen of them with 32 MiB each make other hosts' large requests wait.
+**Cost.** A write whose payload takes over a second waits for its turn twice. A host that is merely slow can be disconnected while 512 MiB are held for such hosts.
 
-**Review.** An independent review repeated the slow hosts, and the other hosts had no error. What remains is shown by `known_issue_many_slow_payloads_keep_another_write_waiting` in
-`crates/io/nbd/tests/server/flow.rs`, and `known_issue_a_client_that_reads_slowly_but_steadily_keeps_the_buffer_full` in `crates/io/nbd/src/transmission/slow_buffer.rs`.
+**What remains.** While the budget for reading ahead is used up, the gateway learns a client's speed only by giving it a permit, so those delays still add up. `known_issue_slow_payloads_add_up_while_nothing_can_be_read_ahead` shows it.
+
+**Review.** An independent review repeated the slow hosts, and the other hosts had no error. The second part of the fix has not been reviewed.

@@ -15,3 +15,4 @@ same file would not do, because after a failed sync it is not known which pages 
 
 **What remains.** If the disk takes no write from the failure until the manager stops, the change may be in the file at the next start. No fix is possible: that file is the same as one whose commit succeeded just before a
 crash, and such a change must be kept. In this case the command's error says that the change may take effect, and `status` shows the catalog as down until it has been undone.
+`known_issue_a_commit_that_failed_appears_if_the_disk_fails_until_the_restart` shows it.

@@ -15,3 +15,4 @@ The embedded catalog has redb verify its pages at every start as well, and a bac
 **Review.** An independent review read both checks, reran the reproductions, and found nothing.
 
 **What remains.** redb can panic on some damage to its own structures before it can be asked to verify them. The manager then does not start either, but its message is redb's.
+That happened for 67 of 560 flips in the headers of the file and its pages. A panic aborts the process, so it cannot be caught. `known_issue_some_damage_to_an_embedded_catalog_makes_redb_panic` shows it.

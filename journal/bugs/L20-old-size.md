@@ -11,6 +11,7 @@ got no answer is served nothing until the shard has confirmed its size. If that 
 
 **Cost.** One round trip to a node each time that a handshake names a volume, or 0.5 s if none answers. The wire has a new request.
 
-**What remains.** During an outage, a tool that only prints the size may print an old one.
+**What remains.** During an outage, a tool that only prints the size may print an old one, if its gateway has also missed the growth. That gateway cannot tell this from a volume that has not grown, so it would have to refuse every
+handshake during an outage, and a host that reconnects during a failover would get an error. `known_issue_a_handshake_during_an_outage_names_the_size_in_an_old_directory` shows it.
 
 **Review.** An independent review read the change and reran both cases, and found nothing.

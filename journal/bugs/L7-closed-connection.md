@@ -56,6 +56,18 @@ A delayed acknowledgement seldom adds to that, because Linux sends it as soon as
 | One that reads with `MSG_WAITALL`, as the kernel's client does | 2.3 ms | 3.4 ms | 2.4 ms |
 | One that reads nothing until a whole reply has come | 2.1 ms | 52 ms | 2.4 ms |
 
+## Checks that passed too easily
+Reviews found four more ways by reading.
+
+| The way | Now | Test |
+|---|---|---|
+| A client passed unprobed once three bytes of its next reply had been used. | Every check needs an answer of its own. If no byte is left, the write waits for a reply to be sent, or fails. | `earlier_checks_do_not_vouch_for_a_client_however_many_there_were` |
+| So did one whose window had been closed, however long ago. | Only a report of the last 0.1 s counts. | `nor_does_a_window_that_was_closed_when_its_machine_was_last_heard` |
+| A second answer counted however late it was, so two cuts in a row let a write through. | It counts only if the client's machine was never silent for 0.25 s meanwhile. Both limits are raised by the path's shortest round trip. | `a_client_whose_answers_are_held_up_by_two_cuts_in_a_row_is_checked_a_third_time` |
+| A promotion took the stamp back to one that the lost survivor had replaced. | The first entry after a promotion changes every stamp. | `a_promotion_does_not_bring_back_a_stamp_that_the_survivor_had_replaced` |
+
+**Cost.** A write gets `EIO` if five answers in a row are late. A host that reads no replies has its further writes wait for the kernel's next probe of its window. After a promotion each connection is checked once.
+
 ## The attempt at a complete fix
 What is left is a write that the gateway has rightly taken, and that is overtaken between there and the log. A complete fix has to probe the client for every write that follows another connection's to the same block, because of these two histories.
 In both, host A acknowledges a reply, B then writes block X and is answered, and a write of X by A reaches the gateway. In the first, A issued it after B's answer, so it must land. In the second, A issued it earlier and closed, the close
@@ -73,7 +85,7 @@ writer, and issues that write at that moment. The gateway receives the same byte
 or exclusive access. A proxy that keeps its own connection open looks the same.
 
 A closed connection's write can still land on that of a connection which had written before the close, if its gateway took it before the close or within 0.1 s of last seeing the client. Such a write is dead 10 s after the close, and 1.5 s after the gateway
-has seen the close. `known_issue_a_write_on_its_way_to_the_log_lands_on_that_of_a_running_connection` shows the first, and `known_issue_a_write_that_a_very_short_cut_has_held_up_is_taken` the second. A client passes the two newer checks unprobed if its window is closed, or if three bytes of its next reply have been used and acknowledged. A promotion also takes the stamp back, so it does not protect a connection whose first write only the lost survivor knew.
+has seen the close. `known_issue_a_write_on_its_way_to_the_log_lands_on_that_of_a_running_connection` shows the first, and `known_issue_a_write_that_a_very_short_cut_has_held_up_is_taken` the second. Once a first answer has been late, the 0.1 s are 0.25 s, or as long as a queue on the path holds the next answer while other packets keep arriving.
 
 **Review.** An independent review ran `nbdcopy`, `qemu-img` and `fio` beside a stream of new writers, and the early bytes confused none of them. It found the errors above, and that [a fenced client could cause them](new-fenced-client-changes-stamp.md).
 It agrees that a client which never closes cannot be refused. The write of a closed connection that lands on an established writer's is not impossible to prevent, only costly, so it is an open bug.
@@ -86,4 +98,4 @@ It could not refute either pair of histories: a segment that is sent again carri
 `nbdcopy`, `fio`, QEMU with TLS and a client of simple replies had no error beside new writers while a node was killed and restarted. The kernel's client was not run.
 
 A third review tried those two fixes, and found that the second had caused a bug. A client that passed by an old acknowledgement of its third byte counted as seen at that moment, so for 0.1 s its next writes were taken from a silent machine.
-Such a check no longer counts as a sighting (`a_check_that_sends_nothing_does_not_vouch_for_the_next_write`). No second probe follows if the late answer was to the third byte, or if the second answer is late too, so two cuts in a row can still let a write through.
+There is [no such check any more](#checks-that-passed-too-easily). That change has not been reviewed.

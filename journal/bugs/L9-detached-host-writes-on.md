@@ -15,4 +15,7 @@ and such a name writes only under an attachment of its own. Making the command f
 **Cost.** A token grows by up to 11 bytes, on the wire and in the journal. The list grows by 4 bytes for each name, and never shrinks, because a refusal must be permanent. The hash has 32 bits. A collision
 shuts out one host too many, and attaching that host cures it.
 
-**Review.** An independent review read the change and reran the four cases, and found no write that lands. A detached host that shows no certificate has no name, so an attached gateway or one with `serve_unattached` still lets it write, unless it requires TLS.
+**What remains.** A detached host that connects again and shows no certificate has no name, so an attached gateway or one with `serve_unattached` lets it write, unless that requires TLS. No fix is possible. Another host
+without a certificate, which was never detached and must be served, sends the same bytes. `known_issue_a_detached_host_that_shows_no_certificate_writes_as_any_other_would` shows it.
+
+**Review.** An independent review read the change and reran the four cases, and found no write that lands.

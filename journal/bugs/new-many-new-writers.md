@@ -12,6 +12,9 @@ seven bytes with which every reply begins. The check also failed for a client th
 a fifth. So a write has at least 5.75 s in which the stamp stands still. One change serves all the new writers that have waited for it, so none waits for more than 4 s. The connection that makes that change has its own client checked,
 because the others rely on it. The log needs no clock for this, and a wrong wait cannot let a write land that would otherwise be refused.
 
+Each refusal also wastes all of the write that is on its way, which is at least 1 MiB. So a write of 2 MiB or more holds the stamp from its first refusal, and one of 8 MiB or more for the whole 4 s. A connection releases its hold when its
+writes have been answered, unless another holds the stamp too.
+
 A client whose socket is full of replies now passes a check if it goes on taking them, or if its machine answers the kernel's probes of its closed window.
 
 | Other design | Why not |
@@ -22,16 +25,20 @@ A client whose socket is full of replies now passes a check if it goes on taking
 | Let a volume's stamp change only every second or two | Every program that connects to write something short would wait that long, even with no other writer. |
 
 **Test.** `a_large_write_gets_through_a_stream_of_new_writers` in the end-to-end tests, `a_held_stamp_changes_only_for_a_new_writer_that_has_waited_and_that_change_serves_all` and `a_fenced_client_cannot_hold_the_stamp` for the log, and
-`a_write_that_is_refused_again_and_again_holds_the_stamp_for_longer_each_time` for the gateway. `a_client_that_takes_no_replies_passes_a_check_until_it_closes` covers a full socket.
+`a_write_that_is_refused_again_and_again_holds_the_stamp_for_longer_each_time` and `a_large_write_holds_the_stamp_from_its_first_refusal_until_it_is_answered` for the gateway. `a_hold_is_released_only_by_its_sole_holder` covers the release. `a_client_that_takes_no_replies_passes_a_check_until_it_closes` covers a full socket.
 We also ran `nbdcopy` with requests of 16 MiB and `qemu-img bench` beside one and four such loops, at 10 Gb/s and at 100 Mb/s. Three of the twelve runs failed before the fix, and none after it. No new writer waited for more than 2.2 s.
 
-**Cost.** A connection's first write can wait for up to 4 s, which counts against its 10 s. Nothing but a new writer ends a hold, so the first one after a busy period waits too, however much later it comes.
-The log has a new kind of session change, and the fence state one more field.
+**Cost.** A connection's first write can wait for up to 4 s, which counts against its 10 s. Only a new writer ends a hold that several connections have asked for, so the first one after such a period waits too, however much later it comes.
+The log has two new kinds of session change, and the fence state two more fields.
 
-**What remains.** Beside a stream of new writers, a write must get through in about 6 s rather than 9. Each check can take 40 ms, so such a stream also slows the other writers.
+**What remains.** Beside a stream of new writers, a large write wastes a window of data at its start and again every 4 s. Over a link of 20 Mb/s, one that took 7.2 s alone used to fail, and now takes 8.4 to 8.6 s. One that needs more than about 7.5 s alone
+still fails there. Each check can take 40 ms, so such a stream also slows the other writers.
+
+Some such limit follows from the fix of L7. A write may land after a new connection's first write only if its client has been checked since that connection began, and NBD allows five checks before a reply. So in 9 s only five batches of new writers
+can begin. Either the slow write fails, or a new writer waits about 2 s and fails if its own write is that slow. Without the checks a closed connection's write lands on an acknowledged one, which is worse.
 The kernel probes a closed window ever more rarely, so a host that has read no reply for more than about 6 s can still fail a check.
-`known_issue_a_client_that_is_there_passes_any_number_of_checks` shows the limit on checks that is behind the first of these.
+`known_issue_a_client_that_is_there_passes_any_number_of_checks` shows the limit on checks.
 
 **Review.** An independent review followed holds through repeated requests, refusals and changes that race, and found no way for one to let a write land. The tests fail without the holds, and without the check of a full socket.
-Over a link of 20 Mb/s, a loop of new writers added about 2 s to a large write. One that took 6.4 s alone succeeded, and one that took 7.2 s alone failed. The review therefore listed the remainder as a known issue again.
+Over a link of 20 Mb/s, a loop of new writers added about 2 s to a large write. One that took 6.4 s alone succeeded, and one that took 7.2 s alone failed. The review therefore listed the remainder as a known issue again. The early holds and their release came later, and have not been reviewed.
 The probes for [writes that were held up](L7-closed-connection.md#writes-that-were-held-up) count as checks too, so a write that has had three of those skips the hold of 0.25 s.
