@@ -21,6 +21,8 @@ pub enum Mutant {
     ApplyRetryTwice,
     /// A write is numbered however late it arrives.
     IgnoreExpiry,
+    /// A write that has not expired by the nodes' clocks may land on any other. `IgnoreExpiry` includes this.
+    ExpireByClockAlone,
     /// A write is accepted although its attachment has been revoked.
     IgnoreRevocation,
     /// The revocations of an old catalog replace those in the log.
@@ -182,6 +184,7 @@ impl Mutant {
         Mutant::ReadPastTail,
         Mutant::ApplyRetryTwice,
         Mutant::IgnoreExpiry,
+        Mutant::ExpireByClockAlone,
         Mutant::IgnoreRevocation,
         Mutant::ReviveAttachment,
         Mutant::SpareFormerWriter,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
+use super::contention::Contention;
 use super::job::{Jobs, Part};
 use super::{Command, Failure, Outcome, ShardId};
 use crate::connections::Connections;
@@ -110,6 +111,8 @@ struct Pending {
     failure: Option<Failure>,
     /// It is fixed when the part is first sent.
     fingerprint: Option<Fingerprint>,
+    /// How often it has been answered with [`Reply::Overtaken`].
+    overtaken: u8,
 }
 
 impl Pending {
@@ -171,6 +174,9 @@ pub(super) struct Shard {
     was_cut_off: bool,
     /// When a route last opened, or a connection was lost with requests in flight.
     rerouted_at: Instant,
+    /// The last mark that a node has given on its present connection.
+    mark: Option<(NodeId, Instant)>,
+    contention: Contention,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
@@ -193,6 +199,8 @@ impl Shard {
             absence: cut.or(Some(CutOffIn::Unknown)),
             was_cut_off: cut.is_some(),
             rerouted_at: now,
+            mark: None,
+            contention: Contention::default(),
             last_id: RequestId(0),
             pending: BTreeMap::new(),
             unsent: Default::default(),
@@ -298,6 +306,7 @@ impl Shard {
     /// Forgets the node's route, and queues the requests that were in flight to it for resending.
     pub(super) fn disconnect(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         self.set_route(now, node, None);
+        self.mark.take_if(|(of, _)| *of == node);
         for (id, pending) in &mut self.pending {
             if pending.in_flight.take_if(|(to, _)| *to == node).is_some() {
                 context.window(node, pending.class()).cancel(pending.cost());
@@ -326,8 +335,16 @@ impl Shard {
     pub(super) fn enqueue(&mut self, arrived: Instant, volume: VolumeId, part: Part) {
         self.last_id.0 += 1;
         let (in_flight, failure, fingerprint, live_until) = (None, None, None, arrived);
-        let pending =
-            Pending { part, volume, arrived, in_flight, live_until, failure, fingerprint };
+        let pending = Pending {
+            part,
+            volume,
+            arrived,
+            in_flight,
+            live_until,
+            failure,
+            fingerprint,
+            overtaken: 0,
+        };
         self.unsent[pending.class()].insert(self.last_id);
         self.pending.insert(self.last_id, pending);
     }
@@ -462,6 +479,10 @@ impl Shard {
         });
         let (gateway, incarnation) = (context.id, context.incarnation);
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
+        let given = self.mark.filter(|(of, _)| *of == to).unwrap_or_default().1;
+        let is_contended = self.contention.is_contended(now, volume);
+        let mark =
+            (!is_contended).then(|| given.max(context.connections.peer_clock(Peer::Node(to))));
         let mut expiry = || {
             // The write must expire by its deadline, or its error would be late.
             let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
@@ -475,6 +496,7 @@ impl Shard {
             Command::Write(piece, token) => Request::Write {
                 write: Write { origin, volume, token, piece, first: pending.part.first },
                 expires: expiry(),
+                mark,
             },
             Command::Session(number, change) => Request::Session {
                 update: Box::new(SessionUpdate { origin, volume, number, change }),
@@ -506,7 +528,7 @@ impl Shard {
         let outcome = match &reply {
             Reply::Done(outcome) => Some(outcome),
             Reply::Committed(_) => Some(&Outcome::Written),
-            Reply::Failed(_) | Reply::Retry => None,
+            Reply::Failed(_) | Reply::Retry | Reply::Overtaken(_) => None,
         };
         if let Some(outcome) = outcome
             && pending.in_flight.is_some_and(|(to, _)| to == from)
@@ -561,6 +583,14 @@ impl Shard {
             }
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
             Reply::Retry => _ = self.unsent[pending.class()].insert(id),
+            Reply::Overtaken(mark) => {
+                self.mark = Some((from, mark));
+                pending.overtaken = pending.overtaken.saturating_add(1);
+                // A new view refuses each write once, because it knows of no earlier ones.
+                let is_settled = now.since(self.rerouted_at) > LEASE;
+                self.contention.note(now, pending.volume, pending.overtaken, is_settled);
+                self.unsent[pending.class()].insert(id);
+            }
         }
     }
 

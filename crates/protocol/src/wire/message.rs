@@ -200,6 +200,9 @@ pub enum Request {
     Write {
         write: Write,
         expires: Instant,
+        /// A time that the receiver has given the gateway. The write must not land on one that was
+        /// logged since. There is none for blocks that are rewritten too fast for that.
+        mark: Option<Instant>,
     },
     /// It expires as a write does.
     Session {
@@ -216,6 +219,8 @@ pub enum Reply {
     Failed(Failure),
     /// Send it again. A write may or may not be in the log.
     Retry,
+    /// The write may overlap one that was logged since its mark. Send it again, with this mark.
+    Overtaken(Instant),
 }
 
 /// How far a shard has got. With it a witness can detect an old disk, and say what was at risk
@@ -400,13 +405,16 @@ pub struct Opening {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ViewMessage {
     /// To the member that the sender gets its entries from, which answers each in turn with one of
-    /// the next two.
+    /// the next three.
     Forward {
         entry: Entry,
         expires: Instant,
+        /// A write must not land on one with a higher index.
+        mark: Option<Index>,
     },
     Numbered(Index),
     Expired,
+    Overtaken,
     Append(Index, Entry),
     /// From each member to all the others.
     Reached(Reached),

@@ -196,7 +196,7 @@ impl Validate for GroupMessage {
                 Request::Read(_, _)
                 | Request::Map(_, _)
                 | Request::Describe(_)
-                | Request::Write { write: _, expires: _ }
+                | Request::Write { write: _, expires: _, mark: _ }
                 | Request::Session { update: _, expires: _ } => Ok(()),
             },
             GroupMessage::Reply(_, reply, _) => reply.validate(),
@@ -255,7 +255,10 @@ impl Validate for Reply {
             Reply::Done(Outcome::Map(runs)) => at_most(runs.len(), ITEMS_MAX),
             Reply::Done(Outcome::Described(description)) => volume_size(description.size),
             Reply::Committed(point) => point.validate(),
-            Reply::Done(Outcome::Written) | Reply::Failed(_) | Reply::Retry => Ok(()),
+            Reply::Done(Outcome::Written)
+            | Reply::Failed(_)
+            | Reply::Retry
+            | Reply::Overtaken(_) => Ok(()),
         }
     }
 }
@@ -263,10 +266,13 @@ impl Validate for Reply {
 impl Validate for ViewMessage {
     fn validate(&self) -> Validity {
         match self {
-            ViewMessage::Forward { entry, expires: _ } => entry.validate(),
+            ViewMessage::Forward { entry, expires: _, mark: _ } => entry.validate(),
             ViewMessage::Numbered(index) => index.validate(),
             ViewMessage::Allowance(_) => Ok(()),
-            ViewMessage::Expired | ViewMessage::Deleted(_) | ViewMessage::Rescrub => Ok(()),
+            ViewMessage::Expired
+            | ViewMessage::Overtaken
+            | ViewMessage::Deleted(_)
+            | ViewMessage::Rescrub => Ok(()),
             ViewMessage::Append(index, entry) => index.validate().and(entry.validate()),
             ViewMessage::Reached(Reached { durable, committed }) => {
                 durable.validate().and(committed.validate())

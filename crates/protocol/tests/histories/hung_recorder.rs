@@ -49,7 +49,7 @@ fn flood(cluster: &mut Cluster, group: u64) {
         };
         let (volume, token, piece) = (VolumeId(group), Default::default(), piece.clone());
         let write = Write { origin, volume, token, piece, first: true };
-        Request::Write { write, expires: Instant(1 << 50) }
+        Request::Write { write, expires: Instant(1 << 50), mark: None }
     };
     cluster.request(A0, GroupId(group.into()), (0..300).map(request).collect());
     cluster.run_for(100);

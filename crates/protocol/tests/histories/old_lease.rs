@@ -22,7 +22,7 @@ fn write_to(volume: VolumeId) -> Request {
     };
     let piece = Piece { offset: 0, content: Content::Data(vec![1; 512].into()) };
     let write = Write { origin, volume, token: Default::default(), piece, first: true };
-    Request::Write { write, expires: Instant(1 << 50) }
+    Request::Write { write, expires: Instant(1 << 50), mark: None }
 }
 
 /// The others may have gone on, and have created or grown the volume.

@@ -1,5 +1,6 @@
 //! Machines whose clocks do not count a pause. See `journal/bugs/L13-paused-machine-reads-stale.md`.
 
+use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Incarnation, Site, VolumeId};
 use twinsite_protocol::types::log::{Origin, RequestId, Write};
@@ -9,10 +10,7 @@ use twinsite_protocol::witness::{Promotion, WitnessInput};
 
 use crate::cluster::{A, B, Cluster};
 
-#[test]
-#[should_panic(expected = "the write that failed has landed last")]
-fn known_issue_a_write_that_has_failed_lands_at_a_node_whose_clock_stood_still() {
-    let mut cluster = Cluster::in_sync();
+fn deliver_a_failed_write_late(mut cluster: Cluster) {
     cluster.write(Site::A, 0..8, 1);
     cluster.submit(Site::A, 0..8, 2);
     let held_up = cluster.pause_until_gateway_gives_up();
@@ -20,6 +18,60 @@ fn known_issue_a_write_that_has_failed_lands_at_a_node_whose_clock_stood_still()
     cluster.deliver_from_gateway(held_up);
     cluster.run_for(500);
     assert!(!cluster.holds(A, 0..8, 2), "the write that failed has landed last");
+}
+
+#[test]
+fn a_write_that_has_failed_does_not_land_at_a_node_whose_clock_stood_still() {
+    deliver_a_failed_write_late(Cluster::in_sync());
+}
+
+/// Has both sites write one block in every step. Returns how many steps the far site's last write took.
+fn contend(cluster: &mut Cluster) -> usize {
+    let mut tags = Vec::new();
+    for _ in 0..100 {
+        tags.extend(Site::BOTH.map(|site| cluster.submit(site, 0..8, 9)));
+        cluster.step();
+    }
+    let steps = steps_until_answered(cluster, tags[tags.len() - 1]);
+    cluster.run_for(100);
+    assert!(tags.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
+    1 + steps
+}
+
+fn steps_until_answered(cluster: &mut Cluster, tag: Tag) -> usize {
+    let is_answered = |_: &usize| {
+        cluster.outcome(tag).is_some() || {
+            cluster.step();
+            false
+        }
+    };
+    (0..1000).find(is_answered).expect("it is answered")
+}
+
+#[test]
+fn a_block_that_both_sites_keep_rewriting_takes_no_longer_than_any_other() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::B, 0..8, 1);
+    cluster.run_for(200);
+    let tag = cluster.submit(Site::B, 0..8, 1);
+    let alone = steps_until_answered(&mut cluster, tag);
+    assert_eq!(contend(&mut cluster), alone);
+}
+
+#[test]
+fn a_volume_is_protected_again_once_its_contention_has_ended() {
+    let mut cluster = Cluster::in_sync();
+    contend(&mut cluster);
+    cluster.run_for(10_000);
+    deliver_a_failed_write_late(cluster);
+}
+
+#[test]
+#[should_panic(expected = "the write that failed has landed last")]
+fn known_issue_a_failed_write_to_a_contended_volume_lands_at_a_node_whose_clock_stood_still() {
+    let mut cluster = Cluster::in_sync();
+    contend(&mut cluster);
+    deliver_a_failed_write_late(cluster);
 }
 
 /// [`A`] is removed while its clock stands still. [`B`] acknowledges a write, `A` logs a later one,
@@ -41,8 +93,10 @@ fn log_a_write_at(cluster: &mut Cluster, clock: Instant) {
     let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
     let piece = Piece { offset: 4096, content: Content::Data(vec![3; 4096].into()) };
     let write = Write { origin, volume: VolumeId(1), token: <_>::default(), piece, first: true };
-    let (request, before) =
-        (Request::Write { write, expires: clock + REQUEST_LIFE }, cluster.journal_len(A));
+    let (request, before) = (
+        Request::Write { write, expires: clock + REQUEST_LIFE, mark: None },
+        cluster.journal_len(A),
+    );
     cluster.deliver_at(clock, GroupMessage::Request(id, request));
     assert!(cluster.journal_len(A) > before);
 }

@@ -67,6 +67,7 @@ impl Family {
             Slowness => slowness::draw(rng),
             StoppedClocks if rng.chance(0.2) => safety::stopped_clock(rng),
             StoppedClocks if rng.chance(0.2) => safety::stopped_site_is_promoted(rng),
+            StoppedClocks if rng.chance(0.2) => safety::writes_outlive_their_errors(rng),
             StoppedClocks => Scenario::stopped_clocks(rng),
             Rollbacks if rng.chance(0.2) => safety::rollback(rng),
             Rollbacks => Scenario::rollbacks(rng),

@@ -205,7 +205,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::WriteCrossedOnLease
             | Mutant::WriteWithComplements
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
-            Mutant::KeepLateWrites => Family::StoppedClocks,
+            Mutant::KeepLateWrites | Mutant::ExpireByClockAlone => Family::StoppedClocks,
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged
             | Mutant::ForgetDeposed

@@ -17,12 +17,14 @@
 //! to the oldest entry that it has forwarded. A message that does not fit ends the view.
 
 mod fair_queue;
+mod recent_writes;
 mod repair;
 mod service;
 mod verify;
 
 use std::collections::VecDeque;
 
+use self::recent_writes::{Mark, RecentWrites};
 pub(super) use self::repair::Damage;
 use self::repair::Repairer;
 pub(super) use self::service::answer_caller;
@@ -39,7 +41,7 @@ use crate::types::log::{Entry, Index, Position, Quorum, Tail, View, Write};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
 use crate::types::time::Instant;
-use crate::wire::message::{GroupMessage, Reached, ViewMessage};
+use crate::wire::message::{GroupMessage, Reached, Reply, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
 const TAIL_CHECK_PERIOD: usize = 256;
@@ -84,6 +86,7 @@ pub(super) struct OpenView {
     forwarded: VecDeque<(Author, Entry)>,
     /// Whether [`OpenView::follow_layout`] has run for the current layout.
     follows_layout: bool,
+    recent_writes: RecentWrites,
     service: Service,
     repairer: Repairer,
     /// This replica's answer to a step of the scrub. It is held until repair of the damage that it
@@ -131,6 +134,10 @@ impl OpenView {
             unsynced: VecDeque::from([(lsn, cx.durable.log.end().index)]),
             forwarded: VecDeque::new(),
             follows_layout: false,
+            recent_writes: RecentWrites::new(
+                cx.shared.writes.log_time(cx.now),
+                cx.durable.log.end().index,
+            ),
             service: Service::default(),
             repairer: Repairer::default(),
             unsent_digests: None,
@@ -142,7 +149,7 @@ impl OpenView {
     pub(super) fn close(self, cx: &mut Cx) {
         for (author, _) in self.forwarded {
             if let Author::Gateway(admitted) = author {
-                admitted.cancel(cx);
+                admitted.cancel(cx, Reply::Retry);
             }
         }
         self.service.close(cx);
@@ -168,7 +175,14 @@ impl OpenView {
 
     /// Appends a gateway's entry, or forwards it to the sequencer. `expires` is on this node's
     /// clock.
-    fn submit(&mut self, cx: &mut Cx, admitted: Admitted, entry: Entry, expires: Instant) {
+    fn submit(
+        &mut self,
+        cx: &mut Cx,
+        admitted: Admitted,
+        entry: Entry,
+        expires: Instant,
+        mark: Option<Index>,
+    ) {
         if !cx.durable.at_risk.is_exposed() {
             cx.shared.resync.note_live(entry.payload());
         }
@@ -176,16 +190,28 @@ impl OpenView {
             let index = self.number(cx, entry, None);
             return self.service.await_commit(index, admitted);
         }
-        self.forward(cx, Author::Gateway(admitted), entry, expires);
+        self.forward(cx, Author::Gateway(admitted), entry, expires, mark);
     }
 
     /// Sends an entry towards the sequencer, and keeps its payload. `expires` is on this node's
     /// clock.
-    fn forward(&mut self, cx: &mut Cx, author: Author, entry: Entry, expires: Instant) {
+    fn forward(
+        &mut self,
+        cx: &mut Cx,
+        author: Author,
+        entry: Entry,
+        expires: Instant,
+        mark: Option<Index>,
+    ) {
         let expires =
             cx.shared.connections.peer_clock(Peer::Node(self.upstream)) + expires.since(cx.now);
-        self.send(cx, self.upstream, ViewMessage::Forward { entry: entry.clone(), expires });
+        self.send(cx, self.upstream, ViewMessage::Forward { entry: entry.clone(), expires, mark });
         self.forwarded.push_back((author, entry));
+    }
+
+    fn is_overtaken(&self, entry: &Entry, mark: Option<Mark>) -> bool {
+        let Entry::Write(write) = entry else { return false };
+        mark.is_some_and(|mark| self.recent_writes.has_overtaken(write, mark))
     }
 
     /// As the sequencer, appends a gateway's entry. The layout's fences are logged first, because
@@ -198,10 +224,11 @@ impl OpenView {
     /// Appends an entry to the log and sends it downstream. The `author` already has the payload,
     /// and gets only the index.
     fn append(&mut self, cx: &mut Cx, entry: Entry, author: Option<NodeId>) -> Index {
+        let index = cx.durable.log.end().index.next();
         if let Entry::Write(write) = &entry {
             note_foreground_write(cx, write);
+            self.recent_writes.note(write, cx.shared.writes.log_time(cx.now), index);
         }
-        let index = cx.durable.log.end().index.next();
         for node in &self.downstream {
             let message = match author == Some(*node) {
                 true => ViewMessage::Numbered(index),
@@ -232,12 +259,16 @@ impl OpenView {
             ViewMessage::Forward {
                 entry: entry @ (Entry::Write(_) | Entry::Session(_)),
                 expires,
+                mark,
             } if self.downstream.contains(&from) => {
                 match (sequencing, has_expired(cx, expires)) {
                     (true, true) => self.send(cx, from, ViewMessage::Expired),
+                    (true, false) if self.is_overtaken(&entry, mark.map(Mark::Index)) => {
+                        self.send(cx, from, ViewMessage::Overtaken)
+                    }
                     (true, false) => _ = self.number(cx, entry, Some(from)),
                     // Answers must keep their order, so even an expired entry is forwarded.
-                    (false, _) => self.forward(cx, Author::Member(from), entry, expires),
+                    (false, _) => self.forward(cx, Author::Member(from), entry, expires, mark),
                 }
             }
             ViewMessage::Numbered(index) if index == next => {
@@ -249,10 +280,18 @@ impl OpenView {
                     (Author::Member(node), entry) => _ = self.append(cx, entry, Some(node)),
                 }
             }
-            ViewMessage::Expired => match self.forwarded.pop_front().ok_or(OutOfStep)?.0 {
-                Author::Gateway(admitted) => self.service.reject_expired(cx, admitted),
-                Author::Member(node) => self.send(cx, node, ViewMessage::Expired),
-            },
+            ViewMessage::Expired | ViewMessage::Overtaken => {
+                match self.forwarded.pop_front().ok_or(OutOfStep)?.0 {
+                    Author::Gateway(admitted) => {
+                        let reply = match message {
+                            ViewMessage::Expired => Reply::Retry,
+                            _ => Reply::Overtaken(cx.shared.writes.new_mark(cx.now)),
+                        };
+                        self.service.reject(cx, admitted, reply)
+                    }
+                    Author::Member(node) => self.send(cx, node, message),
+                }
+            }
             ViewMessage::Append(index, entry) if index == next && !sequencing => {
                 self.append(cx, entry, None);
             }

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::fair_queue::FairQueue;
+use super::recent_writes::Mark;
 use super::{OpenView, OutOfStep, ViewQuery, has_expired};
 use crate::connections::LeaseCheck;
 use crate::gateway::{Failure, Outcome};
@@ -65,18 +66,19 @@ struct QueuedWrite {
     volume: VolumeId,
     entry: Entry,
     expires: Instant,
+    mark: Option<Instant>,
     /// Whether a lease check has passed since it arrived.
     is_checked: bool,
 }
 
 impl Admitted {
     /// Releases the write's share of the node's window, and tells the gateway to resend it.
-    pub(super) fn cancel(self, cx: &mut Cx) {
+    pub(super) fn cancel(self, cx: &mut Cx, reply: Reply) {
         match self.class {
             Class::Small => cx.shared.writes.small.cancel(self.cost),
             Class::Bulk => cx.shared.writes.bulk.cancel(self.cost),
         }
-        cx.reply(self.caller, Reply::Retry);
+        cx.reply(self.caller, reply);
     }
 }
 
@@ -124,9 +126,9 @@ impl Service {
         }
     }
 
-    pub(super) fn reject_expired(&mut self, cx: &mut Cx, admitted: Admitted) {
+    pub(super) fn reject(&mut self, cx: &mut Cx, admitted: Admitted, reply: Reply) {
         self.uncommitted[admitted.class] -= admitted.cost;
-        admitted.cancel(cx);
+        admitted.cancel(cx, reply);
     }
 
     pub(super) fn fetch(
@@ -153,7 +155,7 @@ impl Service {
                     cx.shared.writes.unrecorded -= admitted.cost;
                     cx.reply(admitted.caller, Reply::Retry)
                 }
-                false => admitted.cancel(cx),
+                false => admitted.cancel(cx, Reply::Retry),
             }
         }
         for QueuedWrite { caller, .. } in
@@ -306,20 +308,20 @@ impl OpenView {
 
     fn enqueue(&mut self, cx: &mut Cx, caller: Caller, request: Request, is_checked: bool) {
         let Service { new_writes, new_reads, .. } = &mut self.service;
-        let mut enqueue = |volume, entry: Entry, expires| {
+        let mut enqueue = |volume, entry: Entry, expires, mark| {
             if entry.validate().is_err() {
                 return cx.reply(caller, Reply::Failed(Failure::OutOfRange));
             }
             let class = Class::of(entry.payload());
             new_writes[class]
-                .push(volume, QueuedWrite { caller, volume, entry, expires, is_checked });
+                .push(volume, QueuedWrite { caller, volume, entry, expires, mark, is_checked });
         };
         match request {
-            Request::Write { write, expires } => {
-                enqueue(write.volume, Entry::Write(write), expires);
+            Request::Write { write, expires, mark } => {
+                enqueue(write.volume, Entry::Write(write), expires, mark);
             }
             Request::Session { update, expires } => {
-                enqueue(update.volume, Entry::Session(update), expires);
+                enqueue(update.volume, Entry::Session(update), expires, None);
             }
             Request::Read(volume, extent) if extent.len <= PART_MAX => {
                 new_reads.push(Read::Data(caller, volume, extent));
@@ -333,6 +335,7 @@ impl OpenView {
     /// Answers the writes that have committed, and starts the reads whose barriers have. New
     /// requests proceed only if `may_serve`, which requires the leases.
     pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: bool) {
+        self.recent_writes.forget_old(cx.now).into_iter().for_each(|due| cx.wake_at(due));
         let service = &mut self.service;
         service.acknowledge(cx);
         service.drop_given_up_writes(cx);
@@ -419,7 +422,7 @@ impl OpenView {
             if admitted_bytes >= BULK_PART || !room {
                 return cx.shared.writes.waiting[class].push(cx.group);
             }
-            let Some(QueuedWrite { caller, volume, entry, expires, is_checked }) =
+            let Some(QueuedWrite { caller, volume, entry, expires, mark, is_checked }) =
                 self.service.next_unexpired_write(cx, class)
             else {
                 continue;
@@ -432,10 +435,13 @@ impl OpenView {
                 match entry {
                     // This refusal is not logged either, and the others may have gone on with room.
                     Entry::Write(write) if !is_checked => {
-                        self.await_check(cx, caller, Request::Write { write, expires })
+                        self.await_check(cx, caller, Request::Write { write, expires, mark })
                     }
                     _ => cx.reply(caller, Reply::Failed(Failure::NoSpace)),
                 }
+            } else if self.is_overtaken(&entry, mark.map(Mark::Time)) {
+                let mark = cx.shared.writes.new_mark(cx.now);
+                cx.reply(caller, Reply::Overtaken(mark));
             } else {
                 let cost = crate::window::cost(entry.payload());
                 admitted_bytes += cost;
@@ -453,7 +459,7 @@ impl OpenView {
                     durable_at: None,
                     refusal: None,
                 };
-                self.submit(cx, admitted, entry, expires);
+                self.submit(cx, admitted, entry, expires, mark.map(|_| cx.durable.log.end().index));
             }
         }
     }

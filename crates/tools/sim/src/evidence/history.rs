@@ -1,6 +1,6 @@
 //! Every request that a client made, and what came of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -28,6 +28,7 @@ pub(crate) struct History {
     pub(crate) open: Vec<Tag>,
     /// Until when a write may be accepted, if its gateway has died or its expiry has been put off.
     unexpired: BTreeMap<Tag, Time>,
+    unmarked: BTreeSet<Tag>,
     clock_stops: Vec<ClockStop>,
 }
 
@@ -150,22 +151,31 @@ impl History {
         for register in self.written_by(request) {
             register.issue(request.tag, value, request.gateway, request.issued);
         }
-        let stops = self.clock_stops.iter().filter(|it| it.concerns(&request));
-        if let Some(until) = stops.map(|it| it.during.end).filter(|end| request.issued < *end).max()
-        {
-            self.prolong(request, until);
+    }
+
+    /// A gateway has sent a write of this volume with no mark, so that only its expiry protects others.
+    pub(crate) fn on_unmarked_write(&mut self, gateway: GatewayId, volume: VolumeId, now: Time) {
+        for tag in self.open.clone() {
+            let request = *self.request(tag);
+            if (request.gateway, request.address.volume) == (gateway, volume) {
+                self.unmarked.insert(tag);
+                let stops = self.clock_stops.iter().filter(|it| it.concerns(&request));
+                if let Some(until) = stops.map(|it| it.during.end).filter(|end| now < *end).max() {
+                    self.prolong(request, until);
+                }
+            }
         }
     }
 
-    /// A write that is on its way to a node whose clock stands still does not expire in time, which is
-    /// the known issue L13.
+    /// Such a write does not expire in time at a node whose clock stands still, which is the known
+    /// issue L13.
     pub(crate) fn on_clock_stop(&mut self, stop: ClockStop) {
         let now = stop.during.start;
         let unanswered = self.open.iter().copied();
         let unexpired = self.unexpired.iter().filter(|(_, until)| now < **until).map(|it| *it.0);
         for tag in Vec::from_iter(unanswered.chain(unexpired)) {
             let request = *self.request(tag);
-            if stop.concerns(&request) {
+            if stop.concerns(&request) && self.unmarked.contains(&tag) {
                 self.prolong(request, stop.during.end);
             }
         }

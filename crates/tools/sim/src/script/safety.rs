@@ -6,7 +6,8 @@ use super::{Action, Disk, Outage, WITNESS, Writer};
 use crate::agenda::ms;
 use crate::rng::Rng;
 use crate::scenario::Scenario;
-use crate::world::Death;
+use crate::topology::site_of;
+use crate::world::{Death, Obstacle};
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
@@ -381,6 +382,41 @@ pub(crate) fn stopped_site_is_promoted(rng: &mut Rng) -> Scenario {
     script.wait(1500..=2500);
     script.act(Action::Promote(site));
     script.wait(2000..=3000);
+    script.finish()
+}
+
+/// Writes are held up on their way to the sequencer, and their gateway fails them while every other
+/// clock stands still.
+pub(crate) fn writes_outlive_their_errors(rng: &mut Rng) -> Scenario {
+    let copies = rng.one_of(&[1, 1, 2]);
+    let mut script = Writer::new(rng, 1, copies);
+    for _ in 0..4 {
+        let site = script.any_site();
+        let peers = Vec::from_iter(script.topology.peers());
+        let is_running = |it: &Peer| matches!(it, Peer::Gateway(_)) && site_of(*it) == Some(site);
+        let at_gateway = script.rng.chance(0.5);
+        let is_held = |from: Peer, to: Peer| match (from, to) {
+            (Peer::Gateway(_), Peer::Node(_)) => at_gateway && is_running(&from),
+            (Peer::Node(_), Peer::Node(_)) => {
+                !at_gateway && site_of(from) == Some(site) && site_of(to) != Some(site)
+            }
+            _ => false,
+        };
+        let pairs = peers.iter().flat_map(|from| peers.iter().map(|to| (*from, *to)));
+        let held = pairs.filter(|(from, to)| is_held(*from, *to));
+        let held = held
+            .map(|(from, to)| script.begin(Outage::BadPath(from, to, Obstacle::StuckDataLane)))
+            .collect();
+        script.wait(100..=1000);
+        let length = script.rng.within(ms(2000)..=ms(3000));
+        let stopped = peers.iter().filter(|it| !is_running(it));
+        let stops = stopped.map(|it| script.begin(Outage::ClockStopped(*it, length))).collect();
+        script.now += length;
+        script.end_each(stops);
+        script.wait(0..=20);
+        script.end_each(held);
+        script.wait(1500..=2500);
+    }
     script.finish()
 }
 

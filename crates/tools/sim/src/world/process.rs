@@ -7,7 +7,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer};
 use twinsite_protocol::types::log::TailLimit;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
-use twinsite_protocol::wire::message::{GroupMessage, Lane, Message, Reply};
+use twinsite_protocol::wire::message::{GroupMessage, Lane, Message, Reply, Request};
 use twinsite_protocol::witness::WitnessInput;
 use twinsite_protocol::{Effect, Event};
 
@@ -290,6 +290,11 @@ impl World {
                     &message
                 {
                     peer_status.tail_limits.iter().for_each(|it| self.note_tail_limit(*group, *it));
+                }
+                if let Message::Group(_, GroupMessage::Request(_, request)) = &message
+                    && let Request::Write { write, mark: None, .. } = request
+                {
+                    self.notices.push_back(Notice::Unmarked(write.origin.gateway, write.volume));
                 }
                 self.send(Route { from, to }, message);
             }

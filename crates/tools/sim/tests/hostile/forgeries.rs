@@ -158,7 +158,7 @@ fn a_gateway_cannot_make_the_writes_of_another_vanish() {
     cluster.submit(honest, OTHER, write(0, BLOCK as usize, 8));
     cluster.step();
     let sent = cluster.in_flight[&(honest, NODES[2])].iter().find_map(|it| match it {
-        Message::Group(_, GroupMessage::Request(_, Request::Write { write, expires })) => {
+        Message::Group(_, GroupMessage::Request(_, Request::Write { write, expires, .. })) => {
             Some((write.clone(), *expires))
         }
         _ => None,
@@ -166,7 +166,8 @@ fn a_gateway_cannot_make_the_writes_of_another_vanish() {
     let (mut forged, expires) = sent.unwrap();
     assert_eq!(forged.origin.gateway, GatewayId(1));
     forged.origin.low_water = RequestId(u64::MAX);
-    let request = GroupMessage::Request(RequestId(9), Request::Write { write: forged, expires });
+    let request =
+        GroupMessage::Request(RequestId(9), Request::Write { write: forged, expires, mark: None });
     cluster.forge((thief, NODES[1]), OTHER.group, request);
     cluster.run_for(200);
     cluster.call(honest, OTHER, write(0, BLOCK as usize, 7)).unwrap();

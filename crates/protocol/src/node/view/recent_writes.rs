@@ -1,0 +1,203 @@
+//! Keeps a write that has failed from landing on a later one, whatever the clocks do.
+//!
+//! A write expires by the nodes' clocks, which stand still while their machines are paused. So it also
+//! carries a [`Mark`]: a point in the history of the node that receives it, which lay before the write
+//! was last sent. A write that was issued after its error is logged after that point. The node refuses
+//! a write that overlaps any such, and its gateway sends it again with a later mark if it still wants it.
+//!
+//! See `journal/bugs/L13-failed-write-lands-late.md`.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::mutants::{self, Mutant};
+use crate::types::ids::{GatewayId, Incarnation, VolumeId};
+use crate::types::log::{Index, Origin, RequestId, Write};
+use crate::types::time::{Instant, REQUEST_LIFE};
+use crate::util::tables::Map;
+
+/// The most blocks that one view remembers. A write with an older mark is refused.
+const BLOCKS_MAX: usize = 1 << 17;
+
+/// A write of more blocks, which can only be of zeros, is remembered as one of its [`WHOLE_VOLUME`].
+const WRITE_BLOCKS_MAX: u64 = 64;
+const WHOLE_VOLUME: u64 = u64::MAX;
+
+#[derive(Clone, Copy)]
+pub(super) enum Mark {
+    /// From a gateway: a reading of this node's clock.
+    Time(Instant),
+    /// From a member: the end of its log when it found that the write overlapped nothing.
+    Index(Index),
+}
+
+/// When an entry was appended.
+#[derive(Clone, Copy, Default)]
+struct Logged {
+    at: Instant,
+    index: Index,
+}
+
+impl Logged {
+    fn may_follow(self, mark: Mark) -> bool {
+        match mark {
+            Mark::Time(time) => self.at >= time,
+            Mark::Index(index) => self.index > index,
+        }
+    }
+}
+
+/// The last writes of one block, which all came from one run of one gateway.
+struct Writers {
+    gateway: (GatewayId, Incarnation),
+    highest_id: RequestId,
+    last: Logged,
+    /// The write before those, if it is remembered.
+    before: Option<Logged>,
+}
+
+impl Writers {
+    /// The last write that may have been issued after that of `origin`.
+    fn last_rival(&self, origin: Origin) -> Option<Logged> {
+        let is_older =
+            self.gateway == (origin.gateway, origin.incarnation) && self.highest_id <= origin.id;
+        if is_older { self.before } else { Some(self.last) }
+    }
+}
+
+type Block = (VolumeId, u64);
+
+/// The blocks that a view has lately logged writes of.
+pub(super) struct RecentWrites {
+    blocks: Map<Block, Writers>,
+    /// The oldest first.
+    order: VecDeque<(Logged, Block)>,
+    /// Nothing is known of the writes up to this one.
+    forgotten: Logged,
+}
+
+fn blocks_of(write: &Write) -> (Range<u64>, bool) {
+    let blocks = write.piece.extent().blocks();
+    let is_long = blocks.end - blocks.start > WRITE_BLOCKS_MAX;
+    (blocks, is_long)
+}
+
+impl RecentWrites {
+    /// For a view that begins `at` this time, with a log that ends at `index`.
+    pub(super) fn new(at: Instant, index: Index) -> RecentWrites {
+        let (blocks, order) = Default::default();
+        RecentWrites { blocks, order, forgotten: Logged { at, index } }
+    }
+
+    pub(super) fn note(&mut self, write: &Write, at: Instant, index: Index) {
+        let (origin, last) = (write.origin, Logged { at, index });
+        let gateway = (origin.gateway, origin.incarnation);
+        let (blocks, is_long) = blocks_of(write);
+        for block in blocks.take_while(|_| !is_long).chain(is_long.then_some(WHOLE_VOLUME)) {
+            let new = |before| Writers { gateway, highest_id: origin.id, last, before };
+            let writers = self.blocks.entry((write.volume, block)).or_insert_with(|| new(None));
+            if writers.gateway != gateway {
+                *writers = new(Some(writers.last));
+            }
+            (writers.highest_id, writers.last) = (writers.highest_id.max(origin.id), last);
+            self.order.push_back((last, (write.volume, block)));
+        }
+        self.forget_old(at);
+    }
+
+    /// Whether `write` overlaps one that may have been issued after it had failed.
+    pub(super) fn has_overtaken(&self, write: &Write, mark: Mark) -> bool {
+        if [Mutant::ExpireByClockAlone, Mutant::IgnoreExpiry].into_iter().any(mutants::active) {
+            return false;
+        }
+        let is_overtaken = |block| {
+            let rival =
+                self.blocks.get(&(write.volume, block)).and_then(|it| it.last_rival(write.origin));
+            rival.is_some_and(|it| it.may_follow(mark))
+        };
+        let (mut blocks, is_long) = blocks_of(write);
+        let mut since = self.order.iter().rev().take_while(|(it, _)| it.may_follow(mark));
+        self.forgotten.may_follow(mark)
+            || is_overtaken(WHOLE_VOLUME)
+            || match is_long {
+                true => since.any(|&(_, (volume, block))| {
+                    volume == write.volume && blocks.contains(&block) && is_overtaken(block)
+                }),
+                false => blocks.any(is_overtaken),
+            }
+    }
+
+    /// Forgets what only expired writes could ask about. Returns when it would have forgotten the rest.
+    pub(super) fn forget_old(&mut self, now: Instant) -> Option<Instant> {
+        while let Some(&(logged, block)) = self.order.front()
+            && (now.since(logged.at) >= REQUEST_LIFE || self.order.len() > BLOCKS_MAX)
+        {
+            self.order.pop_front();
+            self.forgotten = logged;
+            if self.blocks.get(&block).is_some_and(|it| it.last.index == logged.index) {
+                self.blocks.swap_remove(&block);
+            }
+        }
+        // A burst must not keep its memory for as long as a trickle follows it.
+        if self.order.capacity() > 8 * self.order.len() {
+            self.order.shrink_to(2 * self.order.len());
+            self.blocks.shrink_to(2 * self.order.len());
+        }
+        self.order.back().map(|(logged, _)| logged.at + REQUEST_LIFE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::extent::{BLOCK, Content, Piece};
+
+    fn write(gateway: u32, id: u64, blocks: Range<u64>) -> Write {
+        let (gateway, id) = (GatewayId(gateway), RequestId(id));
+        let (incarnation, low_water, fingerprint) = Default::default();
+        let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
+        let content = Content::Zero((blocks.end - blocks.start) * BLOCK);
+        let piece = Piece { offset: blocks.start * BLOCK, content };
+        Write { origin, volume: VolumeId(0), token: Default::default(), piece, first: true }
+    }
+
+    /// The clock stands at 5 from the mark on.
+    fn is_overtaken_by(later: &[Write], late: Write) -> bool {
+        let mut recent = RecentWrites::new(Instant(1), Index(0));
+        (1..).zip(later).for_each(|(index, it)| recent.note(it, Instant(5), Index(index)));
+        let verdict = recent.has_overtaken(&late, Mark::Time(Instant(5)));
+        assert_eq!(recent.has_overtaken(&late, Mark::Index(Index(0))), verdict);
+        assert!(!recent.has_overtaken(&late, Mark::Time(Instant(6))));
+        assert!(!recent.has_overtaken(&late, Mark::Index(Index(later.len() as u64))));
+        verdict
+    }
+
+    #[test]
+    fn a_write_is_overtaken_by_any_that_overlaps_it_and_is_not_known_to_be_older() {
+        for blocks in [1..3, 1..1000] {
+            let late = || write(0, 7, blocks.clone());
+            assert!(is_overtaken_by(&[write(1, 1, 2..4)], late()));
+            assert!(is_overtaken_by(&[write(1, 1, 2..4000)], late()));
+            assert!(is_overtaken_by(&[write(0, 8, 2..4), write(0, 6, 2..4)], late()));
+            assert!(is_overtaken_by(&[write(1, 1, 2..4), write(0, 6, 2..4)], late()));
+            assert!(!is_overtaken_by(&[write(0, 6, 2..4), write(0, 7, 2..4)], late()));
+            assert!(!is_overtaken_by(&[write(1, 1, 0..1), write(1, 2, 1000..1001)], late()));
+        }
+    }
+
+    #[test]
+    fn what_has_been_forgotten_may_have_overtaken_any_write() {
+        let flood = Vec::from_iter((0..=BLOCKS_MAX as u64).map(|it| write(1, it, it + 9..it + 10)));
+        assert!(!is_overtaken_by(&flood[1..], write(0, 7, 0..1)));
+        assert!(is_overtaken_by(&flood, write(0, 7, 0..1)));
+    }
+
+    #[test]
+    fn an_idle_view_keeps_no_memory() {
+        let mut recent = RecentWrites::new(Instant(0), Index(0));
+        recent.note(&write(0, 1, 0..64), Instant(1), Index(1));
+        let due = recent.forget_old(Instant(2)).unwrap();
+        assert_eq!(recent.forget_old(due), None);
+        assert_eq!(recent.order.capacity() + recent.blocks.capacity(), 0);
+    }
+}
