@@ -5,7 +5,7 @@ use serde_json::Value;
 use super::Case;
 use crate::harness::{Expect, eventually};
 
-pub(super) const LOSES_NOTHING: &str = "That loses nothing";
+const LOSES_NOTHING: &str = "That loses nothing";
 
 impl Case {
     /// Each command that `status` advises now, with the advice that it is part of.
@@ -66,7 +66,7 @@ impl Case {
         }
     }
 
-    pub(super) fn advised_promotion(&self, group: &str) -> Option<(String, String)> {
+    fn advised_promotion(&self, group: &str) -> Option<(String, String)> {
         let prefix = format!("group promote {group} ");
         self.advised().into_iter().find(|it| it.0.starts_with(&prefix))
     }

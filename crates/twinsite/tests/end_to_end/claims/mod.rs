@@ -241,10 +241,10 @@ impl Case {
         eventually(&format!("site {site} has taken over after a stall"), || {
             let is_excused = self.stalls.any_since(Instant::now() - DETECTION - PROMISE);
             self.follow_harmless_advice();
-            // A promotion that loses nothing is advised during any takeover that has not ended.
-            let promotion = self.advised_promotion(hosts.volume);
+            let status = self.status();
+            let mut groups = status["groups"].as_array().into_iter().flatten();
             let has_split =
-                promotion.is_some_and(|(_, text)| !text.contains(advice::LOSES_NOTHING));
+                groups.any(|it| it["name"] == hosts.volume && it["at_risk"]["site"] == other(site));
             let is_settled = has_split || hosts.is_served_at(&self.lab, site);
             assert!(
                 is_settled || is_excused,
