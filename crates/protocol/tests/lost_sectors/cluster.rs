@@ -155,6 +155,11 @@ impl Cluster {
         }
     }
 
+    /// Changes the preferred site in the next layout.
+    pub(crate) fn prefer(&mut self, site: Site) {
+        self.layout.prefer = site;
+    }
+
     /// Adds a second shard on these nodes. The gateways do not hear of it.
     pub(crate) fn add_shard(&mut self, nodes: &[NodeId]) {
         let added = nodes.iter().map(|it| Placement { shard: ShardIndex(1), ..placement(*it) });

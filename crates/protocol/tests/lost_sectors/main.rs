@@ -13,6 +13,7 @@ mod maintenance;
 mod moves;
 mod old_placements;
 mod pacing;
+mod passed_over;
 mod paused_gateway;
 mod refill;
 mod resync;

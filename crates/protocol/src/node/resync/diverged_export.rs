@@ -81,16 +81,12 @@ pub(super) struct DivergedExport {
     retry_at: Option<Instant>,
 }
 
-/// Whether this replica served in one site alone, or an image older than its own was promoted.
+/// Whether this replica served in one site alone, or an image older than its own was promoted. A
+/// configuration forgets a copy that the layout has replaced, so nothing rules that out for one.
 fn has_unique_writes(cx: &Cx) -> bool {
-    let removed_replica = cx
-        .durable
-        .acceptor
-        .active_config
-        .as_ref()
-        .and_then(|config| config.removed_replica(cx.shared.id));
+    let config = cx.durable.acceptor.active_config.as_ref().filter(|it| !it.has(cx.shared.id));
     cx.durable.at_risk.is_exposed()
-        || removed_replica.is_some_and(|removed_replica| removed_replica.passed_over)
+        || config.is_some_and(|it| it.removed_replica(cx.shared.id).is_none_or(|it| it.passed_over))
 }
 
 /// Whether the shard has been restarted empty since this image was current. The image is then the

@@ -1,0 +1,54 @@
+//! A copy whose image is newer than the one that was promoted, and that is replaced while it is away.
+
+use twinsite_protocol::types::ids::{GroupId, Site};
+use twinsite_protocol::witness::{Promotion, WitnessInput};
+
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B};
+
+/// Leaves [`B`] stopped, with the only copy of a write that a promotion has given up.
+fn pass_over_and_replace_b() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, B, SPARE_B], &[]);
+    cluster.await_members(&[A, B, SPARE_B]);
+    cluster.stop(SPARE_B);
+    cluster.await_members(&[A, B]);
+    cluster.write(Site::A, 0..8, 1);
+    cluster.run_for(2000);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.stop(A);
+    cluster.restart(SPARE_B);
+    cluster.run_for(3000);
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
+    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
+    cluster.await_members(&[SPARE_B]);
+
+    // The change of the preferred site takes B out of the configuration's absent copies.
+    cluster.prefer(Site::B);
+    cluster.place(&[SPARE_A, SPARE_B], &[A, B]);
+    cluster.await_members(&[SPARE_A, SPARE_B]);
+    cluster
+}
+
+fn has_saved_the_write(cluster: &Cluster) -> bool {
+    (0..8).all(|sector| cluster.diverged(B).contains(&(sector, Some(1))))
+}
+
+#[test]
+fn it_saves_its_writes_before_it_is_dropped() {
+    let mut cluster = pass_over_and_replace_b();
+    cluster.place(&[SPARE_A, SPARE_B], &[]);
+    cluster.restart(B);
+    cluster.run_until("b is dropped", |it| it.status(B).is_none());
+    assert!(has_saved_the_write(&cluster));
+}
+
+#[test]
+fn it_saves_its_writes_before_it_is_resynced() {
+    let mut cluster = pass_over_and_replace_b();
+    cluster.place(&[SPARE_A, B, SPARE_B], &[]);
+    cluster.restart(B);
+    cluster.await_members(&[SPARE_A, B, SPARE_B]);
+    assert!(has_saved_the_write(&cluster));
+}
