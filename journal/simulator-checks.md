@@ -181,7 +181,8 @@ The new faults are in the mixed seeds too, apart from the aftershocks, and each 
 
 | Scenario | Faults | What is still excused or avoided |
 |---|---|---|
-| `stopped-clocks` | A process or a whole site is paused together with its clocks. | The two remainders of [L13](bugs/L13-paused-machine-reads-stale.md), for the writes that met such a node. For one lease, such a node's status is not believed. |
+| `stopped-clocks` | A process or a whole site is paused together with its clocks. | A [failed write](bugs/L13-failed-write-lands-late.md) to a contended volume that lands late. `--strict` counts it. |
+| `failovers` | Hosts leave writes unanswered, and change the [stamp](bugs/L7-closed-connection.md) for a new connection. | Nothing. |
 | `rollbacks` | A node or a survivor goes back by as little as 1 ms, or its last batch rots. A disk is replaced again during its rebuild, or with one from then. A witness's disk is harmed with a node's. A site that is no survivor is lost for good. | Both sites never lose their last second together ([L12](bugs/L12-survivor-loses-newest-writes.md)). A witness and a node are harmed together only where the manager answers, and a survivor then forgets its whole split ([L24](bugs/L24-survivor-and-witness-both-old.md)). |
 | `aftershocks` | Once all is well after a storm, eight lasting faults and repairs follow, 10 s apart. | Members that have restarted may wait for a process that could know of later writes (L12 and [S8](bugs/S8-site-returns-while-witness-is-down.md)). |
 

@@ -26,6 +26,7 @@ The simulator now excuses only writes of a gateway that was sending that volume'
 
 **Cost.** A write is about 8 bytes longer. Each member keeps about 100 bytes for each block written in the last 1.5 s, and at most 131,072 blocks for a shard. A write is sent to its node twice if another gateway wrote one of its blocks in the 0.1 s before, or if a view began then.
 If the other write passed it on the link, it also takes a second round trip. The wire's version is 14.
+In one run of a debug build on a very busy machine, 4,000 requests a second to a shared journal were as fast as the other writes, with a median of 3 ms from either site. Peak load has not been measured.
 
 **What remains.** Nearly every write to a shared journal is overtaken in that sense. So a gateway sends a volume's writes with no mark for 10 s once one has been refused 8 times, or 100 in a second (`gateway/contention.rs`). Those still rest on the nodes' clocks.
 `known_issue_a_failed_write_to_a_contended_volume_lands_at_a_node_whose_clock_stood_still` shows it.

@@ -23,6 +23,8 @@ pub enum Mutant {
     IgnoreExpiry,
     /// A write that has not expired by the nodes' clocks may land on any other. `IgnoreExpiry` includes this.
     ExpireByClockAlone,
+    /// A write is accepted although a new connection has changed the stamp since its host was seen.
+    IgnoreStamp,
     /// A write is accepted although its attachment has been revoked.
     IgnoreRevocation,
     /// The revocations of an old catalog replace those in the log.
@@ -185,6 +187,7 @@ impl Mutant {
         Mutant::ApplyRetryTwice,
         Mutant::IgnoreExpiry,
         Mutant::ExpireByClockAlone,
+        Mutant::IgnoreStamp,
         Mutant::IgnoreRevocation,
         Mutant::ReviveAttachment,
         Mutant::SpareFormerWriter,

@@ -519,6 +519,7 @@ impl Log {
         if let Some(stamp) = fences.as_ref().map(|fences| fences.stamp())
             && new
             && token.stamp != stamp
+            && !mutants::active(Mutant::IgnoreStamp)
         {
             return Some(Applied::Refused(Failure::OldStamp(stamp)));
         }

@@ -42,6 +42,8 @@ pub enum Family {
     Slowness,
     /// Clocks stand still, among cuts and crashes.
     StoppedClocks,
+    /// Hosts leave their writes behind and connect again, among cuts and pauses.
+    Failovers,
     /// Disks lose their newest writes or go back further, often together with the witness's.
     Rollbacks,
     /// A storm is followed by lasting faults and repairs, one at a time.
@@ -71,6 +73,7 @@ impl Family {
             StoppedClocks => Scenario::stopped_clocks(rng),
             Rollbacks if rng.chance(0.2) => safety::rollback(rng),
             Rollbacks => Scenario::rollbacks(rng),
+            Failovers => Scenario::failovers(rng),
             Aftershocks => Scenario::with_aftershocks(rng),
         }
     }
@@ -87,6 +90,8 @@ pub(crate) struct Scenario {
     pub(crate) moves: bool,
     /// Whether there is one more volume, whose hosts move between gateways and are detached.
     pub(crate) fenced_volume: bool,
+    /// Whether hosts leave writes unanswered, and change the stamp for a new connection.
+    pub(crate) failovers: bool,
     /// Whether the manager tells a witness that starts of the newest configurations. Only then may the
     /// disks of a witness and a node be harmed together.
     pub(crate) recalls: bool,
@@ -261,6 +266,7 @@ impl Scenario {
             placements,
             moves,
             fenced_volume,
+            failovers: false,
             recalls: rng.chance(0.5),
             aftershocks: 0,
             weather,
@@ -287,6 +293,7 @@ impl Scenario {
             placements,
             moves: true,
             fenced_volume: false,
+            failovers: false,
             recalls: false,
             aftershocks: 0,
             weather: Weather::Stormy { faults, gap, ambush },
@@ -313,6 +320,7 @@ impl Scenario {
         let (gap, ambush) = (rng.spread(ms(1500)..=ms(4000)), rng.one_of(&[0.0, 0.02, 0.06]));
         Scenario {
             fenced_volume: false,
+            failovers: false,
             recalls: false,
             aftershocks: 0,
             topology,
@@ -334,6 +342,14 @@ impl Scenario {
         let others = others.into_iter().filter(|_| rng.chance(0.3));
         let faults = others.chain([StoppedClock, StoppedClock]).collect();
         Scenario::under(rng, faults)
+    }
+
+    /// No fault here calls for a promotion, which would take the stamp back.
+    fn failovers(rng: &mut Rng) -> Scenario {
+        use Fault::*;
+        let others = [LinkCut, PairCut, NodeKill, GatewayKill, Stragglers, Lag, StuckDataLane];
+        let faults = others.into_iter().filter(|_| rng.chance(0.4)).chain([Pause]).collect();
+        Scenario { failovers: true, ..Scenario::under(rng, faults) }
     }
 
     fn rollbacks(rng: &mut Rng) -> Scenario {
@@ -406,6 +422,7 @@ impl Scenario {
             layouts: vec![layout],
             moves: false,
             fenced_volume: false,
+            failovers: false,
             recalls: false,
             aftershocks: 0,
             weather,

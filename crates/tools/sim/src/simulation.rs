@@ -10,7 +10,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
-use crate::actors::{Clients, Hosts, Manager};
+use crate::actors::{Clients, Failovers, Hosts, Manager};
 use crate::agenda::{Time, ms};
 use crate::check::p9_aftershocks::{self, Situation};
 use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
@@ -322,6 +322,15 @@ impl Simulation {
                     self.nemesis.promotions.on_refusal(world, evidence, group, refusal);
                 }
                 self.mark(Peer::Witness(witness), Mark::of("promotion", &result));
+            }
+            Notice::Confirm(tag, stamp) => {
+                self.clients.failovers.check_host(world, evidence, tag, stamp)
+            }
+            Notice::Answer { tag, result, .. } if Failovers::owns(tag) => {
+                if let Some(write) = self.clients.failovers.on_answer(world, evidence, tag, &result)
+                {
+                    self.clients.rewrite(world.now, write);
+                }
             }
             Notice::Answer { tag, result, .. } if Hosts::owns(tag) => {
                 self.hosts.on_answer(world, evidence, tag, result);

@@ -124,6 +124,13 @@ fn crossed_shards_never_give_a_wrong_answer() {
 }
 
 #[test]
+fn a_write_that_its_host_has_left_does_not_land_on_those_of_a_new_connection() {
+    let summary = sweep(0..SEEDS / 10, only(Family::Failovers), cores(), 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    assert!(summary.reach.seeds("host Gone") > 0, "{}", summary.reach);
+}
+
+#[test]
 fn a_stopped_clock_gives_no_stale_answer() {
     let summary = sweep(0..SEEDS / 6, only(Family::StoppedClocks), cores(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
@@ -206,6 +213,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::WriteWithComplements
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             Mutant::KeepLateWrites | Mutant::ExpireByClockAlone => Family::StoppedClocks,
+            Mutant::IgnoreStamp => Family::Failovers,
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged
             | Mutant::ForgetDeposed

@@ -7,6 +7,7 @@ use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::FencingToken;
 use twinsite_protocol::types::ids::{GatewayId, Peer, VolumeId};
 
+use super::Failovers;
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::evidence::{Evidence, Request, Verb, sector};
 use crate::rng::Rng;
@@ -29,6 +30,7 @@ pub(crate) struct Clients {
     agenda: Agenda<Urge>,
     closing_time: Time,
     large_writes_left: u32,
+    pub(crate) failovers: Failovers,
 }
 
 enum Urge {
@@ -38,6 +40,7 @@ enum Urge {
     /// A request aimed at the same sectors as an earlier one.
     Revisit(Tag, Verb),
     Abandon(Tag),
+    FailOver(Tag),
 }
 
 impl Clients {
@@ -45,7 +48,7 @@ impl Clients {
         let mut agenda = Agenda::default();
         agenda.add(OPENING_TIME, Urge::Idle);
         let large_writes_left = if load == Load::Bulk { 24 } else { 4 };
-        Clients { agenda, closing_time, large_writes_left }
+        Clients { agenda, closing_time, large_writes_left, failovers: Failovers::default() }
     }
 
     pub(crate) fn next_at(&self) -> Time {
@@ -77,7 +80,10 @@ impl Clients {
                 let gateway = Peer::Gateway(evidence.history.request(tag).gateway);
                 world.tell(gateway, Input::Gateway(GatewayInput::Abandon(tag)));
             }
-            Some(Urge::Abandon(_)) | None => {}
+            Some(Urge::FailOver(tag)) if evidence.history.open.contains(&tag) => {
+                self.failovers.begin(world, evidence, tag)
+            }
+            Some(Urge::Abandon(_) | Urge::FailOver(_)) | None => {}
         }
     }
 
@@ -100,6 +106,10 @@ impl Clients {
             _ => return,
         };
         self.agenda.add(world.now + world.rng.spread(us(1)..=ms(2)), urge);
+    }
+
+    pub(crate) fn rewrite(&mut self, now: Time, write: Tag) {
+        self.agenda.add(now + us(1), Urge::Revisit(write, Verb::Write));
     }
 
     fn improvise(&mut self, world: &mut World, evidence: &mut Evidence) {
@@ -143,6 +153,10 @@ impl Clients {
             if evidence.scenario.is_stormy() && world.rng.chance(0.03) {
                 let patience = world.rng.spread(us(100)..=ms(2000));
                 self.agenda.add(world.now + patience, Urge::Abandon(tag));
+            }
+            if evidence.scenario.failovers && verb == Verb::Write && world.rng.chance(0.3) {
+                let patience = world.rng.spread(us(100)..=ms(1000));
+                self.agenda.add(world.now + patience, Urge::FailOver(tag));
             }
         }
     }

@@ -1,11 +1,13 @@
 //! Those who use the deployment.
 
 mod clients;
+mod failovers;
 mod hosts;
 mod manager;
 mod mover;
 
 pub(crate) use self::clients::Clients;
+pub(crate) use self::failovers::Failovers;
 pub(crate) use self::hosts::Hosts;
 pub(crate) use self::manager::Manager;
 pub(crate) use self::mover::draw_first_placements;

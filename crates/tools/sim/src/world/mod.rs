@@ -19,6 +19,7 @@ use std::time::Duration;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::fence::WriterStamp;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::types::log::TailLimit;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
@@ -93,6 +94,8 @@ pub(crate) enum Notice {
     Groups(WitnessId, Vec<GroupStatus>),
     Arbitration(WitnessId, Arbitration),
     Promotion(WitnessId, GroupId, Result<(), PromotionRefused>),
+    /// A gateway asks whether the host still waits for this write.
+    Confirm(Tag, WriterStamp),
     Answer {
         tag: Tag,
         result: Result<Outcome, Failure>,

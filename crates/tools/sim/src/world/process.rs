@@ -307,6 +307,9 @@ impl World {
             }
             // A simulated gateway starts on an empty folder.
             (Effect::Local(Output::Gateway(GatewayOutput::SaveCuts(_))), _) => {}
+            (Effect::Local(Output::Gateway(GatewayOutput::Confirm(tag, stamp))), _) => {
+                self.notices.push_back(Notice::Confirm(tag, stamp));
+            }
             (Effect::Local(_), _) => unreachable!("an output came from a process of another role"),
         }
     }
