@@ -13,16 +13,15 @@
 | `qemu-img info` ran after a gateway's restart | The probe took the lost session's place, and closed it. | A new session only copies the rank. The lost one stays until the new one writes. |
 | The volume became exclusive while a gateway was down | Connections to a shared volume had no session. | A connection registers a session when it begins to write, on a shared volume too. |
 | The same, before the connection had written | The same. | It registers when it opens, too. The handshake does not wait for that. |
-| A proxy closed an idle connection while the volume was shared | On a shared volume every close counted as the client's. | The rule is the same for both kinds of volume. |
 | A guest was started on a survivor, which was then lost | A new session of the same writer made no takeover, so the manager saved nothing. | A session that the last takeover does not list makes another. |
 | A host tried a second gateway, closed that connection and went back | Nothing, but the abandoned connection was the newer. | Its write has [an old stamp](L7-closed-connection.md). |
 
 **Test.** In `crates/protocol/src/types/fence/tests.rs`: `a_connection_that_only_reads_does_not_hide_a_client_that_was_lost`, `a_promoted_log_recognises_a_later_session_of_the_same_writer` and
 `a_writer_of_a_shared_volume_that_was_lost_is_fenced_unless_it_has_come_back`. In `crates/twinsite/tests/end_to_end/fences.rs`: `so_is_one_that_closes_its_connection_after_a_refusal`,
-`so_is_one_whose_connection_ended_without_a_goodbye`, `so_is_one_whose_connection_a_proxy_closed_while_the_volume_was_shared` and `so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive`.
+`so_is_one_whose_connection_ended_without_a_goodbye`, `so_is_one_that_lost_a_connection_to_the_shared_volume_before_it_had_written` and `so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive`.
 
 **Cost.** `volume unfence` is needed more often: before a guest returns to a host where it was killed, or where it got an error as a fenced writer. So it is after a volume has become exclusive, for a client that had
-used it over TCP and closed without `NBD_CMD_DISC`. A connection to a shared volume costs two more log entries, or three if it writes.
+lost a connection to it without writing. A connection to a shared volume costs two more log entries, or three if it writes.
 Each connection that writes to an exclusive volume costs a change of the catalog.
 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
@@ -31,6 +30,10 @@ Each connection that writes to an exclusive volume costs a change of the catalog
 - A proxy closes the connection of a guest that had written while another client's newer connection was open, and the guest connects again. A migration whose source is killed, and that then goes back, does the same.
 - Another host without a certificate writes and closes at the gateway where a client was lost. The lost client itself might have done that.
 
+A proxy may also close an idle connection while the volume is still shared. Its session is then dropped, so its client is not recognised once the volume is exclusive. We tried counting every such close as a loss. But many programs close without
+`NBD_CMD_DISC`, and the gateway receives the same from them. A guest could then not move to a gateway that one had used, and the audit's `fenced_writers` failed, so we undid it.
+The test is `known_issue_a_client_whose_proxy_closed_while_the_volume_was_shared_takes_it_back`.
+
 Two more stay, because a complete fix would break a promise.
 - The manager may not have saved a takeover when the survivor is lost. The promoted log then has nothing to tell that writer from the destination of a migration. If a first write waited for the manager, no guest could be restarted on a survivor
   that has lost the manager with the other site, which breaks P6. If the promoted log fenced every client that it does not know, no guest could migrate without a command. The witness could save takeovers as it saves a survivor's position,
@@ -38,4 +41,4 @@ Two more stay, because a complete fix would break a promise.
 - A connection to a shared volume that has never written has no session if its gateway dies before the log has recorded it, as during an outage. Nor has it one if the table already has 16 sessions of its gateway or 64 in all, since writers need the room.
   The handshake would have to fail in both cases. Then no host could connect while its group takes no log entries, and a shared volume would serve only so many readers. The test is `known_issue_a_reader_that_the_log_had_no_room_for_takes_the_volume_back`.
 
-**Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. That fix has not been reviewed.
+**Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. The registration of readers has not been reviewed.

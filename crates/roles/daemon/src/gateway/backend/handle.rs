@@ -51,6 +51,8 @@ pub(in crate::gateway) struct ExportHandle {
     /// Its stamp is left out. That is in `stamps`.
     pub(super) token: Cell<FencingToken>,
     pub(super) stamps: Stamps,
+    /// The volume's access, as the directory has last given it.
+    pub(super) access: Cell<AccessEpoch>,
     /// Whether it has registered since it began to write, or since the volume became exclusive.
     is_fully_registered: Cell<bool>,
     /// False if the shard has said in the handshake that no client has anything to gain by it.
@@ -101,6 +103,7 @@ impl OpenVolume {
             .into(),
             fencing_name,
             stamps: Stamps::default(),
+            access: Cell::new(access),
             is_fully_registered: Cell::new(false),
             is_contested: Cell::new(true),
             client: OnceCell::new(),
@@ -184,6 +187,7 @@ impl ExportHandle {
 
     /// Registers a session for a connection that has none, once its volume has become exclusive.
     pub(super) fn follow_access(&self, listing: &Listing) {
+        self.access.set(listing.access);
         if self.sessionless_since().is_some_and(|since| since < listing.access)
             && listing.access.access() == Access::Exclusive
         {

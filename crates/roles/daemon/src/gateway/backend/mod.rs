@@ -29,7 +29,7 @@ use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
     Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
-use twinsite_protocol::types::fence::{Ending, Fenced, FencingToken, WriterStamp};
+use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
 use twinsite_protocol::types::ids::{GroupId, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::Instant;
@@ -352,7 +352,14 @@ impl Backend for NbdBackend {
     }
 
     fn closed(&self, handle: &Rc<ExportHandle>, by_client: bool) {
-        handle.end(if by_client { Ending::ByClient } else { Ending::WithoutDisconnect });
+        // Many programs close without `NBD_CMD_DISC`. On a shared volume that is not held against
+        // them, or it would fence their gateway whenever the volume is made exclusive.
+        let is_shared = handle.access.get().access() == Access::Shared;
+        handle.end(if by_client || is_shared {
+            Ending::ByClient
+        } else {
+            Ending::WithoutDisconnect
+        });
     }
 
     async fn permit(&self, handle: &Rc<ExportHandle>, info: RequestInfo) -> Permit {
