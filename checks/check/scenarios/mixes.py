@@ -41,7 +41,9 @@ class Mix:
                 await sleep(self.rng.choice([0.05, 0.5, 1.5, 3]) * self.rng.random())
 
         operator = asyncio.create_task(repeat(commands))
-        await gather(*(repeat(faults) for _ in range(self.rng.randint(1, 3))))
+        async with asyncio.TaskGroup() as tasks:  # If one fails, no other may start a process while the lab is taken down.
+            for _ in range(self.rng.randint(1, 3)):
+                tasks.create_task(repeat(faults))
         return operator
 
     def _hold(self):
