@@ -124,6 +124,18 @@ pub enum Mutant {
     AbandonUsedTerm,
     /// A witness tells a member what is active, and then still counts what its last run accepted.
     KeepOldAcceptance,
+    /// The members set aside a proposal that leaves the shard to one site.
+    SetAsideSplit,
+    /// The members set aside a proposal that keeps only two of four.
+    SetAsidePair,
+    /// The members set aside an admission while its joiner is still sealed.
+    SetAsideSealed,
+    /// Members that have set a proposal aside confirm the configuration of one that has restarted.
+    ConfirmBesideProposal,
+    /// A member that has set a proposal aside comes under it without waiting out the leases that it gave since.
+    LearnWithoutLeaseWait,
+    /// A witness proposes a removal without having tested its disk since the trouble began.
+    ProposeUnprobed,
     /// A restarted member with no sibling believes its own disk while the other site is silent.
     TrustLoneDisk,
     /// Three members go on without the fourth, although its log does not say that they may.

@@ -96,7 +96,6 @@ expected_to_fail! {
     split_is_forgotten_without_the_manager: ByTiming,
     both_sites_lose_their_last_writes: ByTiming,
     promotion_beside_a_hidden_survivor: ByTiming,
-    witness_dies_during_change: ByTiming,
     overload_gives_eio: ByTiming,
     both_restarted_link_down: Always,
     both_sites_dip_one_returns: Always,

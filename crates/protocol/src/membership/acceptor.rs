@@ -44,6 +44,8 @@ pub enum AcceptorStep {
     Resign,
     /// A member that had resigned, or had an empty disk, takes its sealed layer as its image.
     Readmit,
+    /// A joiner gives up its seal, so that the members may write again. Its acceptance stands.
+    Unseal,
 }
 
 impl Acceptor {
@@ -170,6 +172,7 @@ impl Acceptor {
             }
             AcceptorStep::Reaccept => self.reaccepted = self.promised,
             AcceptorStep::Active(config) => self.come_under(config),
+            AcceptorStep::Unseal => self.seal = None,
             AcceptorStep::Resign => self.image = Image::Stale,
             AcceptorStep::Readmit => (self.image, self.seal) = (Image::Current, None),
         }

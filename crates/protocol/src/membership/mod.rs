@@ -4,7 +4,7 @@
 //! The witness is the proposer, and the copies are the acceptors. The witness **proposes** a
 //! configuration. Each copy named in it **accepts** it, which stops that copy from serving under
 //! the old one. When all have accepted, the witness records that the configuration is **active**,
-//! and only then is it used. Until that moment the witness may drop a proposal for another.
+//! and only then is it used. (If the witness fails first, some proposals can be set aside.) Until that moment the witness may drop a proposal for another.
 //!
 //! A witness works in a **term**, and decides nothing until a quorum of members has **promised**
 //! that term, and so stopped accepting the proposals of older terms. Each new configuration keeps a

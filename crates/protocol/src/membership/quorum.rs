@@ -62,6 +62,17 @@ impl Config {
         Site::BOTH.into_iter().all(|site| count(site) >= 2)
     }
 
+    /// Whether all the members of `shard` may go on under this configuration, although some have
+    /// accepted `next` and it may be active. See `node/replica/set_aside.rs`.
+    pub fn may_outlast(&self, next: &Config, shard: ShardIndex) -> bool {
+        let stays_mirrored = self.exposed.is_empty()
+            && (next.exposed.is_empty() || mutants::active(Mutant::SetAsideSplit));
+        let kept = self.members_of(shard).filter(|placement| next.has(placement.node)).count();
+        let keeps_enough =
+            kept >= 3 || !self.has_two_a_site(shard) || mutants::active(Mutant::SetAsidePair);
+        self.id.timeline == next.id.timeline && stays_mirrored && keeps_enough
+    }
+
     /// Whether the members that are `kept` could form the next configuration by themselves.
     pub(crate) fn could_go_on_with(&self, kept: impl Fn(NodeId) -> bool) -> bool {
         self.members.iter().all(|member| self.keeps_enough_of(member.shard, &kept))

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::shared::{Cx, Shared};
-use crate::types::config::Config;
+use crate::types::config::{Config, ConfigId};
 use crate::types::ids::{Incarnation, NodeId, Peer};
 use crate::types::layout::Placement;
 use crate::types::log::View;
@@ -89,6 +89,11 @@ impl PeerReplica {
             .as_ref()
             .filter(|theirs| theirs.id == config.id)
             .map(|_| peer_status.member_state)
+    }
+
+    /// The proposal that the peer has set aside, if its active configuration is `config`.
+    pub(super) fn set_aside(&self, config: &Config) -> Option<ConfigId> {
+        self.member_state(config).and(self.peer_status.as_ref()?.set_aside)
     }
 
     /// The peer's view nonce, unless a view has used it.

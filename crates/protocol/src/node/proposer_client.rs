@@ -35,6 +35,8 @@ pub(super) struct ProposerClient {
     /// Whether the copy has learnt since it started that its configuration is the newest, from a
     /// witness that can decide or from all the other members.
     confirmed: bool,
+    /// A newer active configuration, which the copy cannot come under until some leases have run out.
+    pub(super) postponed: Option<Config>,
     /// Whether the copy has made a promise since it was last confirmed.
     has_promised_since: bool,
     /// Whether this run has heard a witness decide, and has promised no other since.
@@ -65,6 +67,7 @@ impl ProposerClient {
         ProposerClient {
             announcement: None,
             confirmed: false,
+            postponed: None,
             has_promised_since: false,
             witness_has_decided: false,
             earlier_promise: None,
@@ -95,7 +98,7 @@ impl ProposerClient {
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
-        self.confirmed
+        self.confirmed && self.postponed.is_none()
     }
 
     pub(super) fn confirm(&mut self) {

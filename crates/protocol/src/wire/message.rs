@@ -289,6 +289,8 @@ pub struct PeerStatus {
     pub active_config: Option<Config>,
     /// Whether it has accepted a newer configuration, which may or may not have become active.
     pub has_accepted: bool,
+    /// The proposal that it has given up waiting for. A copy that is out can no longer be admitted by it.
+    pub set_aside: Option<ConfigId>,
     pub member_state: MemberState,
     /// Whether its disk has no room for more data.
     pub full: bool,

@@ -368,6 +368,7 @@ impl Validate for PeerStatus {
             promised: _,
             active_config,
             has_accepted: _,
+            set_aside: _,
             member_state,
             full: _,
             disk: _,

@@ -8,7 +8,7 @@
 //!
 //! Members stop committing when they accept a change, and go on only once the witness has saved it.
 //! So the witness keeps testing its disk, and starts no change for a group in sync while a save is
-//! overdue. If the disk has hung, it tells those groups that it cannot decide, and they go on as if
+//! overdue. It removes no member until a save has ended that began with the health check. If the disk has hung, it tells those groups that it cannot decide, and they go on as if
 //! it were down. A survivor keeps its lease, so that it can read, and write if it has another recorder.
 
 mod group_record;
@@ -439,7 +439,9 @@ impl Witness {
                     .ok()
             });
         }
-        let rule = self.consider(group, timeout, Proposer::step)?;
+        let is_probing = self.probe_disk(now, group)?;
+        let rule = if is_probing { None } else { self.consider(group, timeout, Proposer::step)? };
+        self.probe_disk(now, group);
         let state = self.groups.get_mut(&group)?;
         match state.time(now, self.connections.awake_since()) {
             Some(timer) => self.timers.set(group, timer),
@@ -454,6 +456,20 @@ impl Witness {
             Some(_) => {}
         }
         Some(())
+    }
+
+    /// Has the witness's own disk take part in each health check, so that it proposes no removal which it
+    /// could not save. Returns whether the disk has yet to answer.
+    fn probe_disk(&mut self, now: Instant, group: GroupId) -> Option<bool> {
+        let state = self.groups.get_mut(&group)?;
+        let check = state.proposer.checking().filter(|_| !mutants::active(Mutant::ProposeUnprobed));
+        let Some((check, group_record)) = check.zip(state.group_record.as_ref()) else {
+            return Some(false);
+        };
+        state.probe.take_if(|(last, _)| *last != check);
+        let probe = || (check, self.disk.probe(now, group, group_record));
+        let (_, save) = *state.probe.get_or_insert_with(probe);
+        Some(!self.disk.is_durable(save))
     }
 
     /// Saves whatever the proposer has learnt or decided, and holds the group's announcements until

@@ -60,6 +60,21 @@ impl Saves {
         self.last
     }
 
+    /// Returns a save that has yet to begin, and has `group` woken when it is durable. The group's record
+    /// is saved again only if there is no such save.
+    pub(super) fn probe(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        group_record: &GroupRecord,
+    ) -> SaveId {
+        if !matches!(self.outputs.last(), Some(WitnessOutput::Save(..))) {
+            self.save(now, group, Some(group_record.clone()));
+        }
+        self.held.push_back(Held { save: self.last, group, news: None });
+        self.last
+    }
+
     /// Notes that the saves up to `saved` are durable, and returns the groups whose announcements
     /// were waiting for them.
     pub(super) fn handle_saved(

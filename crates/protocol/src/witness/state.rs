@@ -34,6 +34,8 @@ pub(super) struct GroupState {
     /// Set until `save` is durable. Meanwhile no announcement goes out, and status shows this older
     /// group record.
     pub(super) shown: Option<Option<GroupRecord>>,
+    /// The last health check, and the save that is this witness's own answer to it.
+    pub(super) probe: Option<((Term, HealthCheck), SaveId)>,
     /// The health check or proposal that is being timed, and when it began.
     timed: Option<((Term, HealthCheck, u32), Instant)>,
     /// The last announcement sent on each open connection.

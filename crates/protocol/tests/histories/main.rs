@@ -8,6 +8,7 @@ mod crossed;
 mod dropped_replica;
 mod hung_recorder;
 mod old_lease;
+mod set_aside;
 mod staged_faults;
 mod standby;
 mod survivor;

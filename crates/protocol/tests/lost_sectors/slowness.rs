@@ -244,8 +244,15 @@ fn a_copy_that_is_slow_to_read_serves_if_it_is_the_last() {
 }
 
 #[test]
+#[cfg(debug_assertions)]
 #[should_panic(expected = "the group is still down")]
-fn known_issue_a_witness_whose_disk_hangs_just_before_a_blip_stops_the_group() {
+fn a_witness_that_proposes_without_testing_its_disk_is_caught() {
+    twinsite_protocol::mutants::plant(Some(twinsite_protocol::mutants::Mutant::ProposeUnprobed));
+    a_witness_whose_disk_hangs_just_before_a_blip_does_not_stop_the_group();
+}
+
+#[test]
+fn a_witness_whose_disk_hangs_just_before_a_blip_does_not_stop_the_group() {
     let mut cluster = Cluster::in_sync();
     cluster.witness_disk_hangs = true;
     cluster.cut_link();

@@ -72,6 +72,8 @@ pub(crate) enum Action {
     SetQuorum {
         may_omit: bool,
     },
+    /// A member gives up waiting for a proposal, once its joiners have given up their seals.
+    SetAside(NodeId),
     Thaw(NodeId),
     Write {
         omits: Option<NodeId>,
@@ -165,6 +167,7 @@ fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
 fn of_node(node: NodeId, nodes: &[NodeId]) -> Vec<Action> {
     let mut actions =
         vec![Action::Trust(node), Action::Thaw(node), Action::Shutdown(node), Action::BackUp(node)];
+    actions.push(Action::SetAside(node));
     let peers = nodes.iter().filter(|peer| **peer != node);
     actions.extend(peers.map(|peer| Action::PeerStatus { from: *peer, to: node }));
     actions.extend([false, true].map(|resigns| Action::OpenView { with: node, resigns }));

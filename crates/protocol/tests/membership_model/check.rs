@@ -1,13 +1,14 @@
 //! What must hold in every state, and what should happen in some.
 
 use twinsite_protocol::membership::Image;
+use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::status::Rule;
 
 use crate::action::Action;
 use crate::node::Node;
-use crate::scenario::Scenario;
+use crate::scenario::{Flaw, Scenario};
 use crate::view::View;
 use crate::world::World;
 
@@ -47,9 +48,17 @@ pub(crate) fn violation(world: &World, scenario: &Scenario) -> Option<Violation>
     let newest = world.history.newest();
     let lacking = |node: &Node| node.is_trusted() && !node.is_complete() && !node.may_be_omitted();
     let is_behind = |view: View| view.members(world).any(|node| !node.is_complete());
+    // The configuration before the newest may go on with all its members, if neither leaves out a site.
+    let outlasts = |view: View| {
+        world.history.chain.iter().nth_back(1) == Some(view.config)
+            && view.omits.is_none()
+            && view.config.sole_site().is_none()
+            && (newest.sole_site().is_none()
+                || scenario.flaw == Some(Flaw::Planted(Mutant::SetAsideSplit)))
+    };
     if world.history.forked && !scenario.overlooks_forks {
         Some(Violation::Fork)
-    } else if View::serving(world).any(|view| view.config.id != newest.id) {
+    } else if View::serving(world).any(|view| view.config.id != newest.id && !outlasts(view)) {
         Some(Violation::TwoWinners)
     } else if world.members(newest).any(|node| node.is_member_of(newest) && lacking(node))
         || View::serving(world).any(is_behind)
@@ -68,6 +77,8 @@ pub(crate) enum Landmark {
     StandbyRules,
     /// A member takes back its promise to an abandoned term.
     WentBack,
+    /// A write is acknowledged under a configuration that has been replaced.
+    Outlasted,
     /// Both witnesses have a proposal out, and the proposals share no member.
     RivalProposals,
     /// A copy gives up a proposal that never became active, for a later one.
@@ -120,6 +131,7 @@ pub(crate) fn landmarks(
         (Landmark::OmittedRemoved, removes_omitted),
         (Landmark::StandbyRules, newest.id.term.witness.0 == 1),
         (Landmark::WentBack, went_back && matches!(action, Action::Rule { .. })),
+        (Landmark::Outlasted, wrote && View::serving(after).any(|view| view.config != newest)),
         (Landmark::RivalProposals, has_rival_proposals(after)),
         (Landmark::ProposalVoided, voided),
         (Landmark::ThawedTooSoon, matches!(action, Action::Thaw(_)) && admitting),

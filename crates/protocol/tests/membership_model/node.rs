@@ -8,7 +8,7 @@ use twinsite_protocol::membership::{
     Acceptor, AcceptorStep, Announcement, Fitness, HealthCheck, Image, Omissions, Report,
 };
 use twinsite_protocol::mutants::Mutant;
-use twinsite_protocol::types::config::{Config, Seal, Term};
+use twinsite_protocol::types::config::{Config, ConfigId, Seal, Term};
 use twinsite_protocol::types::ids::{Incarnation, NodeId, WitnessId};
 use twinsite_protocol::types::layout::Placement;
 
@@ -63,6 +63,9 @@ struct Run {
     /// Whether a witness's watermark has shown that its log is too short.
     doubtful: bool,
     shutting_down: bool,
+    /// Whether it may set aside the proposal on its disk, which it has accepted in this run.
+    may_set_aside: bool,
+    set_aside: Option<ConfigId>,
     answered: HealthCheck,
     met: BTreeMap<NodeId, Incarnation>,
     /// As a joiner: whether the seal on its disk dates from this run.
@@ -103,6 +106,8 @@ pub(crate) enum Input {
         may_omit: bool,
     },
     Resign,
+    SetAside,
+    Unseal,
     Freeze(NodeId, Seal),
     Thaw,
     Seal(Seal, bool),
@@ -216,8 +221,19 @@ impl Node {
 
     /// Whether it would take part in a view. This is all that is left of the leases.
     pub(crate) fn is_ready_in(&self, config: &Config) -> bool {
-        let changing = self.acceptor().accepted.is_some() && !self.has(Flaw::ServeAfterAccepting);
+        let changing = self.acceptor().accepted.is_some()
+            && !self.has_set_aside()
+            && !self.has(Flaw::ServeAfterAccepting);
         self.is_member_of(config) && !changing && !self.is_frozen()
+    }
+
+    /// The proposal that it could set aside, once the joiners have given up their seals.
+    pub(crate) fn proposal_to_set_aside(&self) -> Option<&Config> {
+        self.acceptor().accepted.as_ref().filter(|_| self.run.may_set_aside && self.is_trusted())
+    }
+
+    pub(crate) fn has_set_aside(&self) -> bool {
+        self.acceptor().accepted.as_ref().is_some_and(|it| Some(it.id) == self.run.set_aside)
     }
 
     /// Whether its log could end as late as that of `peer`.
@@ -332,6 +348,10 @@ impl Node {
             Input::Omit(member) => _ = self.disk.omitted.insert(*member),
             Input::SetQuorum { may_omit } => self.disk.may_be_omitted = *may_omit,
             Input::Resign => self.persist(AcceptorStep::Resign),
+            Input::SetAside => {
+                self.run.set_aside = self.acceptor().accepted.as_ref().map(|it| it.id)
+            }
+            Input::Unseal => self.persist(AcceptorStep::Unseal),
             Input::Freeze(joiner, seal) => _ = self.run.seals.insert(*joiner, *seal),
             Input::Thaw => self.run.seals.clear(),
             Input::Seal(seal, complete) => {
@@ -427,6 +447,7 @@ impl Node {
             self.run.sealed = false;
         }
         self.persist(step);
+        (self.run.may_set_aside, self.run.set_aside) = (false, None);
         self.disk.omitted.clear();
         self.disk.may_be_omitted &= config.has_two_a_site(self.placement.shard) && !admitted;
     }
@@ -434,7 +455,8 @@ impl Node {
     /// As `Replica::follow_proposal`.
     fn follow_proposal(&mut self, announcement: &Announcement) {
         let proposal = self.acceptor().proposal_to_accept(announcement, self.run.incarnation);
-        let Some((proposal, base)) = proposal.zip(self.acceptor().active_config.as_ref()) else {
+        let base = self.acceptor().active_config.clone();
+        let Some((proposal, base)) = proposal.zip(base.as_ref()) else {
             return;
         };
         let stood_still = (base.absent.iter())
@@ -447,6 +469,8 @@ impl Node {
             });
         let is_allowed = self.omissions().allow(base, proposal, self.placement.shard);
         if is_allowed && (stood_still || self.has(Flaw::AdmitAfterThaw)) {
+            self.run.may_set_aside = self.acceptor().membership().is_some()
+                && base.may_outlast(proposal, self.placement.shard);
             self.persist(AcceptorStep::Accept(proposal.clone()));
         }
     }

@@ -146,6 +146,10 @@ impl Script {
         self.offer(Action::Write { omits: None })
     }
 
+    pub(crate) fn set_aside(&mut self, nodes: &[u32]) -> &mut Self {
+        self.each(nodes, Action::SetAside)
+    }
+
     pub(crate) fn allow_omission(&mut self) -> &mut Self {
         self.offer(Action::SetQuorum { may_omit: true })
     }

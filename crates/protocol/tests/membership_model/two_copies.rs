@@ -60,7 +60,7 @@ mod random_walks {
 
     #[track_caller]
     fn find_nothing(scenario: Scenario) {
-        let landmarks = [Omission, OmittedRemoved, JoinerServes, ProposalVoided];
+        let landmarks = [Omission, OmittedRemoved, JoinerServes, ProposalVoided, Outlasted];
         found_nothing(walk::explore(scenario.overridden(), 0..3), &landmarks);
     }
 
@@ -141,6 +141,13 @@ mod goes_on {
         ends_with(&[0, 1, 2], |it| {
             it.allow_omission().write_without(0).restart(&[0], NodeDisk::Intact);
             it.confirm(0).meet(ALL).write_without(3);
+        });
+    }
+
+    #[test]
+    fn the_witness_dies_before_it_announces_a_removal() {
+        ends_with(ALL, |it| {
+            it.complain(WITNESS, &[0, 1, 2]).accept(WITNESS, &[0, 1, 2]).set_aside(ALL).write();
         });
     }
 
@@ -295,6 +302,45 @@ mod counterexamples {
             it.restart_witness(WitnessDisk::Intact);
             it.inherit(WITNESS, &[0, 1, 3]);
             it.talk(STANDBY, ALL).talk(STANDBY, ALL).go_on_with(STANDBY, SITE_B);
+        });
+    }
+
+    /// Site a cannot tell this from a history in which it restarted while site b stayed away.
+    #[test]
+    fn the_winners_set_a_split_aside_and_forget_what_they_then_wrote() {
+        is_safe_but_for(Mutant::SetAsideSplit, 1, |it| {
+            it.go_on_with(WITNESS, &[0, 1, 2]).go_on_with(WITNESS, &[0, 2]);
+            it.complain(WITNESS, &[0]).accept(WITNESS, &[0]).back_up(0).set_aside(ALL).write();
+            it.restart(&[0], NodeDisk::Old).talk(WITNESS, &[0]).meet(&[0]);
+        });
+    }
+
+    /// Node 0 forgets the proposal, and hears node 2 before that accepts it.
+    #[test]
+    fn the_members_set_aside_a_proposal_of_two_and_then_omit_one_of_those() {
+        is_safe_but_for(Mutant::SetAsidePair, 1, |it| {
+            it.back_up(0).complain(WITNESS, &[0, 2]).accept(WITNESS, &[0]);
+            it.restart(&[0], NodeDisk::Old).confirm(0).meet(ALL).accept(WITNESS, &[2]);
+            it.set_aside(ALL).allow_omission();
+        });
+    }
+
+    #[test]
+    fn the_members_write_while_a_joiner_is_still_sealed() {
+        is_safe_but_for(Mutant::SetAsideSealed, 1, |it| {
+            it.go_on_with(WITNESS, &[0, 1, 2]).talk(WITNESS, ALL);
+            it.rule(WITNESS, &[2], Sequel::Seal(NodeId(3))).report(WITNESS, &[2], 0);
+            it.accept(WITNESS, ALL).set_aside(ALL).write().talk(WITNESS, ALL);
+        });
+    }
+
+    /// Node 0 alone hears that the proposal is active, goes on by itself, and forgets it all.
+    #[test]
+    fn members_that_have_set_a_proposal_aside_confirm_an_old_disk() {
+        is_safe_but_for(Mutant::ConfirmBesideProposal, 1, |it| {
+            it.back_up(0).complain(WITNESS, &[0, 1, 2]).accept(WITNESS, &[0, 1, 2]).set_aside(ALL);
+            it.talk(WITNESS, &[0]).go_on_with(WITNESS, &[0]).write();
+            it.restart(&[0], NodeDisk::Old).confirm(0).meet(ALL);
         });
     }
 

@@ -55,5 +55,6 @@ impl<'a> View<'a> {
 /// As `Replica::choose_omission`.
 fn may_omit(node: &Node, peer: NodeId) -> bool {
     node.may_omit()
+        && !node.has_set_aside()
         && (node.has_heard_unbound(peer) || node.has(Flaw::Planted(Mutant::OmitUnheard)))
 }

@@ -158,7 +158,11 @@ impl Walker<'_> {
         let (mut behind, informed): (Vec<_>, Vec<_>) =
             placements.iter().partition(|it| is_behind(it));
         let victim = *pick(&mut self.rng, &placements);
-        match below(&mut self.rng, 13) {
+        match below(&mut self.rng, 14) {
+            9 => {
+                let all = placements.iter().map(|it| Action::SetAside(it.node));
+                vec![all.chain([Action::Write { omits: None }]).collect()]
+            }
             0 | 1 => self.conversation(placements, true),
             2 if !informed.is_empty() => self.conversation(informed, true),
             // The nodes that lack the newest configuration try to go on without the others.
@@ -334,7 +338,12 @@ fn outline(world: &World) -> (u64, u64) {
             let configs = [&it.active_config, &it.accepted].map(|config| config.as_ref().map(size));
             (it.promised.map(term), configs, it.image)
         };
-        let run = (node.member_state().is_some(), node.is_trusted(), node.may_be_omitted());
+        let run = (
+            node.member_state().is_some(),
+            node.is_trusted(),
+            node.may_be_omitted(),
+            node.has_set_aside(),
+        );
         let has_restarted =
             world.witnesses.iter().any(|it| it.links[node.id().0 as usize] == Link::HalfOpen);
         let disks = (disk(node.acceptor()), node.is_complete());

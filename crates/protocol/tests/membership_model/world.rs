@@ -109,6 +109,7 @@ impl World {
             Action::Readmit(node) => self.readmit(node)?,
             Action::SetQuorum { may_omit } => self.set_quorum(may_omit)?,
             Action::Recall(node, age) => self.tell(node, Input::Recall(age)),
+            Action::SetAside(node) => self.set_aside(node)?,
             Action::Thaw(node) => self.tell(node, Input::Thaw),
             Action::Write { omits } => _ = self.write(omits)?,
             Action::Shutdown(node) => {
@@ -281,7 +282,10 @@ impl World {
         let is_hasty = node.has(Flaw::Planted(Mutant::ConfirmByOnePeer));
         let confirms = |peer: &&Shared<Node>| {
             let is_heard = peer.acceptor().promised <= node.acceptor().promised;
-            let consents = peer.is_ready_in(config) && config.members.len() == NODES_MAX;
+            let is_unbound =
+                !peer.has_set_aside() || node.has(Flaw::Planted(Mutant::ConfirmBesideProposal));
+            let consents =
+                is_unbound && peer.is_ready_in(config) && config.members.len() == NODES_MAX;
             is_heard && (consents || (is_hasty && peer.is_member_of(config)))
         };
         let peers: Vec<_> = self.members(config).filter(confirms).map(|peer| peer.id()).collect();
@@ -300,6 +304,19 @@ impl World {
         let seal = Seal(spend(&mut self.budget.seals)?.into());
         self.tell(source, Input::Freeze(joiner, seal));
         self.tell(joiner, Input::Seal(seal, complete));
+        Some(())
+    }
+
+    /// As `Replica::set_proposal_aside` and `give_up_seal`.
+    fn set_aside(&mut self, id: NodeId) -> Option<()> {
+        let node = self.node(id).clone();
+        let (config, proposal) = node.member_state().zip(node.proposal_to_set_aside())?;
+        let joiners = proposal.members.iter().filter(|it| !config.has(it.node));
+        for joiner in joiners.filter(|_| !node.has(Flaw::Planted(Mutant::SetAsideSealed))) {
+            require(self.node(joiner.node).is_out_of(config))?;
+            self.tell(joiner.node, Input::Unseal);
+        }
+        self.tell(id, Input::SetAside);
         Some(())
     }
 

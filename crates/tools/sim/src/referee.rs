@@ -122,7 +122,7 @@ impl Referee {
         }
         self.diverged.on_copy(world, copy);
         p10_fences::on_copy(world, evidence, copy);
-        p5_one_winner::on_copy(evidence, copy)?;
+        p5_one_winner::on_copy(world, evidence, copy)?;
         p5_one_winner::on_omissions(world, copy)?;
         p8_humble_resync::on_copy(evidence, copy)?;
         p9_recovery::on_copy(evidence, copy)
@@ -175,7 +175,7 @@ impl Referee {
             copies
                 .iter()
                 .filter(|copy| !evidence.is_deleted(copy.group))
-                .try_for_each(|copy| p5_one_winner::on_copy(evidence, copy))?;
+                .try_for_each(|copy| p5_one_winner::on_copy(world, evidence, copy))?;
         }
         Ok(true)
     }

@@ -162,6 +162,11 @@ impl Proposer {
             true => base.complements.contains(&placement.node),
             false => base.fallback.contains(&placement.node),
         };
+        // A joiner that has given up its seal will not get its place, even if it has accepted it.
+        let is_promoted =
+            report.active_config_id().is_none_or(|it| it.timeline != base.id.timeline);
+        let awaits_its_place =
+            report.accepted_id() == Some(base.id) && (report.sealed.is_some() || is_promoted);
         let age = match removed_replica {
             Some(removed_replica)
                 if removed_replica.omitted && !mutants::active(Mutant::PromoteOmitted) =>
@@ -172,7 +177,7 @@ impl Proposer {
             // A member that is out lacks committed writes, unless it has yet to hear that the
             // configuration which gives it its place is active.
             None if report.is_out()
-                && report.accepted_id() != Some(base.id)
+                && !awaits_its_place
                 && !mutants::active(Mutant::PromoteResigned) =>
             {
                 Age::Omitted

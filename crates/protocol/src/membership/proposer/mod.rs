@@ -149,6 +149,11 @@ impl Proposer {
             .map(|term| (term, self.health_check, self.epoch))
     }
 
+    /// Names the health check that a proposal may follow, if one is under way.
+    pub(crate) fn checking(&self) -> Option<(Term, HealthCheck)> {
+        self.term.filter(|_| self.phase == Phase::Checking).map(|term| (term, self.health_check))
+    }
+
     /// Takes in a configuration that a member sends to every witness. If `config` is news, another
     /// witness now decides for the group, so the reports held here must not start a term that takes
     /// it back.

@@ -9,12 +9,14 @@ mod access;
 mod omission;
 mod opening;
 mod peer_status;
+mod set_aside;
 mod slowness;
 mod space;
 mod trust;
 mod watermark;
 
 use self::omission::Omission;
+use self::set_aside::SetAside;
 use self::slowness::Dispute;
 use self::space::WritePolicy;
 use self::watermark::{Answers, Recorders};
@@ -93,6 +95,7 @@ pub(super) struct Replica {
     promotion: Option<(ConfigId, Instant)>,
     /// The last proposal accepted in this run. The disk cannot have been swapped since.
     accepted: Option<ConfigId>,
+    set_aside: SetAside,
     /// Since when this copy has had neither its peers nor a witness.
     isolated_since: Option<Instant>,
     /// An absent site whose hosts have been cut off from this copy, and in which absence.
@@ -139,6 +142,7 @@ impl Replica {
             tail_in_doubt: true,
             promotion: None,
             accepted: None,
+            set_aside: SetAside::No,
             isolated_since: None,
             shut_out: None,
             shutting_down,
@@ -226,8 +230,10 @@ impl Replica {
         self.forget_former_witnesses(cx);
         self.forget_omissions(cx);
         self.choose_omission(cx);
+        self.set_proposal_aside(cx);
         self.plan_resyncs(cx);
         self.leave_view_if_over(cx);
+        self.learn_once_fenced(cx);
         self.fence_omitted(cx);
         self.promise_view(cx);
         self.follow_proposal(cx);
@@ -258,8 +264,8 @@ impl Replica {
         self.check_leases(cx);
         let may_serve = self.may_serve(cx);
         // A copy that has accepted a proposal commits nothing until a newer configuration is
-        // active.
-        let bound = cx.durable.acceptor.accepted.is_some();
+        // active, or it has set the proposal aside.
+        let bound = self.is_bound(cx);
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
         let quorum = cx.durable.log.quorums().next();

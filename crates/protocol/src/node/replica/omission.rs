@@ -106,7 +106,10 @@ impl Replica {
         };
         let confirms = |peer: &PeerReplica| {
             let lacks_witness = peer.peer_status.as_ref().is_some_and(|it| !it.has_witness);
-            matches!(peer.member_state(config), Some(MemberState::Member { readiness, quorum, .. })
+            let is_unbound =
+                peer.set_aside(config).is_none() || mutants::active(Mutant::ConfirmBesideProposal);
+            is_unbound
+                && matches!(peer.member_state(config), Some(MemberState::Member { readiness, quorum, .. })
                 if (lacks_witness || quorum != QuorumState::All) && readiness != Readiness::Busy)
         };
         let mut members = self.peers.members(config);

@@ -22,7 +22,17 @@ use crate::wire::message::{
 impl Replica {
     /// Takes in that `config` has become active.
     pub(super) fn learn(&mut self, cx: &mut Cx, config: &Config) {
+        if self.may_have_outlasted(cx, config) {
+            self.proposer_client.postponed = Some(config.clone());
+            return self.request_reconcile();
+        }
+        self.come_under(cx, config);
+    }
+
+    pub(super) fn come_under(&mut self, cx: &mut Cx, config: &Config) {
+        self.proposer_client.postponed.take_if(|it| it.id <= config.id);
         let Some(step) = cx.durable.acceptor.learn(config) else { return };
+        self.set_aside = Default::default();
         self.leave_view(cx);
         self.sources.stop(cx);
         let acceptor = &cx.durable.acceptor;
@@ -180,7 +190,7 @@ impl Replica {
             .proposer_client
             .announcement_on(config)
             .is_some_and(|announcement| announcement.proposal.is_none());
-        let pending = cx.durable.acceptor.accepted.is_some() && !dropped;
+        let pending = self.is_bound(cx) && !dropped;
         let changing = promoting || pending || self.proposal(cx).is_some();
         let Omission { suspect, member: omits, is_fenced, promise } = self.omission;
         let is_prepared =
@@ -229,6 +239,7 @@ impl Replica {
             promised: cx.durable.acceptor.promised,
             active_config: cx.durable.acceptor.active_config.clone(),
             has_accepted: cx.durable.acceptor.accepted.is_some(),
+            set_aside: self.proposal_set_aside(cx),
             member_state: self.member_state(cx),
             full: cx.shared.space.full,
             disk: self.disk_speed(cx.durable, cx.shared),

@@ -153,16 +153,39 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
     Ok(())
 }
 
-/// A copy has stopped serving by the time the group goes on without it.
-pub(crate) fn on_copy(evidence: &Evidence, copy: &ReplicaStatus) -> Verdict {
-    let (placement, newest) = (copy.placement, evidence.membership(copy.group).newest());
-    require!(
-        newest.has(placement.node) || copy.state != ReplicaState::Serving,
-        "P5 a removed copy still serves",
-        "{:?} {placement:?} under {newest:?}",
-        copy.group
-    );
-    Ok(())
+/// A copy has stopped serving by the time the group goes on without it. Where every shard has both sites
+/// before and after the change, that is when a member of its shard comes under the change.
+pub(crate) fn on_copy(world: &World, evidence: &Evidence, copy: &ReplicaStatus) -> Verdict {
+    let newest = evidence.membership(copy.group).newest();
+    let copies_on = |it: &Placement| world.copies(it.node).to_vec();
+    let is_fellow =
+        |it: &ReplicaStatus| (it.group, it.placement.shard) == (copy.group, copy.placement.shard);
+    let check = |copy: &ReplicaStatus| {
+        if newest.has(copy.placement.node) || copy.state != ReplicaState::Serving {
+            return Ok(());
+        }
+        let may_outlast = |old: &Config| {
+            let has_gone_on =
+                |it: ReplicaStatus| is_fellow(&it) && it.config.is_some_and(|it| it.id > old.id);
+            old.id.timeline == newest.id.timeline
+                && old.exposed.is_empty()
+                && newest.exposed.is_empty()
+                && !newest.members.iter().flat_map(copies_on).any(has_gone_on)
+        };
+        require!(
+            copy.config.as_ref().is_some_and(may_outlast),
+            "P5 a removed copy still serves",
+            "{:?} {:?} under {newest:?}",
+            copy.group,
+            copy.placement
+        );
+        Ok(())
+    };
+    check(copy)?;
+    // This copy may be the member that has just come under the change.
+    let old = evidence.membership(copy.group).reigns.iter().nth_back(1);
+    let removed = old.iter().flat_map(|it| &it.config.members).filter(|it| !newest.has(it.node));
+    removed.flat_map(copies_on).filter(is_fellow).try_for_each(|it| check(&it))
 }
 
 /// A member has stopped serving by the time the others serve without it.

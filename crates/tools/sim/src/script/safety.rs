@@ -11,7 +11,7 @@ use crate::world::{Death, Obstacle};
 
 /// The second histories of the counterexamples in `journal/two-faults.md`, and their neighbours.
 pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
-    let scripts: [fn(&mut Rng) -> Scenario; 16] = [
+    let scripts: [fn(&mut Rng) -> Scenario; 17] = [
         witness_forgets_a_survivor,
         witness_forgets_a_split,
         site_returns_with_an_old_disk,
@@ -26,6 +26,7 @@ pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
         resyncing_member_is_promoted,
         each_site_reaches_one_witness,
         one_site_returns_without_its_last_writes,
+        survivor_forgets_the_standby,
         survivor_is_rolled_back,
         survivor_is_rolled_back,
     ];
@@ -278,6 +279,32 @@ fn each_site_reaches_one_witness(rng: &mut Rng) -> Scenario {
     }
     script.begin(Outage::LinkCut);
     script.wait(7000..=8000);
+    script.finish()
+}
+
+/// A survivor goes back to before it turned to the standby, which alone has saved its last writes.
+fn survivor_forgets_the_standby(rng: &mut Rng) -> Scenario {
+    let mut script = Writer::new(rng, 1, 1);
+    script.topology.witnesses = 2;
+    let site = script.layout.prefer;
+    let survivor = script.nodes_of(0, site)[0];
+    script.begin(Outage::LinkCut);
+    script.wait(3000..=3500);
+    let witness = script.stop(WITNESS);
+    script.wait(50..=500);
+    script.act(Action::Snapshot);
+    script.wait(2000..=3000);
+    let node = script.stop(Peer::Node(survivor));
+    script.act(Action::RollBack(survivor));
+    script.stop(Peer::Witness(WitnessId(1)));
+    script.wait(10..=1000);
+    script.end_each(vec![witness, node]);
+    script.wait(4000..=5000);
+    script.end_each(script.open.clone());
+    for _ in 0..2 {
+        script.wait(4000..=4000);
+        script.act(Action::Promote(site));
+    }
     script.finish()
 }
 

@@ -1,0 +1,159 @@
+//! The only witness fails in the middle of a change that the operator has asked for.
+
+use twinsite_protocol::membership::AcceptorStep;
+use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
+use twinsite_protocol::types::status::ReplicaState;
+
+use crate::cluster::{Cluster, WITNESS};
+use crate::common::layout;
+
+/// A shard has an even node at site a, and an odd one at site b.
+fn place(shard: u16, node: u32) -> Placement {
+    let site = Site::BOTH[node as usize % 2];
+    Placement { shard: ShardIndex(shard), site, node: NodeId(node) }
+}
+
+fn peer(node: u32) -> Peer {
+    Peer::Node(NodeId(node))
+}
+
+fn with(placements: &[Placement]) -> Layout {
+    Layout { placements: placements.to_vec(), ..layout() }
+}
+
+fn tell_all(cluster: &mut Cluster, layout: &Layout) {
+    for placement in layout.placements.iter().chain(&layout.vacating) {
+        cluster.tell_node(Peer::Node(placement.node), NodeInput::Layout(layout.clone()));
+    }
+}
+
+fn all_serve(cluster: &Cluster, placements: &[Placement]) -> bool {
+    let state = |it: &Placement| cluster.status(Peer::Node(it.node)).map(|it| it.state);
+    placements.iter().all(|it| state(it) == Some(ReplicaState::Serving))
+}
+
+/// Founds a group on `first`, beside empty nodes up to `nodes`.
+fn founded(first: &Layout, nodes: u32) -> Cluster {
+    let mut cluster = Cluster::new(&with(&Vec::from_iter((0..nodes).map(|it| place(0, it)))), 1);
+    (0..nodes).for_each(|node| cluster.restart(peer(node), Vec::new()));
+    tell_all(&mut cluster, first);
+    cluster.run_until("the group serves", |it| all_serve(it, &first.placements));
+    cluster.run_for(1000);
+    cluster
+}
+
+/// Stops the witness once node 0 has accepted a proposal of so many members. If `is_saved`, the witness
+/// has made it active by then, and has told nobody.
+fn interrupt(cluster: &mut Cluster, members: usize, is_saved: bool) {
+    let is_it = |step: &_| matches!(step, AcceptorStep::Accept(it) if it.members.len() == members);
+    cluster.run_until("the change is accepted", |it| it.has_pledged(peer(0), is_it));
+    if is_saved {
+        let before = cluster.newest_config().id;
+        cluster.all_nodes().into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
+        cluster.run_until("the change is active", |it| it.newest_config().id > before);
+        cluster.all_nodes().into_iter().for_each(|node| cluster.release_notes(WITNESS, node));
+    }
+    cluster.stop(WITNESS);
+}
+
+/// The members commit without the witness, and the change is finished when that is back.
+fn goes_on(first: Layout, next: Layout, nodes: u32, proposed: usize) {
+    for is_saved in [false, true] {
+        let mut cluster = founded(&first, nodes);
+        let next = Layout { revision: 2, founded: true, ..next.clone() };
+        tell_all(&mut cluster, &next);
+        interrupt(&mut cluster, proposed, is_saved);
+        cluster.run_for(4000);
+        assert!(all_serve(&cluster, &first.placements), "the members serve without the witness");
+        let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
+        let next = Layout { revision: 3, volumes, ..next };
+        tell_all(&mut cluster, &next);
+        let has_it = |it: &Cluster, node| it.status(node).is_some_and(|it| it.volumes.len() == 1);
+        cluster.run_until("an entry commits", |it| has_it(it, peer(0)) && has_it(it, peer(1)));
+
+        // These nodes have no store, so they could not compare a volume.
+        let next =
+            Layout { revision: 4, volumes: Vec::new(), deleted_volumes: vec![VolumeId(0)], ..next };
+        tell_all(&mut cluster, &next);
+        cluster.run_until("another commits", |it| !has_it(it, peer(0)));
+
+        cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+        let mut wanted = next.placements.clone();
+        wanted.sort();
+        cluster.run_until("the change is finished", |it| {
+            let config = it.newest_config();
+            (config.prefer, &config.members[..]) == (next.prefer, &wanted) && all_serve(it, &wanted)
+        });
+    }
+}
+
+#[test]
+fn a_change_of_the_preferred_site() {
+    for nodes in [2, 4] {
+        let first = with(&Vec::from_iter((0..nodes).map(|it| place(0, it))));
+        goes_on(first.clone(), Layout { prefer: Site::B, ..first }, nodes, nodes as usize);
+    }
+}
+
+#[test]
+fn a_new_shard() {
+    let all = [place(0, 0), place(0, 1), place(1, 2), place(1, 3)];
+    goes_on(with(&all[..2]), with(&all), 4, 4);
+}
+
+fn moved() -> (Layout, Layout) {
+    let next = Layout { vacating: vec![place(0, 1)], ..with(&[place(0, 0), place(0, 3)]) };
+    (with(&[place(0, 0), place(0, 1)]), next)
+}
+
+#[test]
+fn the_admission_of_a_copy_that_is_being_moved() {
+    let (first, next) = moved();
+    goes_on(first, next, 4, 3);
+}
+
+#[test]
+fn the_removal_of_a_copy_that_has_been_moved() {
+    let (first, next) = moved();
+    goes_on(first, next, 4, 2);
+}
+
+/// Node 1 is cut off just as the witness returns, and still holds leases from the old view.
+#[test]
+fn a_removed_member_stops_serving_before_the_others_go_on() {
+    let overlaps = || {
+        let (first, next) = moved();
+        let mut cluster = founded(&first, 4);
+        tell_all(&mut cluster, &Layout { revision: 2, founded: true, ..next.clone() });
+        interrupt(&mut cluster, 2, true);
+        cluster.run_for(4000);
+        cluster.cut(&[peer(1)], &[peer(0), peer(3), WITNESS]);
+        cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+        let is_under_it =
+            |it: &Cluster| it.status(peer(0)).unwrap().config == Some(it.newest_config());
+        cluster.run_until("they go on", |it| is_under_it(it) && all_serve(it, &next.placements));
+        all_serve(&cluster, &next.vacating)
+    };
+    assert!(!overlaps());
+    #[cfg(debug_assertions)]
+    {
+        use twinsite_protocol::mutants::{Mutant, plant};
+        plant(Some(Mutant::LearnWithoutLeaseWait));
+        assert!(overlaps(), "the history does not show the planted bug");
+    }
+}
+
+/// Site b returns after a split, and the witness fails as it is admitted.
+#[test]
+#[should_panic = "the survivor serves"]
+fn known_issue_the_loss_of_the_witness_during_the_admission_of_a_site_stops_the_group() {
+    let mut cluster = founded(&layout(), 2);
+    cluster.cut(&[peer(0)], &[peer(1)]);
+    cluster.run_for(3000);
+    cluster.heal(&[peer(0)], &[peer(1)]);
+    interrupt(&mut cluster, 2, false);
+    cluster.run_for(10_000);
+    assert!(all_serve(&cluster, &[place(0, 0)]), "the survivor serves");
+}
