@@ -1,21 +1,21 @@
 //! Several faults, after which one site still has a current copy of everything and reaches the witness.
 
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::ids::{GroupId, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, VolumeSpec};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 use crate::common::layout;
 
-#[test]
-fn a_site_that_fails_in_stages_does_not_stop_the_other() {
+/// The nodes that are `cut_off` lose the witness, a0 and b1 lose each other, and site a then loses power.
+fn fail_in_stages(cut_off: &[Peer]) {
     let mut cluster = Cluster::serving(1);
     cluster.stop(STANDBY);
-    cluster.cut(&[A0, A1], &[WITNESS]);
+    cluster.cut(cut_off, &[WITNESS]);
     cluster.run_for(3000);
     // The witness is slower to act on the cut than the members are.
-    [B0, B1].into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
+    NODES.into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
     cluster.cut(&[A0], &[B1]);
     cluster.run_until("three members serve", |it| it.serving_nodes().len() == 3);
     let placements = cluster.newest_config().members.to_vec();
@@ -27,16 +27,41 @@ fn a_site_that_fails_in_stages_does_not_stop_the_other() {
     cluster.stop(A1);
     [B0, B1].into_iter().for_each(|node| cluster.release_notes(WITNESS, node));
     cluster.run_for(8000);
-    assert_eq!(cluster.serving_nodes(), [B0, B1]);
+    assert_eq!(cluster.serving_nodes(), [B0, B1], "site b serves");
+}
+
+#[test]
+fn a_site_that_fails_in_stages_does_not_stop_the_other() {
+    fail_in_stages(&[A0, A1]);
+}
+
+/// Both ends of the cut have a witness, so nothing says which of them to keep.
+#[test]
+#[should_panic = "site b serves"]
+fn known_issue_a_site_whose_member_has_been_omitted_cannot_go_on_alone() {
+    fail_in_stages(&[A1]);
 }
 
 /// Site b loses both copies of one shard, and site a one copy of the other.
 #[test]
-fn a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody() {
+fn a_site_that_has_lost_one_copy_goes_on_with_a_vote_from_the_other() {
     let mut cluster = Cluster::serving(2);
     cluster.run_for(2000);
     let lost = cluster.all_nodes()[4];
     [B0, B1, lost].into_iter().for_each(|node| cluster.stop(node));
+    cluster.run_for(4000);
+    let config = cluster.newest_config();
+    assert_eq!((config.sole_site(), config.holds_writes()), (Some(Site::A), false));
+    assert_eq!(cluster.serving_nodes(), [A0, A1]);
+    assert!([2, 3].into_iter().all(|node| config.falls_back_on(NodeId(node))));
+}
+
+/// The same, but site b loses everything.
+#[test]
+fn a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody() {
+    let mut cluster = Cluster::serving(2);
+    cluster.run_for(2000);
+    [2, 3, 4, 6, 7].into_iter().for_each(|node| cluster.stop(Peer::Node(NodeId(node))));
     cluster.run_for(8000);
     let (known, emptied) = Default::default();
     let promotion = Promotion { site: Site::A, known, accept_older: false, emptied };

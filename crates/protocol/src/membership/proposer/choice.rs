@@ -45,10 +45,11 @@ pub(super) fn choose<'a>(
     let staying: Vec<_> =
         able.iter().copied().filter(|(_, report)| !report.shutting_down).collect();
     let is_out = |node| answer(node).is_some_and(Report::is_out);
-    let quorum = |choice| {
-        with_quorum(config, choice, &able, is_out)
+    let quorum_from = |choice, any_site| {
+        with_quorum(config, choice, &able, is_out, any_site)
             .filter(|it| config.is_current_in(&it.members, &answer))
     };
+    let quorum = |choice| quorum_from(choice, false);
     let handover = (staying.len() < able.len())
         .then(|| possible_winners(config, &staying, Rule::Handover).find_map(quorum));
     let choice = handover
@@ -59,17 +60,21 @@ pub(super) fn choose<'a>(
     let is_rolled_back =
         |node| is_omitted(node) && answer(node).is_some_and(|it| !it.omissions.may_be_omitted);
     let is_behind = |node| is_out(node) || is_rolled_back(node);
-    choice.or_else(|| quorum(cross_sites(config, &able, is_behind, lesser_rule)?))
+    let choice = choice.or_else(|| quorum(cross_sites(config, &able, is_behind, lesser_rule)?));
+    choice.or_else(|| {
+        possible_winners(config, &able, lesser_rule).find_map(|it| quorum_from(it, true))
+    })
 }
 
 /// Adds a second member to each shard for which one is too few. The next change can remove it. In a
-/// group of several shards it must not cost a site its ordered image, so it comes from the same
-/// site if the other site is whole.
+/// group of several shards it comes from the same site if the other site is whole, unless `any_site` is
+/// set. The group then takes no writes until that next change, so that the other site keeps its ordered image.
 fn with_quorum(
     config: &Config,
     mut choice: Choice,
     able: &[(Placement, &Report)],
     is_out: impl Fn(NodeId) -> bool,
+    any_site: bool,
 ) -> Option<Choice> {
     let chosen = choice.members.clone();
     // No later term relies on a member that knows itself to be out, so it counts towards the quorum.
@@ -85,7 +90,10 @@ fn with_quorum(
         let may_stay = |placement: &Placement| {
             let stays_partial = !config.is_whole_at(placement.site)
                 && chosen.iter().any(|it| it.site == placement.site);
-            placement.site == first.site || stays_partial || chosen.iter().all(|it| it == first)
+            any_site
+                || placement.site == first.site
+                || stays_partial
+                || chosen.iter().all(|it| it == first)
         };
         let others = able.iter().map(|(placement, _)| *placement).filter(may_stay);
         let others =

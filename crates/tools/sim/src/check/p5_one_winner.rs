@@ -86,7 +86,7 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
     );
     // A site holds part of a group only if neither could hold all of it, or if it had no ordered
     // image to lose: it held only part before, or every image of one shard that it left with is harmed,
-    // apart from one that was omitted.
+    // apart from one that was omitted. Or the group takes no writes, which keeps that image.
     let before = || earlier().map(|reign| &reign.config).rev();
     for site in Site::BOTH.into_iter().filter(|it| config.has_site(*it) && !config.is_whole_at(*it))
     {
@@ -112,6 +112,10 @@ pub(crate) fn on_config(evidence: &Evidence, group: GroupId, config: &Config) ->
         };
         require!(
             config.is_crossed()
+                || config
+                    .absent
+                    .iter()
+                    .any(|it| it.site == site && config.complements.contains(&it.node))
                 || last_in.is_some_and(|old| !old.is_whole_at(site))
                 || last_in.is_some_and(|old| was_out && lost_a_shard(old) || may_help(old)),
             "P5 a site has only part of a group",
