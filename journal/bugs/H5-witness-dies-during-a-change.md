@@ -11,13 +11,13 @@ This covers every change of a group that is in sync before and after it: a new p
 We did not let the members finish a change. That makes them proposers, and a member that forgets such a decision forks the group, as in [the design that we built first](../two-faults.md#the-design-that-we-built-first).
 
 **Test.** `histories/set_aside.rs` stops the witness in each of those changes, both before and after it has saved the result. The model has the rule. Its histories catch the planted bugs `SetAsideSplit`, `SetAsidePair`,
-`SetAsideSealed` and `ConfirmBesideProposal`, and real nodes catch `LearnWithoutLeaseWait`. The simulator used to require that a removed copy stops serving before the witness reports the change.
+`SetAsideSecond` (a hole in our first design, which a random walk found), `SetAsideSealed` and `ConfirmBesideProposal`, and real nodes catch `LearnWithoutLeaseWait`. The simulator used to require that a removed copy stops serving before the witness reports the change.
 For these changes it now requires that before any member of the shard comes under it.
 
 **Cost.** A joiner that has given up its seal is resynced again, by a comparison of the images if its admission turns out to be active. While a proposal is set aside, three of four members cannot go on, and no resync runs.
 A status has a new field and the journal a new record, so the wire's version is 14 and the disk format 10.
 
-**What remains.** Three kinds of change still wait for a witness, and each follows an earlier fault. The window is one round trip to the witness and one save.
+**What remains.** A proposal that replaces a dropped one, and three kinds of change, still wait for a witness, and each follows an earlier fault. The window is one round trip to the witness and one save.
 - **A site leaves.** In one history, a accepts the removal of b, the witness makes that active, and a restarts. In the other, a and b set the removal aside and take writes, and a then restarts on a disk from before those.
   With b out of reach, a and the witness see the same in both. The first must go on, so the second must not occur.
 - **Only two of four members are kept.** One of the two could forget the proposal, and omit the other while the witness leaves the group to that one. The model has that history.

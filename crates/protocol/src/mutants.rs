@@ -128,6 +128,8 @@ pub enum Mutant {
     SetAsideSplit,
     /// The members set aside a proposal that keeps only two of four.
     SetAsidePair,
+    /// A member sets aside a proposal that has replaced another.
+    SetAsideSecond,
     /// The members set aside an admission while its joiner is still sealed.
     SetAsideSealed,
     /// Members that have set a proposal aside confirm the configuration of one that has restarted.

@@ -469,7 +469,10 @@ impl Node {
             });
         let is_allowed = self.omissions().allow(base, proposal, self.placement.shard);
         if is_allowed && (stood_still || self.has(Flaw::AdmitAfterThaw)) {
-            self.run.may_set_aside = self.acceptor().membership().is_some()
+            let is_first = self.acceptor().accepted.is_none()
+                || self.has(Flaw::Planted(Mutant::SetAsideSecond));
+            self.run.may_set_aside = is_first
+                && self.acceptor().membership().is_some()
                 && base.may_outlast(proposal, self.placement.shard);
             self.persist(AcceptorStep::Accept(proposal.clone()));
         }

@@ -315,6 +315,21 @@ mod counterexamples {
         });
     }
 
+    /// The witness gives up a proposal of node 0 alone, and inherits it when an old disk brings it back.
+    #[test]
+    fn an_old_disk_holds_the_proposal_before_the_one_that_was_set_aside() {
+        is_safe_but_for(Mutant::SetAsideSecond, 1, |it| {
+            it.go_on_with(WITNESS, &[0, 1, 2]).go_on_with(WITNESS, &[0, 2]);
+            it.complain(WITNESS, &[0]).rule(WITNESS, &[0], Sequel::Accept).back_up(0);
+            it.stop_waiting(WITNESS).complain(WITNESS, &[0, 2]).rule(WITNESS, &[0], Sequel::Accept);
+            it.set_aside(ALL).write().restart(&[0], NodeDisk::Old);
+            it.restart_witness(WitnessDisk::Intact)
+                .talk(WITNESS, &[0, 2])
+                .talk(WITNESS, &[0])
+                .meet(&[0]);
+        });
+    }
+
     /// Node 0 forgets the proposal, and hears node 2 before that accepts it.
     #[test]
     fn the_members_set_aside_a_proposal_of_two_and_then_omit_one_of_those() {

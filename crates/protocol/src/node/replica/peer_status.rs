@@ -4,6 +4,7 @@
 use super::Replica;
 use super::access::may_exit_cleanly;
 use super::omission::Omission;
+use super::set_aside::SetAside;
 use crate::membership::{AcceptorStep, Fitness, Image, Report, TargetLayout};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
@@ -32,7 +33,7 @@ impl Replica {
     pub(super) fn come_under(&mut self, cx: &mut Cx, config: &Config) {
         self.proposer_client.postponed.take_if(|it| it.id <= config.id);
         let Some(step) = cx.durable.acceptor.learn(config) else { return };
-        self.set_aside = Default::default();
+        self.set_aside = SetAside::No;
         self.leave_view(cx);
         self.sources.stop(cx);
         let acceptor = &cx.durable.acceptor;
@@ -162,6 +163,9 @@ impl Replica {
         }
         if cx.has_passed(fenced_at.unwrap_or_default()) || mutants::active(Mutant::SkipLeaseWait) {
             self.accepted = Some(proposal.id);
+            if cx.durable.acceptor.accepted.is_some() && !mutants::active(Mutant::SetAsideSecond) {
+                self.set_aside = SetAside::Barred;
+            }
             self.proposer_client.persist(cx, AcceptorStep::Accept(proposal));
             self.sources.stop(cx);
         }

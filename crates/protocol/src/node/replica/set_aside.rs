@@ -12,6 +12,8 @@
 //!   writes, and a member whose disk goes back is still checked against the other site.
 //! - The proposal keeps three of four members. A view of three then has two of those, and they omit
 //!   nobody, even if one has forgotten its acceptance.
+//! - The member has accepted no other proposal under this configuration. An old disk could bring that
+//!   one back, and it might leave the shard to that disk.
 //! - A member that has set a proposal aside confirms no peer that has restarted.
 //!
 //! `journal/bugs/H5-witness-dies-during-a-change.md` shows why other proposals cannot be set aside.
@@ -37,6 +39,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) enum SetAside {
     #[default]
     No,
+    /// Its proposal has replaced another, and may not be set aside.
+    Barred,
     /// It has had no witness since then.
     Waiting(Instant),
     /// It waits for the joiners to give up their seals.
@@ -57,7 +61,7 @@ impl Replica {
     /// What to tell the peers.
     pub(super) fn proposal_set_aside(&self, cx: &Cx) -> Option<ConfigId> {
         match self.set_aside {
-            SetAside::No | SetAside::Waiting(_) => None,
+            SetAside::No | SetAside::Barred | SetAside::Waiting(_) => None,
             SetAside::Asking(id) | SetAside::Done(id) => Some(id),
             SetAside::Unsealed(id, lsn) => cx.is_synced(lsn).then_some(id),
         }
@@ -74,10 +78,9 @@ impl Replica {
             return;
         };
         self.set_aside = match self.set_aside {
-            SetAside::Done(id) if id == proposal.id => return,
+            SetAside::Done(_) | SetAside::Barred => return,
             _ if self.proposer_client.has_witness() => SetAside::No,
-            SetAside::Waiting(since) => SetAside::Waiting(since),
-            SetAside::Asking(id) if id == proposal.id => SetAside::Asking(id),
+            state @ (SetAside::Waiting(_) | SetAside::Asking(_)) => state,
             _ => SetAside::Waiting(cx.now),
         };
         if matches!(self.set_aside, SetAside::Waiting(since) if cx.has_passed(since + PATIENCE)) {
