@@ -7,11 +7,14 @@ lost power and returned while the link stayed cut.
 
 **Fix.** A promotion is needless only if the witness really can choose members.
 
-**Test.** `a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody`.
+In the first case site a now goes on by itself. A change must keep two of a shard's four members, so as a last resort the witness keeps one from site b for that shard. The group then takes no writes, which keeps site b's ordered image,
+and the next change removes that member. The rule that a change keeps two is unchanged, so the model is too. The simulator now allows a site to have part of a group while its complements hold the writes.
+
+**Test.** `a_site_that_has_lost_one_copy_goes_on_with_a_vote_from_the_other` and `a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody`.
 
 **Cost.** None.
 
-**What remains.** Both cases still wait for the operator or for the missing nodes, and do not go on by themselves. For the second, the witness could vouch for the newer of the two logs that are reported to it. That has not been tried.
+**What remains.** The second case still waits for the link or for the operator. The witness could vouch for the newer of the two logs that are reported to it. That has not been tried.
 
 **Review.** An independent review found that the fix let a needless promotion through just after any change, when the members had yet to report under the new configuration and so nobody could be chosen. The witness now takes
 a member's acceptance of that configuration for a report. The test is `a_promotion_is_still_needless_just_after_a_failover`.

@@ -304,6 +304,8 @@ impl Simulation {
             Notice::Saved(node, diverged) => referee.diverged.on_saved(node, &diverged),
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
+            // If its admission is active, it is like a joiner whose disk has lost the seal.
+            Notice::Unsealed(node, group) => _ = evidence.harmed.insert((node, group)),
             Notice::Admitted(node, group) => {
                 referee.admissions.check(world, evidence, group, node)?
             }

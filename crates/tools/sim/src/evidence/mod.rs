@@ -48,7 +48,7 @@ pub(crate) struct Evidence {
     pub(crate) copies: Vec<Vec<ReplicaStatus>>,
     /// The latest report of each living witness.
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
-    /// Copies whose disk was harmed, and which have not claimed to be serving since.
+    /// Copies whose disk was harmed or that gave up a seal, and which have not claimed to be serving since.
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
     /// The witnesses that have been given an old or empty disk.
     pub(crate) harmed_witnesses: BTreeSet<WitnessId>,

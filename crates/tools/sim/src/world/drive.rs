@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
+use twinsite_protocol::membership::AcceptorStep;
+use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
 use twinsite_protocol::types::extent::{Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::types::log::Index;
@@ -122,6 +123,11 @@ impl World {
             NodeOutput::Journal(lsn, record) => {
                 trace!(self, "record", "{} {} {record:?}", Name::from(node), lsn.0);
                 self.notices.push_back(Notice::Did(Peer::Node(node), Mark::of("record", &record)));
+                if let Record::Step(group, Step::Acceptor(step)) = &record
+                    && **step == AcceptorStep::Unseal
+                {
+                    self.notices.push_back(Notice::Unsealed(node, *group));
+                }
                 engine.journal.append(lsn, &record);
                 engine.last_record = self.now;
                 watch.appended = Some(lsn);

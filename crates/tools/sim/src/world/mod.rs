@@ -91,6 +91,8 @@ pub(crate) enum Notice {
     Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),
+    /// A joiner has given up its seal.
+    Unsealed(NodeId, GroupId),
     Groups(WitnessId, Vec<GroupStatus>),
     Arbitration(WitnessId, Arbitration),
     Promotion(WitnessId, GroupId, Result<(), PromotionRefused>),
