@@ -14,7 +14,8 @@ and the next change removes that member. The rule that a change keeps two is unc
 
 **Cost.** None.
 
-**What remains.** The second case still waits for the link or for the operator. The witness could vouch for the newer of the two logs that are reported to it. That has not been tried.
+**What remains.** The second case still waits for the link or for the operator. The witness could vouch for the newer of the two logs that are reported to it, if a health check that began after both restarts confirms them. That has not been tried.
+It could not help a group whose shards are newest at different sites. In one history a's log is shorter than b's because a write was under way, and in the other because a's disk has lost that write after it was acknowledged.
 
 **Review.** An independent review found that the fix let a needless promotion through just after any change, when the members had yet to report under the new configuration and so nobody could be chosen. The witness now takes
 a member's acceptance of that configuration for a report. The test is `a_promotion_is_still_needless_just_after_a_failover`.

@@ -15,12 +15,13 @@ A refused run takes a higher number, loses its trust, and hears every recorder a
 A clone that starts while both sites are current hears no recorder, but its peers hear it. So a copy's status lists the last two runs that it has heard of each peer. A run that was listed once, and then finds a new one there, has been replaced.
 It loses its trust and waits for the witness, so it cannot serve with a copy that its clone has left behind.
 
+The first process and that copy may instead reach only a standby that never heard the clone. The copy's report names the run that it last met. So a term now treats a trusted member as one that has restarted if a peer has last met another run of it,
+and [waits for the former witness](new-standby-forgets-a-split.md).
+
 **Test.** `a_process_that_was_replaced_does_not_serve_when_it_wakes` and the tests after it in `tests/histories/survivor.rs`, which include restarts of the recorder and old disks. There is no planted bug, because neither the simulator nor the model can run a node twice.
 
 **Cost.** One more round trip to the witness before a survivor serves. After a restart it waits for a save at each recorder, and for one more round if it has restarted before in that split. A copy sends its status once more when it first hears a run of a peer. The wire's version is 14, and the folders' format 10.
 
-**What remains.** With two witnesses, a clone that starts while both sites are current can go on alone without one of them ever hearing it. If the first process then wakes, and it and the copy that was left behind reach only that witness and not each other,
-the witness lets it go on alone too. `known_issue_a_replaced_process_goes_on_alone_through_a_witness_that_never_heard_its_clone` shows that. Claims would prevent it only if every restart waited for every witness, which would let a witness that is down
-stop a group. The witness might instead notice that the other copy has met a different run. That changes the rules of membership, and has not been tried. A recorder whose disk goes back also forgets the clone's claim, as in [L24](L24-survivor-and-witness-both-old.md).
+**What remains.** A recorder whose disk goes back forgets the clone's claim, as in [L24](L24-survivor-and-witness-both-old.md).
 
 **Review.** An independent review read the first fix and reran its script, and found nothing.

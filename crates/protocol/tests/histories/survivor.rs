@@ -310,8 +310,7 @@ fn a_replaced_process_that_wakes_beside_a_healthy_peer_is_resynced() {
 
 /// The clone starts while both sites are current, and the standby never hears it.
 #[test]
-#[should_panic = "it lacks what its clone acknowledged"]
-fn known_issue_a_replaced_process_goes_on_alone_through_a_witness_that_never_heard_its_clone() {
+fn a_replaced_process_does_not_go_on_alone_through_a_witness_that_never_heard_its_clone() {
     let mut cluster = Cluster::new(&layout(), 2);
     cluster.run_for(2000);
     let sleeper = cluster.replace_by_clone(A);

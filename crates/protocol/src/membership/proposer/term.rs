@@ -225,8 +225,10 @@ impl Proposer {
             self.newest_open_proposal().filter(|_| !mutants::active(Mutant::IgnoreForgetfulJoiner));
         let may_have_gone_on = |witness: &WitnessId| {
             let is_cleared = |node| {
-                is_trusted(node)
-                    || self.promise(node).is_some_and(|it| it.cleared_by.contains(witness))
+                self.promise(node).is_some_and(|report| match report.fitness {
+                    Fitness::Trusted => !self.may_have_been_replaced(report),
+                    _ => report.cleared_by.contains(witness),
+                })
             };
             // The proposal may have become active too, and its joiners may have gone on from there.
             let remembers = |proposal: &Config, node| {
@@ -240,6 +242,13 @@ impl Proposer {
         let reports = self.members_promises().filter(knows_best);
         reports.flat_map(|report| &report.unheard_witnesses).any(may_have_gone_on)
             && !mutants::active(Mutant::IgnoreFormerWitness)
+    }
+
+    /// Whether a member has last met another run of this copy's node. That may be a clone, which may
+    /// have gone on alone while this run slept.
+    fn may_have_been_replaced(&self, report: &Report) -> bool {
+        let mut met = self.members_promises().flat_map(|it| &it.met);
+        met.any(|(node, run)| *node == report.placement.node && *run != report.incarnation)
     }
 
     /// Whether the term cannot begin to decide until some other witness has been heard.
