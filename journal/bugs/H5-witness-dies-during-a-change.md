@@ -12,7 +12,7 @@ We did not let the members finish a change. That makes them proposers, and a mem
 
 **Test.** `histories/set_aside.rs` stops the witness in each of those changes, both before and after it has saved the result. The model has the rule. Its histories catch the planted bugs `SetAsideSplit`, `SetAsidePair`,
 `SetAsideSecond` (a hole in our first design, which a random walk found), `SetAsideSealed` and `ConfirmBesideProposal`, and real nodes catch `LearnWithoutLeaseWait`. The simulator used to require that a removed copy stops serving before the witness reports the change.
-For these changes it now requires that before any member of the shard comes under it.
+For these changes it now requires that before any member of the shard comes under it. Storms seldom leave the witness away for 2 s at just that moment, so we also ran 5,000 `witness-storms` with no wait at all.
 
 **Cost.** A joiner that has given up its seal is resynced again, by a comparison of the images if its admission turns out to be active. While a proposal is set aside, three of four members cannot go on, and no resync runs.
 A status has a new field and the journal a new record, so the wire's version is 14 and the disk format 10.

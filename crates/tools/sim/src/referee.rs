@@ -101,6 +101,10 @@ impl Referee {
         copy: &ReplicaStatus,
     ) -> Verdict {
         let (node, group) = (copy.placement.node, copy.group);
+        if let Some(config) = copy.config.as_ref().filter(|it| it.has(node)) {
+            let entered = &mut evidence.memberships[group.0 as usize].entered;
+            entered.entry((copy.placement.shard, config.id)).or_insert(world.now);
+        }
         if copy.state == ReplicaState::Serving
             && (evidence.harmed.remove(&(node, group))
                 | evidence.omitted.remove(&(node, group)).is_some())

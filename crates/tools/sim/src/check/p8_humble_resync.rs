@@ -12,9 +12,10 @@ use crate::scenario::Weather;
 const UNSETTLED_WRITES: usize = 8;
 
 pub(crate) fn on_success(evidence: &Evidence, request: &Request, server: NodeId) -> Verdict {
-    let mut configs = evidence.membership(request.address.group).since(request.issued);
+    let membership = evidence.membership(request.address.group);
     require!(
-        configs.any(|config| config.has(server)),
+        membership.since(request.issued).any(|config| config.has(server))
+            || membership.may_have_kept(server, request.address.shard, request.issued),
         "P8 a copy that is out served a request",
         "{server:?}: {request}"
     );

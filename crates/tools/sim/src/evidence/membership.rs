@@ -1,7 +1,9 @@
 //! The configurations that one group has had active, as nodes and witnesses reported them.
 
-use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{NodeId, Site};
+use std::collections::BTreeMap;
+
+use twinsite_protocol::types::config::{Config, ConfigId};
+use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Layout;
 
 use crate::agenda::Time;
@@ -9,6 +11,8 @@ use crate::agenda::Time;
 pub(crate) struct Membership {
     /// Oldest first, and never empty.
     pub(crate) reigns: Vec<Reign>,
+    /// When a member of each shard first came under each configuration.
+    pub(crate) entered: BTreeMap<(ShardIndex, ConfigId), Time>,
 }
 
 pub(crate) struct Reign {
@@ -19,7 +23,8 @@ pub(crate) struct Reign {
 
 impl Membership {
     pub(crate) fn new(layout: &Layout) -> Membership {
-        Membership { reigns: vec![Reign { since: Time::ZERO, config: Config::first(layout) }] }
+        let reigns = vec![Reign { since: Time::ZERO, config: Config::first(layout) }];
+        Membership { reigns, entered: BTreeMap::new() }
     }
 
     pub(crate) fn newest(&self) -> &Config {
@@ -30,6 +35,21 @@ impl Membership {
     pub(crate) fn since(&self, time: Time) -> impl Iterator<Item = &Config> {
         let first = self.reigns.iter().rposition(|reign| reign.since <= time).unwrap_or(0);
         self.reigns[first..].iter().map(|reign| &reign.config)
+    }
+
+    /// Whether `node` could still be in the view of `shard` at `time`, because its members had set aside the
+    /// change that removes it. That takes both sites in every shard, before and after the change.
+    pub(crate) fn may_have_kept(&self, node: NodeId, shard: ShardIndex, time: Time) -> bool {
+        self.reigns.windows(2).any(|pair| {
+            let (old, new) = (&pair[0].config, &pair[1].config);
+            let mut later =
+                self.entered.iter().filter(|((it, id), _)| *it == shard && *id > old.id);
+            old.has(node)
+                && old.id.timeline == new.id.timeline
+                && old.exposed.is_empty()
+                && new.exposed.is_empty()
+                && later.all(|(_, entered)| *entered > time)
+        })
     }
 
     /// Since when a site has had no members, if it has none now.
