@@ -6,13 +6,14 @@
 
 **Fix.** Freeing a damaged page sets a flag in the checkpoint, which starts a mark and sweep (`store/leak_search.rs`). It copies the allocation bitmaps, reads 1,024 pages at each checkpoint, and is shown each page that is freed first.
 The blocks to which no page refers are then freed. A restart begins the search again. A damaged page that is still in use postpones it with nothing freed, since that page may yet be read. It begins again when that page is freed, and at each restart.
+That page is also tried after 1, 2, 4 and so on checkpoints, and then at every 256th, and the search begins again once it can be read.
 
-**Test.** `the_blocks_of_damaged_pages_are_freed_even_if_the_search_is_interrupted` and the property test `the_search_for_leaks_frees_every_leaked_block_and_no_other`, in the storage crate.
+**Test.** `the_blocks_of_damaged_pages_are_freed_even_if_the_search_is_interrupted`, `a_postponed_search_for_leaked_blocks_goes_on_once_its_page_can_be_read` and the property test `the_search_for_leaks_frees_every_leaked_block_and_no_other`, in the storage crate.
 
 **Cost.** During a search the node holds another copy of its bitmaps, which is 32 MiB for each TiB, copies that at each checkpoint, and saves checkpoints even while idle. It reads its whole index once. The checkpoint's format changes.
+A checkpoint that tries a page which is still unreadable waits a quarter of a second for each copy of it.
 
 **Review.** An independent review looked for a way to free a block that is in use, through folding, reuse of a page's address, a passing read error or a restart. It found none.
 A later review found that a search which met an unreadable page was forgotten, because the page's repair was to start the next. A page that worked again needed no repair, so the leaked blocks stayed.
 The search now stays due, and `a_search_for_leaked_blocks_outlives_a_page_that_it_could_not_read_for_a_time` tests it. As a cost, each start repeats the search as far as a page that is still damaged.
-A third review only read that change, and found no way to free a block that is in use. If the page works again and is never freed, the leaked blocks stay until a restart,
-as `known_issue_a_postponed_search_for_leaked_blocks_waits_for_a_restart` shows. To ask that page again at each checkpoint would make each wait for a bad sector.
+A third review only read that change, and found no way to free a block that is in use. A fourth added the tries of the page, which nobody else has reviewed.

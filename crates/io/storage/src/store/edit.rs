@@ -104,7 +104,7 @@ impl NewSnapshot {
             context;
         let omits_unreadable = overlay_room.was_short;
         let leaves = layers.values().flat_map(|layer| layer.all_leaves()).chain(&to_free);
-        leaks.advance(disk, leaves, &mut data)?;
+        leaks.advance(disk, leaves, &index.heap, &mut data)?;
         let mut to_punch = SegmentsToPunch::new();
         let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
         let snapshot = Snapshot { stacks, layers, to_free, data, index, leaks };

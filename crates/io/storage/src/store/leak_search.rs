@@ -7,10 +7,14 @@
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::heap::{Address, BlockWriter, Cause, Heap};
+use super::heap::{BlockWriter, Cause, Heap};
 use super::leaf::{Entry, Leaf};
 use super::snapshot::Snapshot;
 use crate::disk::{DiskError, Patience, ReadDisk};
+
+/// The most checkpoints between two tries of the page that has postponed a search. A try may have to
+/// wait for a bad sector, so they become rarer until they are this far apart.
+const RETRY_PERIOD_MAX: u64 = 256;
 
 #[derive(Clone)]
 pub(super) struct LeakSearch {
@@ -31,9 +35,9 @@ pub(super) enum Leaks {
     None,
     SearchDue,
     Searching(Box<LeakSearch>),
-    /// A search could not read this page, which is in use. Another begins when the page is freed, or
-    /// at a restart.
-    Postponed(Address),
+    /// A search could not read this page, which is in use, so many checkpoints ago. Another begins when
+    /// the page can be read or is freed, or at a restart.
+    Postponed(Leaf, u64),
 }
 
 impl Leaks {
@@ -64,7 +68,7 @@ impl Leaks {
                 let was_unread = search.strike_out(leaf, entries.unwrap_or_default());
                 search.must_repeat |= entries.is_none() && !was_unread;
             }
-            Leaks::Postponed(page) if *page == leaf.page => *self = Leaks::SearchDue,
+            Leaks::Postponed(unread, _) if unread.page == leaf.page => *self = Leaks::SearchDue,
             _ if entries.is_none() => *self = Leaks::SearchDue,
             _ => {}
         }
@@ -75,8 +79,16 @@ impl Leaks {
         &mut self,
         disk: &mut impl ReadDisk,
         leaves: impl Iterator<Item = &'a Leaf>,
+        index: &Heap,
         data: &mut BlockWriter,
     ) -> Result<(), DiskError> {
+        if let Leaks::Postponed(leaf, age) = self {
+            *age += 1;
+            let is_due = age.is_power_of_two() || age.is_multiple_of(RETRY_PERIOD_MAX);
+            if is_due && leaf.read(disk, index, Patience::Brief)?.is_some() {
+                *self = Leaks::SearchDue;
+            }
+        }
         let Leaks::Searching(search) = self else { return Ok(()) };
         let mut unread = leaves.filter(|leaf| search.unread.is_used(leaf.page));
         let due: Vec<_> = unread.by_ref().take(search.unread.shape.free_leaves).collect();
@@ -84,7 +96,7 @@ impl Leaks {
         for leaf in due {
             let Some(entries) = leaf.read(disk, &search.unread, Patience::Normal)? else {
                 // The page is in use and may yet be read, so its blocks must not be freed.
-                *self = Leaks::Postponed(leaf.page);
+                *self = Leaks::Postponed(*leaf, 0);
                 return Ok(());
             };
             search.strike_out(leaf, &entries);

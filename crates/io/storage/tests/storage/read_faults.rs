@@ -307,20 +307,22 @@ fn a_search_for_leaked_blocks_outlives_a_page_that_it_could_not_read_for_a_time(
     assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
 }
 
-/// See `journal/bugs/H21-leaked-blocks.md`.
 #[test]
-#[should_panic(expected = "the leaked block is still there")]
-fn known_issue_a_postponed_search_for_leaked_blocks_waits_for_a_restart() {
-    let mut rig = Rig::new(GEOMETRY);
-    rig.run([0, 1].map(|volume| Op::Write { volume, sectors: 0..8, value: Sector::Data(1) }));
-    rig.checkpoint();
-    let places = fail_blocks(&mut rig, |file| file.kind() == FileKind::Index);
-    rig.run([Op::Drop { volume: 0 }]);
-    rig.tidy_up();
-    mend(&mut rig, places);
-    rig.checkpoint();
-    rig.tidy_up();
-    assert!(rig.disk.bytes_used(FileKind::Data) == 4096, "the leaked block is still there");
+fn a_postponed_search_for_leaked_blocks_goes_on_once_its_page_can_be_read() {
+    for (while_unreadable, afterwards) in [(0, 1), (600, 256)] {
+        let mut rig = Rig::new(GEOMETRY);
+        rig.run([0, 1].map(|volume| Op::Write { volume, sectors: 0..8, value: Sector::Data(1) }));
+        rig.checkpoint();
+        let places = fail_blocks(&mut rig, |file| file.kind() == FileKind::Index);
+        rig.run([Op::Drop { volume: 0 }]);
+        rig.tidy_up();
+        (0..while_unreadable).for_each(|_| rig.tidy_up());
+        mend(&mut rig, places);
+        (0..afterwards).for_each(|_| rig.checkpoint());
+        rig.tidy_up();
+        assert!(rig.disk.bytes_used(FileKind::Data) == 4096, "the leaked block is still there");
+        assert_eq!(rig.image(), Model::of(&rig.ops).image);
+    }
 }
 
 proptest! {
