@@ -6,13 +6,16 @@
 
 **Fix.** After a failed commit the catalog writes a new file from the records in memory and renames it over the old one. It tries at once, and again before any other commit. Writing the old values back into the
 same file would not do, because after a failed sync it is not known which pages are on the disk. A commit that succeeds only after a minute, when its command has been given up, is undone in the same way.
+A commit also has two phases, so a change counts only once a first sync has succeeded. A disk that was failing before the command therefore never lets it take effect.
 
-**Test.** `a_commit_that_failed_does_not_appear_after_a_restart` and `a_commit_that_took_too_long_is_undone`.
+**Test.** `a_commit_that_failed_does_not_appear_after_a_restart`, `nor_does_one_on_a_disk_that_fails_until_the_restart` and `a_commit_that_took_too_long_is_undone`.
 
-**Cost.** After a failure the catalog needs room for a second copy of its file.
+**Cost.** After a failure the catalog needs room for a second copy of its file. A commit takes two syncs.
 
 **Review.** An independent review read the undoing for a failure at each step, and reran the reproduction. It found no way to lose a record. The first test [failed now and then](new-folder-stays-locked.md) for another reason.
+A second review refuted the claim that nothing could be done for a disk that goes on failing, and added the two phases. Nobody else has reviewed those.
 
-**What remains.** If the disk takes no write from the failure until the manager stops, the change may be in the file at the next start. No fix is possible: that file is the same as one whose commit succeeded just before a
-crash, and such a change must be kept. In this case the command's error says that the change may take effect, and `status` shows the catalog as down until it has been undone.
-`known_issue_a_commit_that_failed_appears_if_the_disk_fails_until_the_restart` shows it.
+**What remains.** If the disk begins to fail at the second sync, and takes no write until the manager stops, the change may be in the file at the next start. No fix is possible, since further phases only move the problem to the last one.
+In one history the last write reaches the disk, its sync succeeds, the command succeeds, and the manager crashes. In the other that write reaches the disk too, but the sync fails. The files are the same, and the first change must be kept.
+In this case the command's error says that the change may take effect, and `status` shows the catalog as down until it has been undone.
+`known_issue_a_commit_that_failed_appears_if_the_disk_fails_for_good_between_its_syncs` shows it.

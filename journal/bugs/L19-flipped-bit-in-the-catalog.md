@@ -8,11 +8,15 @@ old name. In a name, it made the hosts of one volume read another. `status` said
 **Fix.** Both catalogs save one checksum over all keys and records with every commit, and refuse to load if it does not match. That also finds a record that is missing or has moved to another key.
 The embedded catalog has redb verify its pages at every start as well, and a backup is now taken from the verified records in memory. A manager that finds etcd's log damaged reads from another member next.
 
-**Test.** `an_embedded_catalog_with_a_flipped_bit_is_refused` and `a_catalog_in_etcd_with_a_flipped_bit_is_refused`.
+Two more faults were in the embedded catalog. redb read some of its own structures before it verified them, and panicked on 67 of 560 flips in them. It now verifies as it opens, and first on a copy in memory, so a damaged file is left as it is.
+And after a crash, damage to the last commit passed for a commit that had been cut short, so a confirmed change was lost in silence. Commits now have [two phases](L18-failed-commit-runs-later.md), which makes that an error.
+One bit of redb's header, under no checksum, still chooses between the last two commits, so each change is followed by an empty commit.
+
+**Test.** `an_embedded_catalog_with_a_flipped_bit_is_refused`, `a_flipped_bit_in_an_embedded_catalog_is_harmless_or_refused_with_the_file_untouched` and `a_catalog_in_etcd_with_a_flipped_bit_is_refused`.
 
 **Cost.** Both formats have changed, and a catalog in the old one is refused. A manager with a damaged file does not start until the file is moved aside. It keeps its records in memory once more, as text.
+A change to the embedded catalog takes four syncs instead of one, and a start reads the whole file into memory.
 
-**Review.** An independent review read both checks, reran the reproductions, and found nothing.
+**Review.** An independent review read both checks, reran the reproductions, and found nothing. A second found the loss after a crash, and fixed that and the panics. Nobody else has reviewed those fixes.
 
-**What remains.** redb can panic on some damage to its own structures before it can be asked to verify them. The manager then does not start either, but its message is redb's.
-That happened for 67 of 560 flips in the headers of the file and its pages. A panic aborts the process, so it cannot be caught. `known_issue_some_damage_to_an_embedded_catalog_makes_redb_panic` shows it.
+**What remains.** Nothing is known.

@@ -6,13 +6,16 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::iter::empty;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use redb::backends::FileBackend;
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::backends::{FileBackend, InMemoryBackend};
+use redb::{
+    Database, DatabaseError, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
+};
 use twinsite_storage::{Folder, Owner};
 
 use super::records::{self, Records};
@@ -41,8 +44,7 @@ pub(crate) struct Embedded {
 
 impl Embedded {
     pub(crate) fn open(dir: &Path) -> anyhow::Result<Embedded> {
-        let open_database = |file| Database::builder().create_with_backend(FileBackend::new(file)?);
-        Embedded::open_with(dir, Box::new(open_database))
+        Embedded::open_with(dir, Box::new(|file| open_checked(FileBackend::new(file)?)))
     }
 
     /// Tests supply a database whose disk fails.
@@ -68,16 +70,18 @@ impl Embedded {
     }
 
     fn read(&mut self, path: &Path) -> Result<(), Failure> {
-        let file = match File::options().read(true).write(true).open(path) {
+        let bytes = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            file => file?,
+            bytes => bytes?,
         };
-        if file.metadata()?.len() == 0 {
+        if bytes.is_empty() {
             return Ok(());
         }
-        let mut database = (self.open_database)(file)?;
-        // redb trusts a file that was closed cleanly, and would follow a damaged page.
-        database.check_integrity()?;
+        // redb writes to whatever it opens, and a damaged file must stay as it is.
+        let copy = InMemoryBackend::new();
+        copy.set_len(bytes.len() as u64)?;
+        copy.write(0, &bytes)?;
+        let database = open_checked(copy)?;
         let mut checksum = None;
         for row in database.begin_read()?.open_table(RECORDS)?.iter()? {
             let (key, value) = row?;
@@ -90,7 +94,8 @@ impl Embedded {
         if checksum.ok_or("it has no checksum")? != self.records.checksum().to_string() {
             return Err("its records do not match their checksum".into());
         }
-        self.database = Some(database);
+        let file = File::options().read(true).write(true).open(path)?;
+        self.database = Some((self.open_database)(file)?);
         Ok(())
     }
 
@@ -114,12 +119,20 @@ impl Embedded {
     }
 }
 
+/// Without the check, redb trusts a file that was closed cleanly, and may panic in a damaged page.
+pub(super) fn open_checked(backend: impl StorageBackend) -> Result<Database, DatabaseError> {
+    Database::builder().set_check_integrity_on_open(true).create_with_backend(backend)
+}
+
 fn write<'a>(
     database: &Database,
     rows: impl Iterator<Item = (&'a String, Option<&'a String>)>,
     checksum: u64,
 ) -> Result<(), Failure> {
-    let transaction = database.begin_write()?;
+    let mut transaction = database.begin_write()?;
+    // A change then counts only once a first sync has succeeded, and damage to it is an error
+    // instead of passing for a commit that a crash cut short.
+    transaction.set_two_phase_commit(true);
     let mut table = transaction.open_table(RECORDS)?;
     for (key, json) in rows {
         match json {
@@ -147,12 +160,16 @@ impl Catalog for Embedded {
         let database = database.map_err(|failure| disk_error(failure, unchanged))?;
         let changes = records::changes(edits);
         let rows = changes.iter().map(|(key, json)| (key, json.as_ref()));
-        let failure = match write(&database, rows, self.records.checksum_after(&changes)) {
+        let checksum = self.records.checksum_after(&changes);
+        // One bit of the file, under no checksum, chooses between its last two commits. So a further
+        // commit puts the change in both. The change is durable even if that one fails.
+        let repeat = |()| changes.is_empty() || write(&database, empty(), checksum).is_ok();
+        let failure = match write(&database, rows, checksum).map(repeat) {
             // The operator has been told by now that the command failed.
-            Ok(()) if began.elapsed() > self.commit_timeout => "a write took too long".into(),
-            Ok(()) => {
+            Ok(_) if began.elapsed() > self.commit_timeout => "a write took too long".into(),
+            Ok(is_usable) => {
                 self.records.apply(changes);
-                self.database = Some(database);
+                self.database = is_usable.then_some(database);
                 return Ok(());
             }
             Err(failure) => failure,

@@ -165,7 +165,21 @@ fn a_catalog_in_etcd_with_a_flipped_bit_is_refused() {
 
 /// A file whose next syncs fail, although what was written before them stays in it.
 #[derive(Debug)]
-struct FailingSyncs(FileBackend, Arc<AtomicUsize>);
+struct FailingSyncs(FileBackend, Arc<Syncs>);
+
+/// How many syncs succeed from now on, and how many fail after those.
+#[derive(Debug, Default)]
+struct Syncs {
+    passing: AtomicUsize,
+    failing: AtomicUsize,
+}
+
+impl Syncs {
+    fn fail(&self, passing: usize, failing: usize) {
+        self.passing.store(passing, Ordering::SeqCst);
+        self.failing.store(failing, Ordering::SeqCst);
+    }
+}
 
 impl StorageBackend for FailingSyncs {
     fn len(&self) -> std::io::Result<u64> {
@@ -181,10 +195,14 @@ impl StorageBackend for FailingSyncs {
     }
 
     fn sync_data(&self) -> std::io::Result<()> {
-        if self.1.load(Ordering::SeqCst) == 0 {
+        let take = |count: &AtomicUsize| {
+            let left = count.load(Ordering::SeqCst);
+            count.store(left.saturating_sub(1), Ordering::SeqCst);
+            left > 0
+        };
+        if take(&self.1.passing) || !take(&self.1.failing) {
             return self.0.sync_data();
         }
-        self.1.fetch_sub(1, Ordering::SeqCst);
         Err(std::io::Error::other("the sync failed"))
     }
 
@@ -197,21 +215,19 @@ impl StorageBackend for FailingSyncs {
     }
 }
 
-fn open_with_failing_syncs(folder: &TempDir, failures: Arc<AtomicUsize>) -> Embedded {
-    let open_database = move |file| {
-        let backend = FailingSyncs(FileBackend::new(file)?, failures.clone());
-        redb::Database::builder().create_with_backend(backend)
-    };
+fn open_with_failing_syncs(folder: &TempDir, syncs: Arc<Syncs>) -> Embedded {
+    let open_database =
+        move |file| embedded::open_checked(FailingSyncs(FileBackend::new(file)?, syncs.clone()));
     Embedded::open_with(folder.path(), Box::new(open_database)).unwrap()
 }
 
 #[test]
 fn a_commit_that_failed_does_not_appear_after_a_restart() {
-    for failing_syncs in [1, 2] {
-        let (folder, failures) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
-        let mut catalog = open_with_failing_syncs(&folder, failures.clone());
+    for (passing_syncs, failing_syncs) in [(0, 1), (0, 2), (1, 1), (1, 2)] {
+        let (folder, syncs) = (TempDir::new().unwrap(), Arc::<Syncs>::default());
+        let mut catalog = open_with_failing_syncs(&folder, syncs.clone());
         catalog.commit(&[put(1, "kept")]).unwrap();
-        failures.store(failing_syncs, Ordering::SeqCst);
+        syncs.fail(passing_syncs, failing_syncs);
         let error = catalog.commit(&[Edit::Remove(Key::Node(NodeId(1)))]).unwrap_err();
         assert_eq!(
             error.to_string().contains("Nothing was changed"),
@@ -227,34 +243,69 @@ fn a_commit_that_failed_does_not_appear_after_a_restart() {
     }
 }
 
-/// See `journal/bugs/L18-failed-commit-runs-later.md`.
-#[test]
-#[should_panic(expected = "the change that failed has taken effect")]
-fn known_issue_a_commit_that_failed_appears_if_the_disk_fails_until_the_restart() {
-    let (folder, failures) = (TempDir::new().unwrap(), Arc::new(AtomicUsize::new(0)));
-    let mut catalog = open_with_failing_syncs(&folder, failures.clone());
+fn fail_for_good_after(passing_syncs: usize) {
+    let (folder, syncs) = (TempDir::new().unwrap(), Arc::<Syncs>::default());
+    let mut catalog = open_with_failing_syncs(&folder, syncs.clone());
     catalog.commit(&[put(1, "kept")]).unwrap();
-    failures.store(usize::MAX, Ordering::SeqCst);
+    syncs.fail(passing_syncs, usize::MAX);
     catalog.commit(&[Edit::Remove(Key::Node(NodeId(1)))]).unwrap_err();
     drop(catalog);
     let mut catalog = Embedded::open(folder.path()).unwrap();
     assert!(!contents(&mut catalog).is_empty(), "the change that failed has taken effect");
 }
 
-/// See `journal/bugs/L19-flipped-bit-in-the-catalog.md`.
 #[test]
-#[should_panic(expected = "redb has panicked")]
-fn known_issue_some_damage_to_an_embedded_catalog_makes_redb_panic() {
+fn nor_does_one_on_a_disk_that_fails_until_the_restart() {
+    fail_for_good_after(0);
+}
+
+/// See `journal/bugs/L18-failed-commit-runs-later.md`.
+#[test]
+#[should_panic(expected = "the change that failed has taken effect")]
+fn known_issue_a_commit_that_failed_appears_if_the_disk_fails_for_good_between_its_syncs() {
+    fail_for_good_after(1);
+}
+
+#[test]
+fn a_change_is_kept_if_only_the_commit_that_repeats_it_fails() {
+    for passing_syncs in [2, 3] {
+        let (folder, syncs) = (TempDir::new().unwrap(), Arc::<Syncs>::default());
+        let mut catalog = open_with_failing_syncs(&folder, syncs.clone());
+        syncs.fail(passing_syncs, usize::MAX);
+        catalog.commit(&[put(1, "kept")]).unwrap();
+        catalog.commit(&[put(2, "refused")]).unwrap_err();
+        drop(catalog);
+        let mut catalog = Embedded::open(folder.path()).unwrap();
+        assert_eq!(Vec::from_iter(contents(&mut catalog).into_values()), ["kept"]);
+    }
+}
+
+/// The bits are in the headers of the file and its pages, after a clean stop and after a crash.
+#[test]
+fn a_flipped_bit_in_an_embedded_catalog_is_harmless_or_refused_with_the_file_untouched() {
     let folder = TempDir::new().unwrap();
-    Embedded::open(folder.path()).unwrap().commit(&[put(1, "db-1")]).unwrap();
     let path = folder.path().join("catalog.redb");
-    let file = std::fs::read(&path).unwrap();
-    for page in (0..file.len()).step_by(4096) {
-        let mut damaged = file.clone();
-        damaged[page] ^= 4;
-        std::fs::write(&path, damaged).unwrap();
-        let opened = std::panic::catch_unwind(|| Embedded::open(folder.path()).map(drop));
-        assert!(opened.is_ok(), "redb has panicked");
+    let mut catalog = Embedded::open(folder.path()).unwrap();
+    catalog.commit(&[put(1, "db-1")]).unwrap();
+    let unclosed = std::fs::read(&path).unwrap();
+    drop(catalog);
+    for file in [std::fs::read(&path).unwrap(), unclosed] {
+        let pages = (0..file.len()).step_by(4096).filter(|at| file[*at] != 0);
+        let places = (0..320).step_by(9).chain(pages);
+        for (at, bit) in places.flat_map(|at| [(at, 1), (at, 4)]) {
+            let mut damaged = file.clone();
+            damaged[at] ^= bit;
+            std::fs::write(&path, &damaged).unwrap();
+            match Embedded::open(folder.path()) {
+                Ok(mut catalog) => {
+                    assert!(contents(&mut catalog).len() == 1, "a change is lost: {bit} at {at}");
+                }
+                Err(error) => {
+                    assert!(error.to_string().contains("move it aside"), "{bit} at {at}: {error}");
+                    assert!(std::fs::read(&path).unwrap() == damaged, "{bit} at {at}");
+                }
+            }
+        }
     }
 }
 
