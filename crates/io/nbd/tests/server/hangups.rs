@@ -504,8 +504,15 @@ fn a_client_whose_answer_to_a_check_is_late_is_checked_again() {
         recorder.until(|_| probe.checks_since_reply() == 1).await;
         tokio::time::sleep(Duration::from_millis(150)).await;
         drop_all_that_arrives(&client, false);
+        let mut before_second = std::time::Instant::now();
+        while probe.checks_since_reply() < 2 && recorder.writes.borrow().is_empty() {
+            before_second = std::time::Instant::now();
+            settle().await;
+        }
         recorder.until(|writes| writes == [OLD]).await;
-        assert!(probe.checks_since_reply() >= 2);
+        // On a busy machine the second answer may be late too, by at least 0.1 s for each more check.
+        let most = 2 + before_second.elapsed().as_millis() as usize / 100;
+        assert!((2..=most).contains(&probe.checks_since_reply()));
     });
 }
 
