@@ -186,3 +186,19 @@ fn what_was_listed_as_lost_is_saved_when_it_comes_again_and_is_not_lost_again() 
         assert_eq!(totals, Totals { bytes: 4096, extents: 4 });
     }
 }
+
+/// A replaced copy that cannot read a sector saves its whole image again and again, holes included.
+#[test]
+fn a_large_hole_that_comes_again_is_not_looked_up_sector_by_sector() {
+    let (done, is_done) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let ((place, _folder), len) = (place(), 16 << 40);
+        let mut writer = Writer::open(place).unwrap();
+        for content in [Content::Zero(len), Content::Zero(len), Content::Lost(len)] {
+            writer.add([&Piece { offset: 0, content }]).unwrap();
+        }
+        done.send(writer.totals()).unwrap();
+    });
+    let totals = is_done.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+    assert_eq!(totals, Totals { bytes: 16 << 40, extents: 1 });
+}

@@ -148,8 +148,9 @@ impl Writer {
     }
 
     fn has(&self, piece: &Piece) -> bool {
-        let is_listed = |sector| piece.is_lost() && self.lost.contains(sector);
-        sectors(piece.extent()).all(|sector| self.sectors.contains(sector) || is_listed(sector))
+        let count = |set: &RoaringTreemap| set.range_cardinality(sectors(piece.extent()));
+        let lost = if piece.is_lost() { count(&self.lost) } else { 0 };
+        (count(&self.sectors) + lost) * SECTOR == piece.extent().len
     }
 
     fn count(&mut self, entry: &Entry) {
