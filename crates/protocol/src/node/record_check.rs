@@ -42,9 +42,9 @@ impl DurableReplica {
                 _ => Ok(()),
             },
             Step::Repair(_, pieces) => in_range(pieces.iter().map(Piece::extent)),
-            Step::Lacks(_, extents) | Step::LostEverywhere(_, extents) => {
-                in_range(extents.iter().copied())
-            }
+            Step::Lacks(_, extents)
+            | Step::LostEverywhere(_, extents)
+            | Step::Readable(_, extents) => in_range(extents.iter().copied()),
             Step::DirtyLog(node, step) => step.check(self.dirty_logs.get(node).map(Box::as_ref)),
             Step::Staging(step) => self.check_staging(step),
             _ => Ok(()),

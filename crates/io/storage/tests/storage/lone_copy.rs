@@ -128,6 +128,7 @@ fn senseless_records() -> impl Iterator<Item = Record> {
         Step::Commit(Index(9)),
         Step::Enter(view, Box::new(tail)),
         Step::Acceptor(Box::new(AcceptorStep::Readmit)),
+        Step::Readable(volume, vec![unaligned.extent()]),
         Step::Repair(volume, vec![unaligned]),
         Step::DirtyLog(OTHER.node, DirtyLogStep::Unsent { id, volume, extents: Vec::new() }),
         Step::Staging(StagingStep::Delete(volume)),
