@@ -50,7 +50,7 @@ impl DivergedData {
             let left = membership.absent_since(node).unwrap_or(NEVER);
             let placement = evidence.placement(group, node);
             let written = Image::of(&mut world.salvage_unsynced(node), group, placement, history);
-            let written = BTreeSet::from_iter(writes_in(&written));
+            let written = BTreeMap::from_iter(written.sectors().map(|it| ((it.0, it.1), it.2)));
             for held in writes_in(&evidence.image(world, group, node)) {
                 let write = history.request(held.write);
                 let register = &history.volume(held.volume).registers[held.sector];
@@ -59,7 +59,10 @@ impl DivergedData {
                     && register.is_current(Value::Written(held.write), NEVER).is_ok()
                 {
                     self.owed.insert(held);
-                    self.beneath_unsynced.extend((!written.contains(&held)).then_some(held));
+                    let is_replaced = written.get(&(held.volume, held.sector)).is_some_and(|it| {
+                        *it != Value::Written(held.write) && register.is_current(*it, NEVER).is_ok()
+                    });
+                    self.beneath_unsynced.extend(is_replaced.then_some(held));
                 }
             }
         }
