@@ -53,9 +53,9 @@ Two ways to bound the memory were built as prototypes, with the bound at zero so
 | A write makes its whole range of 8 blocks dirty | `a_write_to_part_of_a_rotten_block_leaves_the_joiner_the_rest` fails. Blocks that no host wrote, and that the survivor has lost, replace the joiner's good ones. |
 | The map is dropped, and the resync compares the images | The same loss, anywhere in the volume. Three tests of `lost_sectors/resync.rs` fail. |
 
-Neither changes a cut that stays below the bound, and with a bound of two blocks 1,600 seeds of the simulator passed with each. But no map that forgets can avoid this loss. In one history a host writes a block during the cut, and it then rots at the survivor.
-In the other a host writes only its neighbour, and the same block rots. The survivor's coarse map and its readable blocks are the same in both. The joiner's block must be served in the second history and must not be in the first, where it is out of date.
-So it can only be saved as diverged data, and hosts get errors for a block that was sound. After a promotion, a coarse map would also add unchanged blocks to the diverged data.
+Neither changes a cut that stays below the bound, and with a bound of two blocks 1,600 seeds of the simulator passed with each. But no map that forgets can avoid this loss. In one history a host writes a block and its neighbour during the cut, and the survivor then loses the page of its index that has them.
+In the other the host writes only the neighbour, and the same page is lost. The survivor's coarse map and all that it can read are the same in both. The joiner's block must be served in the second history and must not be in the first, where it is out of date.
+So it can only be saved as diverged data, and hosts get errors for a block that was sound. If only the block rots, the index still has its checksum, which would tell the two apart. The prototypes did not use that. After a promotion, a coarse map would also add unchanged blocks to the diverged data.
 
 An exact map needs at least 7.7 bits for each block at this test's density, and more when it is sparser, so a better encoding would halve the memory and not bound it. What is left is to keep exact parts on the disk and read them back during the resync.
 The handing of maps to a new member, the count of what is left and the space that a joiner needs would all have to work on such parts. That has not been built.
@@ -74,3 +74,6 @@ The review also added three random tests. One has long ranges in two maps that s
 reads fail in passing, and one file is old, missing, short, rotten or another node's. In the original case, 1,000 scattered trims of 4 MiB a second beside the writes gave no error and no stall above 0.1 s, with 0.8 GiB of memory and 655 MiB in each file.
 
 A second review compared the full-size test with the older case, and found it as strict. It subtracts the files' final size from the heap's peak, so a peak that comes before they are written could reach 700 MB unnoticed, which is still under that case's limit.
+
+A third review read the argument against maps that forget, and did not run the prototypes. Its two histories had only the block rot, and the checksum in the index tells those apart, so they now lose the index's page.
+The argument does not show that the memory cannot be bounded, since exact parts on the disk would do that.

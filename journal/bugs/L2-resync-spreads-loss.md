@@ -33,3 +33,4 @@ A layer that is begun anew is not asked for rot that the source has not read yet
 **Review.** An independent review looked for a sector that is left out although the joiner's is stale, through comparisons, resumed layers and inherited maps, and found none. It saw the tests of the store and the saver fail without the fix.
 It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the source forgot what it had left out](new-source-forgets-what-it-left-out.md).
 Another review followed each message that can overtake a waiting chunk, and each way in which the export of a staged layer can be interrupted. It found no fault, and saw the three tests of the staged layer fail without the fix.
+A further review only read the new parts of a set. No data is left out, but a higher part need not have the newer data for a sector.

@@ -20,3 +20,4 @@ An export goes on with the other volumes after a failure, and also fails if it r
 
 **Review.** An independent review rolled `V.sums` back alone. The node then cut the list down to match it, so an export would have been short with exit 0.
 That is fixed, and `an_old_file_of_checksums_is_damage_and_the_list_is_kept` tests it.
+Another review only read the continuation in a new part, and found no fault.

@@ -23,4 +23,4 @@ A bad sector in the live part of a journal keeps the whole node down until the o
 
 **Review.** An independent review followed each read of a recovery to what is done if it fails, and reran the reproduction. It found no fault.
 Another tried the rule for a lone copy on real processes. A survivor refused to start, and had every write once the sector worked. With `give-up-journal` it started, and its group waited for a promotion.
-At that time a node whose shards all had other members still ended its journal by itself. The rule for those has had no review.
+At that time a node whose shards all had other members still ended its journal by itself. A further review read the rule for those, and saw its test fail without it.

@@ -13,4 +13,5 @@ and a read of its first new sectors failed as lost, although they should be zero
 
 **What remains.** Nothing that is known.
 
-**Review.** It has had none.
+**Review.** An independent review read this against replay, repairs, staged layers and promotions, and found no way for the zeros to replace data. It saw both tests fail without the fix,
+added `the_zeros_never_replace_a_later_write`, and ran 800 fresh seeds of `bad-files`.

@@ -13,4 +13,4 @@ The resync's read had also met a passing error in the index page. It thus reache
 
 **What remains.** Nothing that is known.
 
-**Review.** It has had none.
+**Review.** An independent review read this, saw the first test fail without the fix, and ran 1,200 fresh seeds of `decay`. It found no fault, and did not replay the seed.

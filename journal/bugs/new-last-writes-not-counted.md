@@ -12,3 +12,5 @@ The audit excused a dead survivor's last 5 s, which hid it.
 **Cost.** A request to a recorder has one more field, and the survivor works through its uncommitted entries once more for each. The count can include writes that were about to be acknowledged.
 
 **What remains.** A stale copy keeps the count only in memory. If the survivor is lost and that copy restarts before it has reached a witness, the count is only what the witness or the manager last heard. It is still shown as "at least".
+
+**Review.** An independent review read this and found no fault. It saw both tests fail without the fix, and ran five of the audit's scenarios that check the count three times each. The audit's check is now stricter in every case.

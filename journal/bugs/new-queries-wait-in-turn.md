@@ -14,4 +14,4 @@ Hosts' reads of sound blocks also waited behind those of bad ones.
 
 **What remains.** A disk that takes long to report each bad sector is a [slow disk](H4-one-slow-disk.md).
 
-**Review.** None yet.
+**Review.** An independent review read this for the order of answers and for how long snapshots are held, and found no fault. It saw the test fail without the fix. It did not try real bad sectors.

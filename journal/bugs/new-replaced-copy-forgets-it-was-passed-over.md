@@ -12,3 +12,5 @@ The copy then took itself for merely behind, and was resynced or dropped.
 **Cost.** Such a copy may have been merely behind. It then saves an image that nobody needs, and `status` shows diverged data until that is discarded.
 
 **What remains.** Nothing is known.
+
+**Review.** An independent review read this and ran its tests. It found no fault.

@@ -9,6 +9,11 @@
 //! record or reports damage. It also reports a store file that is missing or too short, although it
 //! does not read the store's blocks.
 //!
+//! The exception is a journal that has lost only its last batches, if a power loss has also taken
+//! the file that says where it ends back to before them. That file is synced whenever the journal
+//! is idle. The folder is then exactly as it was at an earlier moment, so only the witness or
+//! another replica can detect the loss.
+//!
 //! A batch that cannot be read may yet be intact, and the other members may be lost before this node
 //! has caught up. It ends the journal only if the operator has said so. Otherwise recovery fails, and the
 //! next start tries again. The same holds for a record that passes its checksum and

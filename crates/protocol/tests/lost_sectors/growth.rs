@@ -60,3 +60,23 @@ fn so_has_a_copy_that_was_absent_when_it_grew() {
     cluster.await_members(&[B]);
     assert!(can_read(&mut cluster, Site::B, last + 1));
 }
+
+#[test]
+fn the_zeros_never_replace_a_later_write() {
+    let mut cluster = Cluster::in_sync();
+    let last = with_lost_end(&mut cluster);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    grow(&mut cluster);
+    cluster.write(Site::A, last + 1..last + 2, 3);
+    cluster.stop(A);
+    cluster.restart(A);
+    cluster.run_for(3000);
+    grow(&mut cluster);
+    cluster.restart(B);
+    cluster.await_whole(&[A, B]);
+    for node in [A, B] {
+        assert!(cluster.holds(node, last..last + 1, 2));
+        assert!(cluster.holds(node, last + 1..last + 2, 3));
+    }
+}
