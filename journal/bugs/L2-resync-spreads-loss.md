@@ -14,23 +14,27 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 - A dirty log remembers the unwritten sectors of blocks that were written in part. The source leaves those out if it has lost them, and the store completes the staged block from the joiner's image.
 - The store can read a staged layer, which may have the last copy of a write that the joiner missed. What it has of lost sectors is saved in a set of its own: before a chunk stages them as lost,
   before a source that knows of the loss begins the layer anew, and before a replaced copy is dropped. Later chunks wait behind such a chunk, outside the journal.
+- A layer that cannot be resumed is set aside until the admission, and is read together with the new one. So what it has is also saved if the source finds the rot only when it sends the block again. It never becomes part of the image.
 - Data that differs from what a set has for the same sector goes to a new part of the set, as when a sector is staged and lost twice in one attempt.
 - The promotion that led to the loss is [no longer suggested](L1-copy-lacks-blocks.md).
 
 **Test.** `crates/protocol/tests/lost_sectors/resync.rs`, `lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming`,
 `a_block_that_is_staged_in_part_keeps_the_rest_of_the_image`, `the_same_block_of_two_images_is_kept_twice` and `other_data_for_a_sector_that_has_been_saved_goes_to_another_part`.
-`lost_sectors/moves.rs` has a test for each of the three ways in which a staged sector can go.
+`lost_sectors/moves.rs` has a test for each of the three ways in which a staged sector can go, and `a_layer_that_is_begun_anew_is_asked_for_rot_that_the_source_reads_later`.
+`layers_that_are_set_aside_can_be_read_until_an_admission_frees_them` covers the store.
 
 **Cost.** A write that does not cover whole blocks costs a few lookups for each absent copy, and up to 4,096 runs of memory. A large dirty map delays the admission of a third copy by the time that it takes to send.
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.
 Each chunk with lost sectors waits for a read of the staged layer. `Begin` lists what the source has lost.
+A layer that is set aside keeps its space until the admission, or until the resync lacks room.
 
 **What remains.** In these cases a sector that was current is kept only as diverged data, and hosts get errors until the operator writes it back: a resync by comparison,
 a write to part of a rotten block once the dirty log has 4,096 such runs, and a sector that only a staged layer had.
-A layer that is begun anew is not asked for rot that the source has not read yet, so a write that only the source had acknowledged can be lost although the layer had it.
-`known_issue_a_layer_that_is_begun_anew_is_not_asked_for_rot_that_the_source_has_yet_to_read` shows it. No fix has been tried. One would keep the old layer until the new one is complete, but the store has one staged layer for each group.
+The layers that were set aside are freed if the resync lacks room, since it could otherwise never end, and a volume keeps only the last eight. Rot that the source has not read by then loses a write that only the source had
+acknowledged. `known_issue_a_layer_that_is_freed_for_room_is_not_asked_for_rot_that_the_source_reads_later` shows it.
 
 **Review.** An independent review looked for a sector that is left out although the joiner's is stale, through comparisons, resumed layers and inherited maps, and found none. It saw the tests of the store and the saver fail without the fix.
 It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the source forgot what it had left out](new-source-forgets-what-it-left-out.md).
 Another review followed each message that can overtake a waiting chunk, and each way in which the export of a staged layer can be interrupted. It found no fault, and saw the three tests of the staged layer fail without the fix.
 A further review only read the new parts of a set. No data is left out, but a higher part need not have the newer data for a sector.
+The setting aside of layers has had no review.

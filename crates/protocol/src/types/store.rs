@@ -109,11 +109,21 @@ pub enum Change {
         volume: ImageId,
         pieces: Vec<Piece>,
     },
-    /// The staged blocks become part of the image, and the staged layer is empty again.
+    /// The staged blocks become part of the image, and the staged layer is empty again. The layers
+    /// that were set aside are freed.
     AdmitStaged {
         group: GroupId,
     },
+    /// Frees the staged layer, and those that were set aside.
     DiscardStaged {
+        group: GroupId,
+    },
+    /// Empties the staged layer, but keeps its blocks for [`Query::ReadStaged`]. They never become
+    /// part of the image. A volume keeps only its last few such layers.
+    SetStagedAside {
+        group: GroupId,
+    },
+    DiscardSetAside {
         group: GroupId,
     },
 }
@@ -124,7 +134,8 @@ pub enum Query<Volume = ImageId> {
     /// Reads the image. The answer covers `extents` in order, and stops at a block boundary once
     /// it carries `budget` bytes of data. It may stop sooner, but not within the first `PART_MAX`.
     Read { volume: Volume, extents: Vec<Extent>, budget: u64 },
-    /// The same for the staged layer alone. What the layer does not have reads as zeros.
+    /// The same for the staged layer, on top of those that were set aside. What none of them has
+    /// reads as zeros.
     ReadStaged { volume: Volume, extents: Vec<Extent>, budget: u64 },
     /// Finds the holes. The answer covers at least the first sector of `extent`.
     Map { volume: Volume, extent: Extent },

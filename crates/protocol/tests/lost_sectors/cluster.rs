@@ -496,6 +496,10 @@ impl Cluster {
         }
     }
 
+    pub(crate) fn has_set_aside(&self, node: NodeId) -> bool {
+        !self.hosts[node.0 as usize].store.set_aside.is_empty()
+    }
+
     fn connect(&mut self) {
         let running = NODES.into_iter().filter(|node| self.hosts[node.0 as usize].is_running);
         let nodes = Vec::from_iter(running.map(Peer::Node));

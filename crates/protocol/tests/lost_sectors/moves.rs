@@ -1,6 +1,7 @@
 //! A copy that is replaced takes no last readable sector with it.
 
 use twinsite_protocol::gateway::Command;
+use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::Site;
 
@@ -121,12 +122,7 @@ fn a_staged_sector_that_the_source_has_lost_is_saved_before_the_layer_is_begun_a
     cluster.rot(A, 0..8);
     let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)));
     cluster.run_until("the read has failed", |it| it.outcome(read).is_some());
-    // The members forget their resync of a copy that loses its placement.
-    cluster.stop(SPARE_B);
-    cluster.place(&[A, SPARE_B], &[]);
-    cluster.run_for(100);
-    cluster.place(&[A, B], &[]);
-    cluster.restart(B);
+    begin_anew(&mut cluster);
     cluster.await_whole(&[A, B]);
     assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
 }
@@ -189,16 +185,50 @@ fn a_replaced_survivor_is_kept_until_it_has_read_its_whole_image() {
     assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
 }
 
-#[test]
-#[should_panic(expected = "the staged sectors were saved")]
-fn known_issue_a_layer_that_is_begun_anew_is_not_asked_for_rot_that_the_source_has_yet_to_read() {
-    let mut cluster = staged_in_part();
-    cluster.rot(A, 0..8);
+/// Restarts node b for a resync that cannot resume its layer. The members forget their resync of a
+/// copy that loses its placement.
+fn begin_anew(cluster: &mut Cluster) {
     cluster.stop(SPARE_B);
     cluster.place(&[A, SPARE_B], &[]);
     cluster.run_for(100);
     cluster.place(&[A, B], &[]);
     cluster.restart(B);
+}
+
+#[test]
+fn a_layer_that_is_begun_anew_is_asked_for_rot_that_the_source_reads_later() {
+    let mut cluster = staged_in_part();
+    cluster.rot(A, 0..8);
+    begin_anew(&mut cluster);
+    cluster.await_whole(&[A, B]);
+    assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
+    assert!(cluster.holds(B, 8..16_384, 2));
+}
+
+/// Node b has set its layer aside, and has been told that it has too little space for a new one.
+fn set_aside_without_room() -> Cluster {
+    let mut cluster = staged_in_part();
+    cluster.rot(A, 0..8);
+    begin_anew(&mut cluster);
+    cluster.tell(B, NodeInput::FreeSpace(0));
+    cluster.run_for(5000);
+    cluster
+}
+
+#[test]
+fn a_layer_that_was_set_aside_is_freed_when_the_resync_lacks_room() {
+    let mut cluster = set_aside_without_room();
+    assert!(!cluster.has_set_aside(B));
+    cluster.tell(B, NodeInput::FreeSpace(u64::MAX));
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(B, 8..16_384, 2));
+}
+
+#[test]
+#[should_panic(expected = "the staged sectors were saved")]
+fn known_issue_a_layer_that_is_freed_for_room_is_not_asked_for_rot_that_the_source_reads_later() {
+    let mut cluster = set_aside_without_room();
+    cluster.tell(B, NodeInput::FreeSpace(u64::MAX));
     cluster.await_whole(&[A, B]);
     assert!(cluster.diverged(B).contains(&(0, Some(2))), "the staged sectors were saved");
 }

@@ -15,6 +15,7 @@ pub(crate) type Sectors = BTreeMap<u64, Option<u8>>;
 pub(crate) struct Store {
     pub(crate) image: Sectors,
     staged: Vec<Piece>,
+    pub(crate) set_aside: Vec<Piece>,
 }
 
 fn sectors(extent: Extent) -> Range<u64> {
@@ -40,9 +41,12 @@ impl Store {
             Change::DropVolume { .. } => *self = Store::default(),
             Change::Stage { pieces, .. } => self.staged.extend(pieces),
             Change::AdmitStaged { .. } => {
+                self.set_aside.clear();
                 self.staged.drain(..).for_each(|piece| write(&mut self.image, &piece))
             }
-            Change::DiscardStaged { .. } => self.staged.clear(),
+            Change::DiscardStaged { .. } => (self.staged, self.set_aside) = Default::default(),
+            Change::SetStagedAside { .. } => self.set_aside.append(&mut self.staged),
+            Change::DiscardSetAside { .. } => self.set_aside.clear(),
         }
     }
 
@@ -53,7 +57,8 @@ impl Store {
             }
             Query::ReadStaged { volume, extents, budget } => {
                 let mut layer = Store::default();
-                self.staged.iter().for_each(|piece| write(&mut layer.image, piece));
+                let pieces = self.set_aside.iter().chain(&self.staged);
+                pieces.for_each(|piece| write(&mut layer.image, piece));
                 layer.answer(Query::Read { volume, extents, budget })
             }
             Query::Digest { from, limit, .. } => Answer::Digest(self.digests(from, limit as usize)),

@@ -118,6 +118,8 @@ impl Store {
             }
             Change::AdmitStaged { group } => self.stacks_mut().admit(group),
             Change::DiscardStaged { group } => self.stacks_mut().discard(group),
+            Change::SetStagedAside { group } => self.stacks_mut().set_aside(group),
+            Change::DiscardSetAside { group } => self.stacks_mut().discard_set_aside(group),
             Change::DropVolume { volume } => {
                 self.unsaved_drop |= !self.stacks.image(volume).is_empty();
                 self.stacks_mut().drop_volume(volume);

@@ -56,7 +56,7 @@ impl PendingRead {
             }
         };
         let stack = match is_staged {
-            true => Vec::from_iter(store.stacks.staged(volume)),
+            true => store.stacks.ever_staged(volume),
             false => store.stacks.image(volume).to_vec(),
         };
         let gathered = stack.iter().filter_map(|id| store.active.get_key_value(id));

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::store::ImageId;
 
+/// The most layers of one volume that are set aside. A further one replaces the oldest.
+const SET_ASIDE_MAX: usize = 8;
+
 /// Identifies a layer. Ids are never reused, so a volume that is dropped and recreated does not
 /// find its old contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,6 +19,8 @@ pub(super) struct Stacks {
     /// Each volume's layers, from the bottom up. Writes go to the last one.
     images: BTreeMap<ImageId, Vec<LayerId>>,
     staged: BTreeMap<GroupId, BTreeMap<VolumeId, LayerId>>,
+    /// Earlier staged layers, the oldest first.
+    set_aside: BTreeMap<ImageId, Vec<LayerId>>,
     last: LayerId,
 }
 
@@ -32,10 +37,19 @@ impl Stacks {
         self.staged.get(&group)?.get(&volume).copied()
     }
 
+    /// The layers that have been set aside, and then the staged one.
+    pub(super) fn ever_staged(&self, volume: ImageId) -> Vec<LayerId> {
+        let set_aside = self.set_aside.get(&volume).into_iter().flatten().copied();
+        set_aside.chain(self.staged(volume)).collect()
+    }
+
+    /// These include the layers that have been set aside.
     pub(super) fn all_staged(&self) -> impl Iterator<Item = (ImageId, LayerId)> {
-        self.staged.iter().flat_map(|(&group, volumes)| {
+        let staged = self.staged.iter().flat_map(|(&group, volumes)| {
             volumes.iter().map(move |(&volume, layer)| (ImageId { group, volume }, *layer))
-        })
+        });
+        let set_aside = self.set_aside.iter();
+        staged.chain(set_aside.flat_map(|(volume, all)| all.iter().map(|layer| (*volume, *layer))))
     }
 
     pub(super) fn layers(&self) -> impl Iterator<Item = LayerId> {
@@ -58,14 +72,29 @@ impl Stacks {
         for (volume, layer) in self.staged.remove(&group).unwrap_or_default() {
             self.images.entry(ImageId { group, volume }).or_default().push(layer);
         }
+        self.discard_set_aside(group);
     }
 
     pub(super) fn discard(&mut self, group: GroupId) {
         self.staged.remove(&group);
+        self.discard_set_aside(group);
+    }
+
+    pub(super) fn set_aside(&mut self, group: GroupId) {
+        for (volume, layer) in self.staged.remove(&group).unwrap_or_default() {
+            let layers = self.set_aside.entry(ImageId { group, volume }).or_default();
+            layers.push(layer);
+            layers.drain(..layers.len().saturating_sub(SET_ASIDE_MAX));
+        }
+    }
+
+    pub(super) fn discard_set_aside(&mut self, group: GroupId) {
+        self.set_aside.retain(|volume, _| volume.group != group);
     }
 
     pub(super) fn drop_volume(&mut self, volume: ImageId) {
         self.images.remove(&volume);
+        self.set_aside.remove(&volume);
         if let Some(staged) = self.staged.get_mut(&volume.group) {
             staged.remove(&volume.volume);
             if staged.is_empty() {

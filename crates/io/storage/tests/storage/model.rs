@@ -43,6 +43,9 @@ pub(crate) enum Op {
     Discard {
         group: u64,
     },
+    SetAside {
+        group: u64,
+    },
     Drop {
         volume: u64,
     },
@@ -80,6 +83,7 @@ impl Op {
             },
             Op::Admit { group } => Change::AdmitStaged { group: GroupId(group.into()) },
             Op::Discard { group } => Change::DiscardStaged { group: GroupId(group.into()) },
+            Op::SetAside { group } => Change::SetStagedAside { group: GroupId(group.into()) },
             Op::Drop { volume } => Change::DropVolume { volume: image_id(volume) },
             Op::Filler(_) | Op::Damaged => return None,
         })
@@ -87,7 +91,10 @@ impl Op {
 
     /// Whether the store may see it before it is durable.
     pub(crate) fn may_be_early(&self) -> bool {
-        !matches!(self, Op::Admit { .. } | Op::Discard { .. } | Op::Drop { .. })
+        !matches!(
+            self,
+            Op::Admit { .. } | Op::Discard { .. } | Op::SetAside { .. } | Op::Drop { .. }
+        )
     }
 }
 
@@ -113,7 +120,9 @@ impl Model {
                     .extend(self.staged.iter().filter(|((volume, _), _)| volume % 2 == group));
                 self.apply(&Op::Discard { group });
             }
-            Op::Discard { group } => self.staged.retain(|(volume, _), _| volume % 2 != group),
+            Op::Discard { group } | Op::SetAside { group } => {
+                self.staged.retain(|(volume, _), _| volume % 2 != group)
+            }
             Op::Drop { volume } => {
                 self.image.retain(|key, _| key.0 != volume);
                 self.staged.retain(|key, _| key.0 != volume);
@@ -203,6 +212,7 @@ pub(crate) fn any_op() -> impl Strategy<Value = Op> {
         12 => stage,
         4 => (0..2u64).prop_map(|group| Op::Admit { group }),
         1 => (0..2u64).prop_map(|group| Op::Discard { group }),
+        1 => (0..2u64).prop_map(|group| Op::SetAside { group }),
         1 => (0..VOLUMES).prop_map(|volume| Op::Drop { volume }),
         4 => (0..6000usize, any::<u8>()).prop_map(|(len, byte)| Op::Filler(vec![byte; len])),
     ]

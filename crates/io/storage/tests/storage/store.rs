@@ -429,3 +429,38 @@ fn the_staged_layer_can_be_read_alone() {
         rig.checkpoint();
     }
 }
+
+#[test]
+fn layers_that_are_set_aside_can_be_read_until_an_admission_frees_them() {
+    let staged = |rig: &mut Rig| {
+        let extents = vec![Extent { offset: 0, len: VOLUME_SIZE_MAX }];
+        let query = Query::ReadStaged { volume: image_id(0), extents, budget: u64::MAX };
+        let Ok(Answer::Read(mut pieces)) = rig.store.read(query).answer(&mut rig.disk) else {
+            panic!()
+        };
+        pieces.retain(|piece| piece.payload() > 0);
+        pieces
+    };
+    let ends = [(Op::Admit { group: 0 }, 1), (Op::Discard { group: 0 }, 0)];
+    for (end, blocks_left) in ends.into_iter().chain([(Op::Drop { volume: 0 }, 0)]) {
+        let (_, mut rig) = after(vec![
+            stage(0..8, Sector::Data(1)),
+            stage(32..40, Sector::Data(1)),
+            Op::SetAside { group: 0 },
+            stage(16..24, Sector::Data(2)),
+            Op::SetAside { group: 0 },
+            stage(32..40, Sector::Data(3)),
+        ]);
+        let expected = [(0..8, 1), (16..24, 2), (32..40, 3)];
+        let expected = expected.map(|(sectors, byte)| piece(sectors, Sector::Data(byte)));
+        assert_eq!(staged(&mut rig), expected);
+        rig.tidy_up();
+        let mut rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
+        assert_eq!(staged(&mut rig), expected);
+        rig.run([end]);
+        rig.tidy_up();
+        assert_eq!(staged(&mut rig), []);
+        assert_eq!(rig.image(), Model::of(&rig.ops).image);
+        assert_eq!(rig.disk.bytes_used(FileKind::Data), blocks_left * BLOCK);
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::diverged_export::{DivergedExport, has_lost_volumes};
-use super::{StagingStep, digest_compare};
+use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
 use crate::node::replica::Purpose;
@@ -105,7 +105,7 @@ pub(in crate::node) struct Joiner {
     /// is dropped.
     salvage: Salvage,
     /// An export of what the staged layer has of the sectors that a source has lost, and that
-    /// source's `Begin` message, which will discard the layer.
+    /// source's `Begin` message, which will set the layer aside.
     staged_salvage: Salvage,
     discarding: Option<(NodeId, Attempt, ResyncMessage)>,
     /// A source's `Begin` message, which waits until an image of lost volumes has been exported.
@@ -258,7 +258,13 @@ impl Joiner {
             return;
         };
         let (step, answer) = match message {
+            // A source asks only while it is short of room.
             ResyncMessage::AskRoom => {
+                if current.unstaged.is_empty()
+                    && cx.durable.staging.as_ref().is_some_and(Staging::has_set_aside)
+                {
+                    cx.record(Step::Staging(StagingStep::DiscardSetAside));
+                }
                 let room = cx.shared.space.staging.available_to(cx.now, from);
                 return send(cx, from, attempt, ResyncMessage::Room(room));
             }

@@ -3,6 +3,9 @@
 //! The layer holds changes relative to the joiner's store, which contains only committed writes. So
 //! the unapplied tail of the joiner's log needs no undoing: it is discarded with the old log at
 //! admission.
+//!
+//! A layer that cannot be resumed is set aside until the admission. It may have the only readable
+//! copy of a sector, which shows only when the source reads that sector again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -30,7 +33,7 @@ use crate::wire::validate::{Validate, Validity, per_copy, require};
 /// A journalled change to the staged layer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StagingStep {
-    /// Applies the log up to `committed`, and starts an empty layer.
+    /// Applies the log up to `committed`, sets any layer aside, and starts an empty one.
     Begin { id: StagingId, committed: Index },
     /// Adds a chunk to the layer, which invalidates any seal.
     Chunk { source: NodeId, at: ResumePoint, volume: VolumeId, pieces: Vec<Piece> },
@@ -40,6 +43,8 @@ pub enum StagingStep {
     Seal(Seal, Box<ReplicaSnapshot>),
     /// Frees a volume that the members have deleted, in the old image as well as in the layer.
     Delete(VolumeId),
+    /// Frees the layers that were set aside, because the resync needs their space.
+    DiscardSetAside,
 }
 
 /// How many attempts' resume points a layer remembers. A source with an older resume point must
@@ -69,7 +74,10 @@ pub(in crate::node) struct Staging {
     lost_from: BTreeSet<NodeId>,
     /// What the copy will lack once the layer has been admitted.
     pub(in crate::node) lacking: Lacking,
+    /// The volumes that have chunks in this layer, or in one that was set aside.
     volumes: BTreeSet<VolumeId>,
+    /// If layers have been set aside, the attempt that last added to one.
+    set_aside: Option<Attempt>,
     /// The parts of other replicas' dirty maps that have arrived.
     inherited: BTreeMap<NodeId, DirtyBlocks>,
     sealed: Option<Box<ReplicaSnapshot>>,
@@ -97,9 +105,13 @@ impl Staging {
                 || self.lost_from.iter().all(|it| *it == source))
     }
 
-    /// The attempt that staged the last chunk, and the volumes that the layer has chunks of.
+    /// The attempt that staged the last chunk, and the volumes that have chunks.
     pub(super) fn contents(&self) -> Option<(Attempt, &BTreeSet<VolumeId>)> {
-        Some((self.resume_points.back()?.attempt, &self.volumes))
+        Some((self.resume_points.back().map(|it| it.attempt).or(self.set_aside)?, &self.volumes))
+    }
+
+    pub(super) fn has_set_aside(&self) -> bool {
+        self.set_aside.is_some()
     }
 
     pub(super) fn reached(&self) -> ChunkId {
@@ -122,7 +134,7 @@ impl DurableReplica {
             StagingStep::Chunk { pieces, .. } => in_range(pieces.iter().map(Piece::extent))?,
             StagingStep::MapPart(part) => part.validate()?,
             StagingStep::Seal(_, snapshot) => snapshot.validate()?,
-            StagingStep::Delete(_) => {}
+            StagingStep::Delete(_) | StagingStep::DiscardSetAside => {}
         }
         require(self.staging.is_some(), "staging has not begun")
     }
@@ -132,17 +144,19 @@ impl DurableReplica {
         let image = |volume: &VolumeId| ImageId { group, volume: *volume };
         self.acceptor.seal = None;
         match (step, &mut self.staging) {
-            (StagingStep::Begin { id, committed }, _) => {
-                self.discard_staged(changes);
+            (StagingStep::Begin { id, committed }, old) => {
+                let old = old.take();
+                let set_aside = old.as_ref().and_then(Staging::contents).map(|(it, _)| it);
+                changes.extend(set_aside.map(|_| Change::SetStagedAside { group }));
                 self.commit(*committed, changes);
-                let (resume_points, volumes) = Default::default();
                 self.staging = Some(Staging {
                     id: *id,
-                    resume_points,
+                    resume_points: VecDeque::new(),
                     lost_from: BTreeSet::new(),
                     inherited: BTreeMap::new(),
                     lacking: self.lacking.clone(),
-                    volumes,
+                    volumes: old.map(|it| it.volumes).unwrap_or_default(),
+                    set_aside,
                     sealed: None,
                 });
             }
@@ -184,6 +198,10 @@ impl DurableReplica {
                     self.log.delete_early(*volume);
                 }
                 changes.push(Change::DropVolume { volume: image(volume) });
+            }
+            (StagingStep::DiscardSetAside, Some(staging)) => {
+                (staging.sealed, staging.set_aside) = (None, None);
+                changes.push(Change::DiscardSetAside { group });
             }
             (_, None) => unreachable!("staging has not begun"),
         }

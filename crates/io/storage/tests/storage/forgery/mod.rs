@@ -47,14 +47,14 @@ fn an_invalid_checkpoint_is_refused() {
         ("batches have no alignment", &[3, 1, 1, 0]),
         ("a volume has no layer", &[29, 2, 1, 0]),
         ("a layer is used twice", &[35, 1, 1, 2]),
-        ("the next layer exists already", &[36, 1, 1, 2]),
-        ("a leaf reaches beyond its zone", &[41, 1, 1, 8]),
-        ("a page is used twice", &[44, 1, 1, 2]),
-        ("a page is free", &[44, 1, 1, 100]),
-        ("segments have no blocks", &[78, 1, 1, 0]),
-        ("blocks lie beyond their segment", &[78, 1, 1, 1]),
-        ("files have no segments", &[79, 1, 1, 0]),
-        ("folding would never end", &[95, 1, 1, 0]),
+        ("the next layer exists already", &[37, 1, 1, 2]),
+        ("a leaf reaches beyond its zone", &[42, 1, 1, 8]),
+        ("a page is used twice", &[45, 1, 1, 2]),
+        ("a page is free", &[45, 1, 1, 100]),
+        ("segments have no blocks", &[79, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[79, 1, 1, 1]),
+        ("files have no segments", &[80, 1, 1, 0]),
+        ("folding would never end", &[96, 1, 1, 0]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");
