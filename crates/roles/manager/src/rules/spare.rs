@@ -31,7 +31,10 @@ pub(crate) fn require_spare(
         {
             return Err(Error::NodeKeepsDiverged { node: node.clone(), group: group.name.clone() });
         }
-        if !health.does_without(id) {
+        // A replaced copy counts too, since only a member's report says that no block is lost.
+        let mut own = state.reports.all_copies(group.id).filter(|(at, _)| *at == id);
+        if !health.does_without(id) || !own.all(|(_, it)| health.is_in_sync_without(&it.placement))
+        {
             return Err(Error::NodeMayHaveOnlyCopy {
                 node: node.clone(),
                 group: group.name.clone(),

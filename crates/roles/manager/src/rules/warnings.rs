@@ -42,6 +42,14 @@ pub(crate) fn cannot_save(node: &str, trouble: &str) -> String {
     format!("{node} cannot save the extents that it gives up, so its resync waits: {trouble}")
 }
 
+pub(crate) fn keeps_replaced_copy(node: &str) -> String {
+    format!(
+        "{node} keeps a replaced copy until it has read and saved what it has of the lost blocks; \
+         if that does not end, mend its disk or write those blocks again, or else stop it and, \
+         once it is listed as lost, run `twinsite node remove {node} --accept-data-loss`"
+    )
+}
+
 pub(crate) fn held_nowhere(group: &Name) -> String {
     format!(
         "no node holds any of its data; unless a disk with a copy can be brought back, \

@@ -232,6 +232,33 @@ fn a_node_that_a_new_manager_has_not_heard_is_kept_while_any_members_have_lost_b
 }
 
 #[test]
+fn a_replaced_copy_is_named_and_kept_while_the_members_have_lost_blocks() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.restart_manager(SHORT);
+    let member = lab.world().only_group().config.members[0];
+    let former = NodeId(member.node.0 ^ 2);
+    let mut copy = lab.world().node_status(member.node).remove(0);
+    (copy.placement.node, copy.state) = (former, ReplicaState::Out);
+    let status = move || {
+        Some(NodeStatus { copies: vec![copy.clone()].into(), diverged: Vec::new(), disk: None })
+    };
+    lab.nodes.remove(&former);
+    let contact = lab.contact(Role::Node(member.site, former));
+    lab.nodes.insert(former, sync::node(&contact, former, status, drop));
+    lab.world().scrub = Some(VerifyStatus { blocks_lost: 1, ..VerifyStatus::default() });
+    let node = name_of(&lab, former);
+    let warning = format!("{node} keeps a replaced copy");
+    eventually(true, || lab.group().warnings.iter().any(|it| it.contains(&warning)));
+
+    // The check must not pass in the moment before the members report again.
+    lab.nodes.remove(&former);
+    let listed = || lab.client.nodes().unwrap().nodes.into_iter().find(|it| it.id == former);
+    eventually(false, || listed().unwrap().presence == Liveness::Up);
+    assert_refused(lab.client.check_node(&node), "may have the only");
+}
+
+#[test]
 fn what_was_saved_of_lost_blocks_is_not_discarded_while_they_are_lost() {
     let mut lab = Deployment::new(2);
     let keeper = keep_diverged(&mut lab, Some(Index(7)));

@@ -47,7 +47,12 @@ pub(crate) struct GroupHealth<'a> {
 }
 
 pub(crate) fn view(state: &State, group: &Group) -> GroupView {
-    let mut view = GroupHealth::of(state, group).view();
+    let health = GroupHealth::of(state, group);
+    let mut view = health.view();
+    if group.shards().any(|shard| health.has_lost_blocks(shard)) {
+        let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
+        view.warnings.extend(former.map(|it| warnings::keeps_replaced_copy(&state.fleet.name(it))));
+    }
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
@@ -246,10 +251,13 @@ impl<'a> GroupHealth<'a> {
     pub(crate) fn does_without(&self, node: NodeId) -> bool {
         let members = self.config().into_iter().flat_map(|config| &config.members);
         let copies = self.group.holders().chain(members);
-        copies.filter(|copy| copy.node == node).all(|copy| {
-            let mut others = self.group.holders().filter(|it| it.shard == copy.shard);
-            others.any(|other| other.node != node && self.is_in_sync(*other))
-        })
+        copies.filter(|copy| copy.node == node).all(|copy| self.is_in_sync_without(copy))
+    }
+
+    /// Whether the copy's shard is in sync on another node.
+    pub(crate) fn is_in_sync_without(&self, copy: &Placement) -> bool {
+        let mut others = self.group.holders().filter(|it| it.shard == copy.shard);
+        others.any(|other| other.node != copy.node && self.is_in_sync(*other))
     }
 
     fn serves_a_shard_at(&self, site: Site) -> bool {
