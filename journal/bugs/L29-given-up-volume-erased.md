@@ -14,4 +14,4 @@ Leaving the volume out of the layout altogether was rejected, because the restar
 **Review.** An independent review read how a volume that was given up passes through a restore and an adoption, reran the reproduction, and found nothing.
 
 **What remains.** If the promotion does not happen and the copies return, the volume keeps its data and serves, but stays listed as pending, and cannot be grown. Taking the order back by itself would be unsafe: a promotion that was
-still on its way could then start the shard on an empty copy with the volume in its layout.
+still on its way could then start the shard on an empty copy with the volume in its layout. `known_issue_a_volume_that_was_given_up_cannot_grow_after_its_copies_have_returned` shows it.

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
+use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::ids::Site::{self, A, B};
 use twinsite_protocol::types::layout::Resume;
-use twinsite_protocol::types::status::{Exposure, ResyncState, ResyncStatus, Rule, VerifyStatus};
+use twinsite_protocol::types::status::{
+    Exposure, ImageAge, PromotedImage, ResyncState, ResyncStatus, Rule, VerifyStatus,
+};
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;
@@ -138,6 +141,29 @@ fn promotion_is_the_witness_s_to_grant_or_refuse() {
     assert_eq!(lab.client.loss(&name("g")).unwrap().exposure.unwrap().writes, 3);
     let group = lab.client.promote(&name("g"), PROMOTE_B).unwrap();
     assert_eq!((group.state, group.serving_sites, group.at_risk), (SingleSite, vec![B], None));
+}
+
+#[test]
+#[should_panic(expected = "the volume can grow")]
+fn known_issue_a_volume_that_was_given_up_cannot_grow_after_its_copies_have_returned() {
+    let lab = Deployment::with_volume(GroupOptions { shards: 2, ..GroupOptions::default() });
+    let members = lab.world().only_group().config.members.clone();
+    let (lost, kept): (Vec<_>, Vec<_>) = members.into_iter().partition(|it| it.shard.0 == 0);
+    {
+        let mut world = lab.world();
+        world.members_are_apart = true;
+        world.emptied.extend(lost.iter().map(|it| it.node));
+        world.images = vec![PromotedImage { placement: kept[0], age: ImageAge::Current }];
+        world.refusal = Some(PromotionRefused::ShardsWithoutImage(vec![ShardIndex(0)]));
+    }
+    eventually(Unavailable, || lab.group().state);
+    let promotion = Promote { give_up_lost_volumes: true, ..PROMOTE_B };
+    assert_refused(lab.client.promote(&name("g"), promotion), "the witness will not promote it");
+
+    lab.world().emptied.clear();
+    lab.world().members_are_apart = false;
+    eventually(InSync, || lab.group().state);
+    assert!(lab.client.grow_volume(&name("v"), 2 * MIB).is_ok(), "the volume can grow");
 }
 
 #[test]
