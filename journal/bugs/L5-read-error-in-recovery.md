@@ -18,9 +18,12 @@ A fifth of the simulator's recoveries now meet such a fault.
 
 **Cost.** A bad sector in the journal's live part delays a start by sixteen seconds, and one elsewhere in the journal by two. With bad sectors in both copies of the checkpoint, the operator has to empty the folder.
 A bad sector in the live part of a journal keeps the whole node down until the operator acts, and its groups go on with one copy fewer, or are rebuilt on other nodes.
+If the other member has restarted too, as after a loss of power everywhere, the group waits for this node until then.
 
 **What remains.** Nothing that is known.
 
 **Review.** An independent review followed each read of a recovery to what is done if it fails, and reran the reproduction. It found no fault.
 Another tried the rule for a lone copy on real processes. A survivor refused to start, and had every write once the sector worked. With `give-up-journal` it started, and its group waited for a promotion.
 At that time a node whose shards all had other members still ended its journal by itself. A further review read the rule for those, and saw its test fail without it.
+Another tried it on real processes. The group served on the other copy, or waited if that had restarted too, and `give-up-journal` brought it back in sync with every write.
+It found no way to start without the operator and lose nothing: a journal that is kept aside can be replayed only onto its own checkpoint, whose blocks the resync frees.

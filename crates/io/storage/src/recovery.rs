@@ -18,6 +18,11 @@
 //! has caught up. It ends the journal only if the operator has said so. Otherwise recovery fails, and the
 //! next start tries again. The same holds for a record that passes its checksum and
 //! [makes no sense](Senseless), unless every shard has another member.
+//!
+//! Recovery cannot report a journal that has lost only its last batches, if a power loss has also taken
+//! the file that says where it ends back to before them. That file is synced whenever the journal
+//! is idle. The folder is then exactly as it was at an earlier moment, so only the witness or
+//! another replica can detect the loss.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
