@@ -21,7 +21,7 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 **Test.** `crates/protocol/tests/lost_sectors/resync.rs`, `lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming`,
 `a_block_that_is_staged_in_part_keeps_the_rest_of_the_image`, `the_same_block_of_two_images_is_kept_twice` and `other_data_for_a_sector_that_has_been_saved_goes_to_another_part`.
 `lost_sectors/moves.rs` has a test for each of the three ways in which a staged sector can go, and `a_layer_that_is_begun_anew_is_asked_for_rot_that_the_source_reads_later`.
-`layers_that_are_set_aside_can_be_read_until_an_admission_frees_them` covers the store.
+`layers_that_are_set_aside_can_be_read_until_an_admission_frees_them` covers the store. On real processes, a resync whose source was replaced by a copy with a rotten block saved that block only with the fix.
 
 **Cost.** A write that does not cover whole blocks costs a few lookups for each absent copy, and up to 4,096 runs of memory. A large dirty map delays the admission of a third copy by the time that it takes to send.
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.

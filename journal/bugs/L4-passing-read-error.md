@@ -36,13 +36,16 @@ A node on which hosts write to more than 1,024 to 2,048 unreadable places of one
 A drain does not end while the old copy has a bad sector that it should save. Its node logs that at each attempt.
 
 **What remains.**
-- A copy that a resync is about to overwrite goes on without a sector that it should save and cannot read for two seconds. Waiting would break the promise that a resync ends by itself. In one history the sector
-  works again after some time, and in the other it never does, and until that time the two are the same. Waiting in the second lets one bad sector keep a group on one site for good. The sector is listed as `lost`.
-  The store could instead keep the old block allocated after the admission, and read it again later. That has not been tried.
+- A copy that a resync is about to overwrite goes on without a sector that it should save and cannot read for two seconds. The sector is listed as `lost`.
+  An attempt had the joiner repeat the read before it acknowledged the chunk. In a staged history that saved the sector once it worked again. But until then the group stayed on one site, and the survivor's writes stalled
+  again and again, for up to 3.2 s. No wait tells a sector that will work again from one that never will, so one bad sector would do that for good, and the attempt was undone.
+  A fix without a wait may be possible, and has not been tried: the store would keep the old sector beneath the admitted layer, and the copy would go on trying to save it as a member.
   `known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it` shows it.
 
 **Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.
 Another looked for an overlay that serves stale data after a write, a trim, a fold, a deletion, the reuse of space or a power loss, by reading and in 8,000 cases of the property test, and found none.
 It reran the reproduction, and saw the tests fail without the overlays. It found that [a search for leaked blocks could be forgotten](H21-leaked-blocks.md), which is fixed.
 A further review read the limit on overlays, the replaced copy that is kept and the scrub's report, and saw their tests fail without them. It found that [a repeated export was slow](new-repeated-export-is-slow.md), which is fixed,
-and that the two histories above rule out only waiting, where this file had said that no fix is possible.
+and that only waiting has been ruled out, where this file had said that no fix is possible.
+Another tried the limit on overlays on real processes: a survivor with 3,000 unreadable places stopped, refused to start, and had every write once they worked. It did not try the copy with zeros.
+A drain with a bad sector ended when the sector worked, when a host wrote the block, and when the node was removed. But [`node check` passed that node, and `status` did not name it](new-check-passes-a-replaced-copy.md), which is fixed.
