@@ -11,6 +11,7 @@ That left a process that reaches only a recorder which its clone had lost. So ea
 with a number that is at least as high. A survivor that has started needs every recorder to save the same claim, and after that no earlier run can use any of them. "The run that a recorder heard last" would not do, because two recorders can hear two runs in opposite orders.
 
 A refused run takes a higher number, loses its trust, and hears every recorder again as if it had just started. No clock is involved, and an old or empty disk holds only lower numbers, so nothing locks a node out for good.
+A claim at the highest number is never refused.
 
 A clone that starts while both sites are current hears no recorder, but its peers hear it. So a copy's status lists the last two runs that it has heard of each peer. A run that was listed once, and then finds a new one there, has been replaced.
 It loses its trust and waits for the witness, so it cannot serve with a copy that its clone has left behind.
@@ -23,5 +24,9 @@ and [waits for the former witness](new-standby-forgets-a-split.md).
 **Cost.** One more round trip to the witness before a survivor serves. After a restart it waits for a save at each recorder, and for one more round if it has restarted before in that split. A copy sends its status once more when it first hears a run of a peer. The wire's version is 14, and the folders' format 10.
 
 **What remains.** A recorder whose disk goes back forgets the clone's claim, as in [L24](L24-survivor-and-witness-both-old.md).
+A hostile recorder can raise a claim to the highest number, which ends this protection until both sites are current again.
 
 **Review.** An independent review read the first fix and reran its script, and found nothing.
+A second found that one false refusal, from a stale copy or a witness, could take a claim to the highest number. The survivor then served no more, even after restarts and with the liar gone.
+`a_claim_at_the_highest_number_locks_no_survivor_out` tests the remedy, which nobody else has reviewed. It also added `two_runs_that_supersede_each_other_do_not_both_commit`, and ran 1,500 random histories of restarts, cuts and old or
+empty witnesses, after each of which the survivor served through one more failure. It only read the rule by which peers tell a replaced run.

@@ -7,13 +7,15 @@
 //! then on no earlier run can use any of them.
 //!
 //! A refusal is never final. The run takes a higher number, and is treated as if it had just started.
-//! So no order of restarts and no old disk can lock a node out.
+//! So no order of restarts and no old disk can lock a node out. Only a hostile peer can take the
+//! numbers to their limit, and a claim that has reached it is never refused.
 
 use serde::{Deserialize, Serialize};
 
 use crate::types::config::{ConfigId, Timeline};
 use crate::types::ids::{Incarnation, NodeId};
 use crate::util::tables::SmallMap;
+use crate::wire::validate::COUNTER_MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
@@ -29,6 +31,10 @@ impl Claim {
     pub(crate) fn supersedes_others(self) -> bool {
         self.number > 0
     }
+
+    pub(crate) fn raise_above(&mut self, rival: u64) {
+        self.number = COUNTER_MAX.min(self.number.max(rival) + 1);
+    }
 }
 
 /// The highest claim that a recorder has heard from each member of a shard.
@@ -43,7 +49,8 @@ impl Claims {
     /// The number of another run's claim, if `claim` must be refused because of it.
     pub(crate) fn rival_of(&self, node: NodeId, claim: Claim) -> Option<u64> {
         let held = self.get(node).filter(|it| it.exposure == claim.exposure)?;
-        (held != claim && held.number >= claim.number).then_some(held.number)
+        let can_rise = claim.number < COUNTER_MAX;
+        (held != claim && held.number >= claim.number && can_rise).then_some(held.number)
     }
 
     pub(crate) fn insert(&mut self, node: NodeId, claim: Claim) {

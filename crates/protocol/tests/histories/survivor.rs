@@ -264,6 +264,46 @@ fn no_old_disk_of_a_witness_locks_a_survivor_out() {
     }
 }
 
+/// The stale copy lies once, and is then gone. The honest witness keeps the number that it has caused.
+#[test]
+fn a_claim_at_the_highest_number_locks_no_survivor_out() {
+    const HIGHEST: u64 = (1 << 62) - 1;
+    for rival in [HIGHEST - 1, HIGHEST] {
+        let mut cluster = split(1);
+        cluster.heal(&[A], &[B]);
+        cluster.forge_refusal(B, A, rival);
+        cluster.run_for(1000);
+        cluster.stop(B);
+        for _ in 0..3 {
+            assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
+            commit(&mut cluster);
+            cluster.restart(A, cluster.disk(A));
+        }
+    }
+}
+
+/// The node and its clone take turns at every rate, and each tries to commit entries of its own.
+#[test]
+fn two_runs_that_supersede_each_other_do_not_both_commit() {
+    for (witnesses, turn) in (1..=2).flat_map(|it| (1..60).map(move |turn| (it, 7 * turn))) {
+        let mut cluster = split(witnesses);
+        let mut other = cluster.replace_by_clone(A);
+        let mut has_committed = [false; 2];
+        for round in 0..24 {
+            let run = round % 2;
+            let volume = VolumeSpec { id: VolumeId(run as u64), shard: ShardIndex(0), size: 4096 };
+            let layout = Layout { revision: 2, founded: true, volumes: vec![volume], ..layout() };
+            if round >= turn as usize % 5 {
+                cluster.tell_node(A, NodeInput::Layout(layout));
+            }
+            cluster.run_for(turn);
+            has_committed[run] |= !cluster.status(A).unwrap().volumes.is_empty();
+            other = cluster.wake(A, other);
+        }
+        assert_ne!(has_committed, [true; 2], "with {witnesses} witnesses and turns of {turn} ms");
+    }
+}
+
 /// The clone starts while both sites are current, so it needs no recorder.
 #[test]
 fn a_replaced_process_does_not_serve_with_a_peer_that_its_clone_went_on_without() {

@@ -124,6 +124,19 @@ impl Cluster {
         }
     }
 
+    /// Replaces the next answer that `recorder` gives to `node` with a refusal.
+    pub(crate) fn forge_refusal(&mut self, recorder: Peer, node: Peer, rival: u64) {
+        for _ in 0..4000 {
+            self.step();
+            for message in self.in_flight.get_mut(&(recorder, node)).into_iter().flatten() {
+                if let Message::Group(_, GroupMessage::Watermark(answer)) = message {
+                    return answer.rival = Some(rival);
+                }
+            }
+        }
+        panic!("the recorder has given no answer");
+    }
+
     pub(crate) fn disk(&self, node: Peer) -> Disk {
         self.nodes[index(node)].1.clone()
     }
@@ -158,10 +171,10 @@ impl Cluster {
         std::mem::replace(&mut self.nodes[index(node)], clone)
     }
 
-    /// Lets a process that was replaced run again, in the place of its clone.
-    pub(crate) fn wake(&mut self, node: Peer, process: (Node, Disk)) {
+    /// Lets a process that was replaced run again, in the place of its clone, which is returned.
+    pub(crate) fn wake(&mut self, node: Peer, process: (Node, Disk)) -> (Node, Disk) {
         self.in_flight.retain(|(from, to), _| *from != node && *to != node);
-        self.nodes[index(node)] = process;
+        std::mem::replace(&mut self.nodes[index(node)], process)
     }
 
     pub(crate) fn restart_witness(&mut self, witness: Peer, disk: WitnessDisk) {

@@ -223,7 +223,7 @@ impl Replica {
     /// started, and must hear every recorder under a number above `rival`.
     pub(super) fn supersede(&mut self, cx: &mut Cx, rival: u64) {
         if let Some(claim) = &mut self.claim {
-            claim.number = claim.number.max(rival) + 1;
+            claim.raise_above(rival);
         }
         self.cleared_by.clear();
         self.recorders = Recorders { highest: self.recorders.highest, ..Recorders::default() };
