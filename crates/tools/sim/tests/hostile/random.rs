@@ -14,10 +14,13 @@ use rand::{Rng, SeedableRng};
 use twinsite_protocol::gateway::{Command, Tag};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::{Access, FencePolicy, SessionChange, SessionNumber};
-use twinsite_protocol::types::ids::{NodeId, Peer, VolumeId};
+use twinsite_protocol::types::ids::{Incarnation, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::types::layout::{Resume, VolumeSpec};
+use twinsite_protocol::types::log::{Index, TailLimit, View};
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::wire::message::{GroupMessage, Message};
+use twinsite_protocol::wire::message::{
+    CutOffIn, GroupMessage, HeardRun, Message, Reply, Request, ViewMessage,
+};
 
 use crate::cluster::*;
 use crate::mutate::{FILLER, mutate};
@@ -54,6 +57,51 @@ fn a_hostile_process_harms_no_other_group_through_one_that_resumes_by_hand() {
     }
 }
 
+/// The group often has one site in these runs, and its survivor or its stale copy may be the hostile one.
+#[test]
+fn a_hostile_process_harms_no_other_group_with_what_is_rarely_said() {
+    for hostile in [NODES[0], NODES[3], GATEWAYS[0], WITNESS] {
+        campaign_with(hostile, |attack| {
+            attack.says_rare_things = true;
+            if attack.rng.random() {
+                attack.cluster = Cluster::serving(vec![placement(0, 0), placement(0, 3)]);
+            }
+            attack.cluster.isolate(*[NODES[0], NODES[3]].choose(&mut attack.rng).unwrap());
+            attack.cluster.run_for(attack.rng.random_range(0..2) * 1500);
+        });
+    }
+}
+
+/// Gives a message the variant or the optional fields that these runs would seldom or never produce.
+fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
+    let number = *[0, 1, now.0, (1 << 62) - 2, (1 << 62) - 1, u64::MAX].choose(rng).unwrap();
+    let (node, incarnation) = (NodeId(rng.random_range(0..4)), Incarnation(rng.random()));
+    let view = View { number: rng.random_range(0..9), ..View::default() };
+    let index = Index(if rng.random() { number } else { rng.random_range(0..100) });
+    let limit = TailLimit { node, timeline: Default::default(), view, index };
+    match message {
+        GroupMessage::Watch { cut_off_in, .. } => *cut_off_in = Some(CutOffIn::Unknown),
+        GroupMessage::Request(_, Request::Write { mark, .. }) => *mark = Some(Instant(number)),
+        GroupMessage::Reply(_, reply, _) => *reply = Reply::Overtaken(Instant(number)),
+        GroupMessage::InView(_, ViewMessage::Forward { mark, .. }) => *mark = Some(index),
+        GroupMessage::InView(_, it @ ViewMessage::Numbered(_)) => *it = ViewMessage::Overtaken,
+        GroupMessage::Progress(_) => *message = GroupMessage::Withdraw,
+        GroupMessage::Report(_, report) => report.cleared_by.push(WitnessId(rng.random())),
+        GroupMessage::Announcement(it) if rng.random() => it.is_abandoned = true,
+        GroupMessage::Announcement(it) => it.tail_limit = Some(limit),
+        GroupMessage::Watermark(answer) => answer.rival = Some(number),
+        GroupMessage::AskWatermark(_, request) => {
+            request.claim.iter_mut().for_each(|claim| claim.number = number);
+            request.raise.iter_mut().for_each(|raise| raise.tail_limits.push(limit));
+        }
+        GroupMessage::PeerStatus { peer_status, .. } if rng.random() => {
+            peer_status.heard_runs.insert(0, HeardRun { node, incarnation, serial: u32::MAX });
+        }
+        GroupMessage::PeerStatus { peer_status, .. } => peer_status.tail_limits.push(limit),
+        _ => {}
+    }
+}
+
 fn campaign(hostile: Peer) {
     campaign_with(hostile, |_| {});
 }
@@ -77,6 +125,7 @@ struct Attack {
     cluster: Cluster,
     /// The share of the hostile process's messages that are edited.
     rate: f64,
+    says_rare_things: bool,
     /// A sample of what has been said about the hostile process's group.
     overheard: Vec<GroupMessage>,
     /// What the other group's volume must hold, and the write to it that is under way.
@@ -97,6 +146,7 @@ impl Attack {
             hostile,
             cluster: Cluster::serving(shape.map(|&(shard, node)| placement(shard, node)).collect()),
             rate: *[0.01, 0.05, 0.3].choose(&mut rng).unwrap(),
+            says_rare_things: false,
             rng,
             overheard: Vec::new(),
             expected: vec![0; (BLOCKS * BLOCK) as usize],
@@ -232,12 +282,15 @@ impl Attack {
     }
 
     fn tamper(&mut self) {
-        let Attack { hostile, rng, cluster, rate, overheard, .. } = self;
+        let Attack { hostile, rng, cluster, rate, says_rare_things, overheard, .. } = self;
         let queues = cluster.in_flight.iter_mut().filter(|((from, _), _)| from == hostile);
         for queue in queues.map(|(_, queue)| queue) {
             for message in queue.iter_mut() {
                 match message {
                     Message::Group(group, message) if *group == OWN.group => {
+                        if *says_rare_things && rng.random_bool(*rate) {
+                            make_rare(message, cluster.now, rng);
+                        }
                         let is_rare =
                             matches!(message, GroupMessage::Resync(..) | GroupMessage::Open(_));
                         if rng.random_bool(if is_rare { 3.0 * *rate } else { *rate }) {
@@ -249,6 +302,10 @@ impl Attack {
                     }
                     _ => {}
                 }
+            }
+            if *says_rare_things && rng.random_bool(*rate / 20.0) {
+                let bytes = vec![FILLER; *[0, 16 << 10, 1 << 20].choose(rng).unwrap()].into();
+                queue.push_back([Message::Ping, Message::Padding].choose(rng).unwrap()(bytes));
             }
             if let Some(message) = overheard.choose(rng).filter(|_| rng.random_bool(*rate / 2.0)) {
                 let forged = if rng.random() { mutate(message, rng) } else { message.clone() };
