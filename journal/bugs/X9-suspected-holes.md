@@ -14,7 +14,7 @@
 - *A removal was forgotten if the catalog and every witness's disk were lost.* The manager now takes it back from a majority of the nodes. See `most_nodes_bring_back_a_removal_that_the_catalog_and_the_witnesses_have_lost`.
 - *A node's text reached an operator's terminal unescaped.* The manager replaces control characters. See `what_a_node_says_cannot_control_an_operators_terminal`.
 
-**Cost.** A message about a group is 9 bytes longer. The catalog, its backups, the sync routes and the gateways' cache have new versions, and an id is a string of 32 hex digits in JSON. A witness's record of a group gains the key. At the last step of replacing the authority, the connections that were opened under the old one are opened again, which holds their requests for a moment.
+**Cost.** A message about a group is 9 bytes longer. The catalog, its backups, the sync routes and the gateways' cache have new versions, and the record of a group has a second number, `id_high`. A witness's record of a group gains the key. At the last step of replacing the authority, the connections that were opened under the old one are opened again, which holds their requests for a moment.
 
 **What remains.**
 - A process that starts on an old or empty disk while the manager is down accepts a removed node until the manager returns. No complete fix is possible, because it sees the same in these two histories:
@@ -29,3 +29,6 @@
 **Review.** An independent review added `known_issue_an_old_disk_forgets_a_removal_until_a_manager_is_reached` in `crates/roles/daemon/src/removals.rs`, and showed that a guessed key was believed by an empty witness.
 A second review showed that this stopped the group. It also repeated the forgeries of X2, X4 and X5 against real processes in the present
 encodings, and saw the receivers reject the chunk, the configuration and the reply for the intended reasons.
+A third review found that the longer id, then a string in backups, had made `catalog backup` overlook a forgotten group with no volumes, and overwrite its backup. `id` is a number again, and
+`a_backup_of_a_forgotten_group_is_kept_although_the_group_has_no_volumes` tests that with real backups. It repeated those forgeries once more, with the same result. It also added
+`a_hostile_process_harms_no_other_group_with_what_is_rarely_said`, for claims, marks, tail limits, pings and the like, which passed 2,800 seeds for each of four senders.

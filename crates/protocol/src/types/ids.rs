@@ -53,12 +53,23 @@ impl std::fmt::Display for GroupId {
     }
 }
 
-/// In JSON an id is a string, because few readers can hold so large a number.
+impl GroupId {
+    /// The high and the low 64 bits.
+    pub fn halves(self) -> (u64, u64) {
+        ((self.0 >> 64) as u64, self.0 as u64)
+    }
+
+    pub fn from_halves((high, low): (u64, u64)) -> GroupId {
+        GroupId(u128::from(high) << 64 | u128::from(low))
+    }
+}
+
+/// No format holds a number of over 64 bits, because few readers could. In JSON an id is a string.
 impl Serialize for GroupId {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match serializer.is_human_readable() {
             true => serializer.collect_str(self),
-            false => self.0.serialize(serializer),
+            false => self.halves().serialize(serializer),
         }
     }
 }
@@ -66,7 +77,7 @@ impl Serialize for GroupId {
 impl<'de> Deserialize<'de> for GroupId {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<GroupId, D::Error> {
         if !deserializer.is_human_readable() {
-            return u128::deserialize(deserializer).map(GroupId);
+            return Deserialize::deserialize(deserializer).map(GroupId::from_halves);
         }
         let digits = String::deserialize(deserializer)?;
         u128::from_str_radix(&digits, 16).map(GroupId).map_err(serde::de::Error::custom)

@@ -469,3 +469,21 @@ fn etcd_is_two_two_and_one_lets_in_only_managers_and_takes_back_a_wiped_site() {
     wait_for_catalog(&lab, "up");
     lab.admin("volume create w --group g --size 1MiB").succeeds();
 }
+
+#[test]
+fn a_backup_of_a_forgotten_group_is_kept_although_the_group_has_no_volumes() {
+    let lab = Lab::up(IN_MANAGER.flag);
+    for group in ["deleted", "forgotten"] {
+        lab.admin(&format!("group create {group} --prefer a")).succeeds();
+    }
+    lab.wait_in_sync();
+    lab.admin("catalog backup file").succeeds();
+    lab.admin("group delete deleted").succeeds();
+    assert_eq!(lab.report("catalog backup file")["earlier_backup"], Value::Null);
+
+    while_stopped(&lab, IN_MANAGER, |dir| fs::remove_dir_all(dir).unwrap());
+    eventually("a backup is taken", || {
+        lab.admin("catalog backup file").output().unwrap().status.success()
+    });
+    assert!(lab.path("file.1").exists());
+}

@@ -103,7 +103,8 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         proposed_to: Default::default(),
     });
     config.id.timeline.promotions = 9;
-    let group = serde_json::from_value::<GroupId>(record["id"].clone()).unwrap();
+    let half = |name: &str| record[name].as_u64().unwrap();
+    let group = GroupId::from_halves((half("id_high"), half("id")));
     Message::Group(group, GroupMessage::Active { key, config, promised: None })
 }
 

@@ -25,6 +25,7 @@ pub(crate) const SCRUB_SECONDS: std::ops::RangeInclusive<u64> = 1..=10 * 366 * 2
 /// The wanted state of a group. Nodes receive it as a [`Layout`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Group {
+    #[serde(flatten, with = "numeric_id")]
     pub id: GroupId,
     pub key: GroupKey,
     pub name: Name,
@@ -94,9 +95,32 @@ pub(crate) struct Volume {
 /// never because its record is missing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
+    #[serde(flatten, with = "numeric_id")]
     pub id: GroupId,
     pub placements: Vec<Placement>,
     pub deleted_volumes: Vec<(VolumeId, Name)>,
+}
+
+/// Writes a group's id as two numbers. Whatever reads a backup, as `catalog backup` does before it
+/// replaces one, tells groups apart by the number `id`.
+mod numeric_id {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use twinsite_protocol::types::ids::GroupId;
+
+    #[derive(Serialize, Deserialize)]
+    struct Halves {
+        id: u64,
+        id_high: u64,
+    }
+
+    pub(super) fn serialize<S: Serializer>(id: &GroupId, to: S) -> Result<S::Ok, S::Error> {
+        let (id_high, id) = id.halves();
+        Halves { id, id_high }.serialize(to)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<GroupId, D::Error> {
+        Halves::deserialize(from).map(|it| GroupId::from_halves((it.id_high, it.id)))
+    }
 }
 
 impl Group {

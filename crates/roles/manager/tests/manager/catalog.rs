@@ -357,8 +357,8 @@ fn a_backup_is_checked_before_anything_is_restored() {
     edited["records"] = json!([{ "node": node }]);
     assert_refused(import(&lab, &edited), "out of range");
     let mut edited = backup.clone();
-    let tombstone =
-        json!({"id": group_in(&mut edited)["id"], "placements": [], "deleted_volumes": []});
+    let [id, id_high] = ["id", "id_high"].map(|half| group_in(&mut edited)[half].clone());
+    let tombstone = json!({"id": id, "id_high": id_high, "placements": [], "deleted_volumes": []});
     edited["records"] = json!([{ "tombstone": tombstone }]);
     assert_refused(import(&lab, &edited), "which is in use");
     assert_refused(lab.client.group(&name("g")), "there is no group");

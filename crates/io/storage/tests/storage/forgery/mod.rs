@@ -45,16 +45,16 @@ fn an_invalid_checkpoint_is_refused() {
     let inputs: [(&str, &[u8]); 12] = [
         ("the ring has no size", &[1, 1, 1, 0]),
         ("batches have no alignment", &[3, 1, 1, 0]),
-        ("a volume has no layer", &[29, 2, 1, 0]),
-        ("a layer is used twice", &[35, 1, 1, 2]),
-        ("the next layer exists already", &[37, 1, 1, 2]),
-        ("a leaf reaches beyond its zone", &[42, 1, 1, 8]),
-        ("a page is used twice", &[45, 1, 1, 2]),
-        ("a page is free", &[45, 1, 1, 100]),
-        ("segments have no blocks", &[79, 1, 1, 0]),
-        ("blocks lie beyond their segment", &[79, 1, 1, 1]),
-        ("files have no segments", &[80, 1, 1, 0]),
-        ("folding would never end", &[96, 1, 1, 0]),
+        ("a volume has no layer", &[30, 2, 1, 0]),
+        ("a layer is used twice", &[37, 1, 1, 2]),
+        ("the next layer exists already", &[39, 1, 1, 2]),
+        ("a leaf reaches beyond its zone", &[44, 1, 1, 8]),
+        ("a page is used twice", &[47, 1, 1, 2]),
+        ("a page is free", &[47, 1, 1, 100]),
+        ("segments have no blocks", &[81, 1, 1, 0]),
+        ("blocks lie beyond their segment", &[81, 1, 1, 1]),
+        ("files have no segments", &[82, 1, 1, 0]),
+        ("folding would never end", &[98, 1, 1, 0]),
     ];
     for (why, input) in inputs {
         assert!(matches!(checkpoint::recover_from(input), Err(OpenError::NoCheckpoint)), "{why}");
