@@ -28,3 +28,6 @@ A member that had been paused took every gateway for silent, and now ignores a s
 
 A second review followed the gateway's report through restarts, resumes and routes that arrive from several members, and found nothing. The tests fail without the report, and without the two rules against needless holds.
 It notes that a gateway notices a silent cut only after 0.8 s, so it reports one only if that lasts 1.6 s.
+
+A third review ran real gateways whose saves of cuts hung, failed or found no space. Each served, stopped and started as usual, and the cut still held the site. Three restarts of the gateway during the maintenance held nothing.
+By reading, a gateway that cannot replace its file reports an old cut again at each start, which can cost a site that is under maintenance a needless `group resume`.
