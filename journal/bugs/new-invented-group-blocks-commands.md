@@ -8,17 +8,25 @@ that group's nodes.
 
 **Fix.** The manager refuses a node's or a witness's report if the squares of the copies of its large unlisted groups add up to more than 2^26.
 
-**Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. What remains is shown by `known_issue_a_group_that_one_node_invents_blocks_new_volumes`, beside it.
+A thief could also prevent its own removal, since every check of `node remove` rests on what the node reports. `--accept-data-loss` now skips them all, and what a removed node has reported blocks nothing.
+
+**Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. Beside it are `a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing`, and two `known_issue_` tests of what remains.
 
 **Cost.** A node with copies of more than 64 groups of 1,024 copies, or 16,384 groups of 64, is not heard by a manager that has lost them until a backup is restored. Neither is a witness of that many.
+The flag no longer waits for a node to count as lost. If it is given for the wrong node, `node add` brings that back with its disk untouched.
 
-**What remains.** The commands stay blocked for as long as the thief reports. The manager hears the same in these two histories:
+**What remains.** The commands stay blocked until the operator removes the thief. The manager hears the same in these two histories:
 1. A thief invents a key and a group with one volume, and reports its own copy.
 2. The group is genuine, the catalog has gone back to before its creation, and the disks of its other copies and of the witness have been lost.
 
 In the second, a new volume could take the name of one that holds data, and a backup would replace a better one. So the manager refuses in both. A manager's signature of each group would not be enough, because a member can block the same commands
 with a volume that it invents in a genuine group, and can put that volume into the honest members' logs. Each volume would need a signature, renewed with each new authority, and a genuine volume whose signature had lapsed would lose its name to a new one.
-That would risk a wrong answer to end a refusal, so it has not been built. The refusal names the group, and `group show` names its nodes. I/O and failover go on. The remedy is to replace the authority, since `node remove` refuses a node that reports a copy.
+That would risk a wrong answer to end a refusal, so it has not been built. The refusal names the group, and `group show` names its nodes. I/O and failover go on.
+
+A volume that the thief has put into honest members' logs outlasts its removal, and must be adopted and deleted. That fails if another group has a volume with the same id, which a member of both groups can arrange.
+The commands then stay blocked until all the nodes of the second group have been removed. Ignoring such a volume is not enough, because the thief can give a new id to both groups, and to adopt one of two claims could send hosts to the wrong data.
+A record in the catalog by which the operator dismisses one volume of one group would mend it, and has not been built.
 
 **Review.** An independent review did the same with a witness's credential, which the bound did not cover. With one node unheard, 3,000 invented groups kept `status` from answering for 15 s.
-The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change.
+The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change, or the one to `node remove`.
+The latter was also run against a serving node under load: no write failed, and its copy was rebuilt.

@@ -44,7 +44,7 @@ pub enum Command {
     Remove {
         #[command(flatten)]
         node: Named,
-        /// Remove a lost node even if it may have the only current copy of a group, or diverged data.
+        /// Remove the node even if it is running, or may have the only current copy of a group, or diverged data.
         #[arg(long)]
         accept_data_loss: bool,
         #[command(flatten)]

@@ -249,8 +249,13 @@ fn a_lost_shard_is_diverged_after_its_nodes_have_been_removed() {
     let lab = &scene.lab;
     scene.control("kill", &[("a", 0), ("b", 0)]);
     for site in SITES {
-        let remove = format!("node remove {} --accept-data-loss", scene.node(site, 0));
-        eventually("it counts as lost", || lab.admin(&remove).output().unwrap().status.success());
+        let node = scene.node(site, 0);
+        eventually("it counts as lost", || {
+            let list = lab.report("node list");
+            let mut nodes = list["nodes"].as_array().unwrap().iter();
+            nodes.any(|it| it["name"] == node && it["presence"] == "lost")
+        });
+        lab.admin(&format!("node remove {node} --accept-data-loss")).succeeds();
     }
     scene.give_up_v();
     lab.expect_mirrored("g", "w", &scene.w);

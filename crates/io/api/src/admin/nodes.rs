@@ -74,7 +74,7 @@ pub struct AddNode {
 /// The options of a node's removal.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct RemoveNode {
-    /// Removes a lost node even if it may hold data that no other node does.
+    /// Removes the node even if it is running, or may hold data that no other node does.
     #[serde(default)]
     pub accept_data_loss: bool,
 }

@@ -169,6 +169,9 @@ pub(crate) async fn check(manager: Manager, name: Name) -> Result<(), Error> {
 
 /// Removes a node that is empty, or lost and not needed. Every process refuses its credential from
 /// then on.
+///
+/// `accept_data_loss` skips every check. They all rest on what the node says, so a thief with its
+/// credential could make each of them fail for ever.
 pub(crate) async fn remove(
     manager: Manager,
     name: Name,
@@ -176,11 +179,10 @@ pub(crate) async fn remove(
 ) -> Result<Nodes, Error> {
     change(&manager, format!("{name} removed"), move |state| {
         let node = find(state, &name)?;
-        let is_lost = state.failure_detector.is_lost(node.id);
-        if !is_lost {
-            require_empty(state, node.id, name.clone())?;
-        }
-        if !(is_lost && accept_data_loss) {
+        if !accept_data_loss {
+            if !state.failure_detector.is_lost(node.id) {
+                require_empty(state, node.id, name.clone())?;
+            }
             spare::require_spare(state, node.id, &name, Moment::ZERO)?;
         }
         let revision = next_removal_revision(state, node.id);

@@ -501,6 +501,23 @@ fn a_witness_can_make_up_only_so_many_large_groups() {
     }
 }
 
+/// The thief goes on calling, and has a copy of a genuine group too.
+#[test]
+fn a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let layout = invented(GroupKey([7; 16]), VolumeId(1));
+    lab.world().apply_orders(A0, NodeOrder::Layout(layout));
+    eventually(true, || lab.client.status().unwrap().catalog_is_incomplete);
+    assert_refused(lab.client.back_up_catalog(), "does not list");
+
+    let thief = lab.client.nodes().unwrap().nodes.into_iter().find(|it| it.id == A0).unwrap();
+    assert_refused(lab.client.remove_node(&name(&thief.name)), "is not lost");
+    lab.client.remove_node_with_its_data(&name(&thief.name)).unwrap();
+    assert!(!lab.client.status().unwrap().catalog_is_incomplete);
+    assert_backup_can_be_restored(&lab);
+    lab.create_volume("w", MIB).unwrap();
+}
+
 /// See `journal/bugs/new-invented-group-blocks-commands.md`.
 #[test]
 #[should_panic(expected = "an invented group keeps another from getting a volume")]
@@ -511,4 +528,19 @@ fn known_issue_a_group_that_one_node_invents_blocks_new_volumes() {
     eventually(true, || lab.client.status().unwrap().catalog_is_incomplete);
     let created = lab.create_volume("w", MIB);
     assert!(created.is_ok(), "an invented group keeps another from getting a volume");
+}
+
+/// A member of both groups has put the volume into the honest copies of the second, and has gone.
+#[test]
+#[should_panic(expected = "the thief's volume blocks new ones for good")]
+fn known_issue_a_volume_that_a_thief_has_put_into_a_second_group_cannot_be_adopted() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let genuine = lab.world().directory.volumes[&name("v")].address;
+    lab.create_group("h", GroupOptions::default()).unwrap();
+    for (_, group) in lab.world().groups.iter_mut().filter(|(id, _)| **id != genuine.group) {
+        group.volumes.insert(genuine.volume, MIB);
+    }
+    eventually(true, || lab.client.status().unwrap().catalog_is_incomplete);
+    let created = lab.client.adopt_unlisted().and_then(|_| lab.create_volume("w", MIB));
+    assert!(created.is_ok(), "the thief's volume blocks new ones for good");
 }

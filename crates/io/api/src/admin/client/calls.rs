@@ -91,7 +91,7 @@ impl Client {
         self.delete(&format!("nodes/{node}"))
     }
 
-    /// Removes a lost node even if it may hold data that no other node does.
+    /// Removes the node even if it is running, or may hold data that no other node does.
     pub fn remove_node_with_its_data(&self, node: &Name) -> Result<Nodes, Error> {
         self.delete(&format!("nodes/{node}?accept_data_loss=true"))
     }
