@@ -14,3 +14,4 @@ The copy then took itself for merely behind, and was resynced or dropped.
 **What remains.** Nothing is known.
 
 **Review.** An independent review read this and ran its tests. It found no fault.
+A second review staged a neighbouring case, and found that [a member which a promotion had left out](new-left-out-member-dropped-unsaved.md) was still dropped without saving.

@@ -52,3 +52,27 @@ fn it_saves_its_writes_before_it_is_resynced() {
     cluster.await_members(&[SPARE_A, B, SPARE_B]);
     assert!(has_saved_the_write(&cluster));
 }
+
+/// Nothing shows that the promoted disk has gone back, so B is left out without being passed over.
+#[test]
+fn a_member_that_a_promotion_left_out_saves_its_writes_before_it_is_dropped() {
+    let mut cluster = Cluster::in_sync();
+    let before = cluster.journal_len(A);
+    cluster.write(Site::A, 0..8, 1);
+    [A, B].into_iter().for_each(|node| cluster.stop(node));
+    Site::BOTH.into_iter().for_each(|site| cluster.restart_gateway(site));
+    cluster.restart_witness_on_an_empty_disk();
+    cluster.roll_back(A, before);
+    cluster.restart(A);
+    cluster.run_for(3000);
+    cluster.promote(Site::A);
+    cluster.await_members(&[A]);
+    cluster.place(&[A, SPARE_B], &[B]);
+    cluster.await_members(&[A, SPARE_B]);
+    assert!(!cluster.holds(A, 0..8, 1));
+
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.restart(B);
+    cluster.run_until("b is dropped", |it| it.status(B).is_none());
+    assert!(has_saved_the_write(&cluster));
+}

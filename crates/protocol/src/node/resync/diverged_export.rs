@@ -21,7 +21,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
-use crate::types::config::Timeline;
+use crate::types::config::{Config, Timeline};
 use crate::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
 use crate::types::ids::{GroupId, GroupKey, VolumeId};
 use crate::types::log::{Applied, Index, Log};
@@ -81,12 +81,18 @@ pub(super) struct DivergedExport {
     retry_at: Option<Instant>,
 }
 
-/// Whether this replica served in one site alone, or an image older than its own was promoted. A
-/// configuration forgets a copy that the layout has replaced, so nothing rules that out for one.
+/// Whether this replica served in one site alone, or an image older than its own may have been
+/// promoted. Nothing rules that out for a member which a promotion left out, at either site, nor
+/// for a copy that the configuration has forgotten because the layout has replaced it.
 fn has_unique_writes(cx: &Cx) -> bool {
-    let config = cx.durable.acceptor.active_config.as_ref().filter(|it| !it.has(cx.shared.id));
+    let me = cx.shared.id;
+    let may_be_newer = |config: &Config| {
+        let Some(removed) = config.removed_replica(me) else { return !config.has(me) };
+        let deposed = removed.deposed || (cx.durable.deposed && config.fallback.contains(&me));
+        removed.passed_over || (deposed && !mutants::active(Mutant::ForgetDeposed))
+    };
     cx.durable.at_risk.is_exposed()
-        || config.is_some_and(|it| it.removed_replica(cx.shared.id).is_none_or(|it| it.passed_over))
+        || cx.durable.acceptor.active_config.as_ref().is_some_and(may_be_newer)
 }
 
 /// Whether the shard has been restarted empty since this image was current. The image is then the
@@ -144,12 +150,8 @@ impl DivergedExport {
         let acceptor = &cx.durable.acceptor;
         let config = acceptor.active_config.as_ref()?;
         let superseded = cx.durable.timeline != config.id.timeline;
-        // A replica that was merely behind has nothing that the group lacks. Nothing shows that of
-        // a member which a promotion left out, at either site.
-        let deposed = config.removed_replica(cx.shared.id).is_some_and(|it| it.deposed)
-            || (cx.durable.deposed && config.fallback.contains(&cx.shared.id));
-        let deposed = deposed && !mutants::active(Mutant::ForgetDeposed);
-        let ahead = (deposed || has_unique_writes(cx)) && !mutants::active(Mutant::DiscardDiverged);
+        // A replica that was merely behind has nothing that the group lacks.
+        let ahead = has_unique_writes(cx) && !mutants::active(Mutant::DiscardDiverged);
         (superseded && ahead && acceptor.image != Image::Blank).then(DivergedExport::default)
     }
 
