@@ -357,17 +357,22 @@ impl Shard {
     }
 
     /// The most preferred open replica in the gateway's own site, or else in the other site. One
-    /// whose path has lately carried too little comes last, after one that is slow to read.
+    /// whose path has lately carried too little comes last. One that is slow to read gives way only
+    /// to one that is in good order, since any other could refuse writes.
     fn target(&self, connections: &Connections) -> Option<NodeId> {
         let ranked = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
             (node, Some(Route::Open(preference))) => {
                 let is_slow = connections.verdict(Peer::Node(node)).holds_out;
-                let is_slow_to_read = preference == Preference::SlowToRead;
-                Some((is_slow, is_slow_to_read, position >= self.local_replicas, preference, node))
+                Some((is_slow, position >= self.local_replicas, preference, node))
             }
             _ => None,
         });
-        ranked.min().map(|(.., node)| node)
+        let (.., preference, first) = ranked.clone().min()?;
+        if preference != Preference::SlowToRead {
+            return Some(first);
+        }
+        let sound = ranked.filter(|(is_slow, _, it, _)| !is_slow && *it < Preference::SlowToRead);
+        Some(sound.min().map_or(first, |(.., node)| node))
     }
 
     /// Whether requests should fail instead of waiting for a route to open.

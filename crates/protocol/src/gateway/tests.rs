@@ -145,7 +145,9 @@ impl Fixture {
                 self.unanswered = Some(request);
                 return;
             }
+            let is_full = self.routes[node] == Some(Route::Open(Preference::NearlyFull));
             let reply = match request {
+                Request::Write { .. } if is_full => Reply::Failed(Failure::NoSpace),
                 Request::Write { write, .. } => self.apply(Entry::Write(write)),
                 _ => Reply::Done(Outcome::Read(vec![Piece {
                     offset: 0,
@@ -248,6 +250,15 @@ fn writable() -> Fixture {
 }
 
 /// Two fixtures have the same gateway, so the second stands for a snapshot of the first.
+#[test]
+fn a_copy_that_is_slow_to_read_is_not_left_for_one_that_refuses_data() {
+    let routes = [Preference::SlowToRead, Preference::NearlyFull].map(|it| Some(Route::Open(it)));
+    let mut fixture = writable();
+    fixture.run(routes, 100);
+    fixture.write(1, 512);
+    assert_eq!(fixture.run(routes, 3000), Some(true));
+}
+
 #[test]
 fn a_gateway_whose_memory_has_gone_back_acknowledges_no_write_that_is_not_applied() {
     for (writes_since, fill, delay) in [(3, 2, 0), (1, 2, 0), (1, 1, 500)] {

@@ -280,3 +280,31 @@ fn a_survivor_that_cannot_commit_lets_go_of_the_writes_that_it_never_admitted() 
     let held = buffers.iter().filter(|data| !data.is_unique()).count();
     assert!(held <= 10, "the node holds {held} writes");
 }
+
+/// Each disk needs six seconds for its own site's reads, and could not add the other's in time.
+#[test]
+#[should_panic(expected = "a read has failed")]
+fn known_issue_reads_are_moved_from_one_slow_disk_to_another() {
+    let mut cluster = Cluster::in_sync();
+    Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+    [A, B].into_iter().for_each(|node| cluster.delay_queries(node, 200));
+    let mut reads = Vec::new();
+    for site in Site::BOTH {
+        let read = || Command::Read(Extent::of_blocks(0..1));
+        reads.extend((0..30).map(|_| cluster.request(site, read())));
+        cluster.run_for(2000);
+    }
+    cluster.run_for(10_000);
+    assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read has failed");
+}
+
+#[test]
+fn reads_that_wait_at_a_slow_disk_are_moved_although_no_more_follow() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.delay_queries(A, 20_000);
+    let read = || Command::Read(Extent::of_blocks(0..1));
+    let reads = Vec::from_iter((0..30).map(|_| cluster.request(Site::A, read())));
+    cluster.run_for(4000);
+    assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read is late");
+}
