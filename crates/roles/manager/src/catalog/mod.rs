@@ -10,6 +10,7 @@ mod records;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use embedded::Embedded;
@@ -18,8 +19,9 @@ pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
 pub(crate) use last_known::{Finding, LastKnown};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
+use twinsite_api::Name;
 use twinsite_api::admin::{Event, ResyncControl};
-use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
 
 /// How long a command waits for one commit. The embedded catalog undoes a commit that took longer.
 pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -49,6 +51,8 @@ pub(crate) enum Record {
     Event(u64, Event),
     ResyncControl(ResyncControl),
     Node(Node),
+    /// The site of each gateway that has been heard, and that some volume is attached to.
+    Gateways(BTreeMap<Name, Site>),
 }
 
 /// The identity of a [`Record`]. Putting a record replaces the one with the same key.
@@ -60,6 +64,7 @@ pub(crate) enum Key {
     Event(u64),
     ResyncControl,
     Node(NodeId),
+    Gateways,
 }
 
 /// One change to the catalog.
@@ -78,6 +83,7 @@ impl Record {
             Record::Event(number, _) => Key::Event(*number),
             Record::ResyncControl(_) => Key::ResyncControl,
             Record::Node(node) => Key::Node(node.id),
+            Record::Gateways(_) => Key::Gateways,
         }
     }
 }
@@ -90,6 +96,7 @@ impl std::fmt::Display for Key {
             Key::Event(number) => write!(f, "event/{number:016x}"),
             Key::ResyncControl => f.write_str("resync"),
             Key::Node(node) => write!(f, "node/{:08x}", node.0),
+            Key::Gateways => f.write_str("gateways"),
         }
     }
 }

@@ -96,11 +96,11 @@ async fn exchange<R: Role>(
         let mut state = manager.state();
         let (expires, shown_at) = (call.certificate_expires, state.now);
         let certificate = Certificate { holder: caller.identity, expires, shown_at };
-        state.reports.certificates.insert(R::PEER(id), certificate);
+        let is_new = state.reports.certificates.insert(R::PEER(id), certificate).is_none();
         let (mut heard, now) = (R::hear(&mut state, call)?, state.now);
         let known = state.removals.clone();
         state.hear_removals(R::PEER(id), enforced.clone(), proven.clone());
-        heard.had_changes |= state.removals != known;
+        heard.had_changes |= is_new || state.removals != known;
         if let Some(metrics) = metrics {
             state.metrics.hear(now, R::PEER(id), run, metrics);
             crate::rules::faults::examine_failures(&mut state, R::PEER(id));

@@ -136,7 +136,10 @@ fn check(records: &[Record]) -> Result<(), String> {
                 return Err(format!("the removal of node {} is out of range", node.name));
             }
             Record::Node(node) => drop(node.name.parse::<Name>().map_err(|why| why.to_string())?),
-            Record::ResyncControl(_) | Record::Tombstone(_) | Record::Event(..) => {}
+            Record::ResyncControl(_)
+            | Record::Tombstone(_)
+            | Record::Event(..)
+            | Record::Gateways(_) => {}
         }
     }
     Ok(())
@@ -218,6 +221,7 @@ fn plan(
                 let control = ResyncControl { paused: false, ..control };
                 edits.push(Edit::Put(Record::ResyncControl(control)));
             }
+            Record::Gateways(gateways) => edits.push(Edit::Put(Record::Gateways(gateways))),
             Record::Node(saved) => edits.push(Edit::Put(Record::Node(node(state, saved)?))),
         }
     }

@@ -12,7 +12,7 @@ use super::{await_service, inspect, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::fences;
+use crate::rules::{fences, gateways};
 use crate::state::State;
 
 pub(crate) async fn attach(manager: Manager, name: Name, host: Name) -> Result<VolumeView, Error> {
@@ -92,7 +92,8 @@ async fn change(
         let volume = group.volumes.iter_mut().find(|volume| volume.name == edited);
         edit(volume.expect("it was found in this group"))?;
         let group = fences::revised(state, before, group);
-        Ok((vec![group.clone().into()], group))
+        let edits = gateways::edit(state, Some(&group)).into_iter().chain([group.clone().into()]);
+        Ok((edits.collect(), group))
     };
     let group = manager.edit(plan).await?;
     record(manager, Some(&group.name), event);

@@ -66,10 +66,11 @@ pub(crate) fn roles(state: &State) -> Roles {
         reachable,
     };
     let nodes = state.fleet.present();
-    let (gateways, witnesses) = (reports.gateways(now), reports.witnesses(now));
+    let gateways = reports.gateways(now).map(|(id, heard)| role(Peer::Gateway(id), heard));
+    let witnesses = reports.witnesses(now);
     Roles {
         nodes: nodes.map(|node| role(Peer::Node(node.id), reports.hears(node.id, now))).collect(),
-        gateways: gateways.map(|(id, heard)| role(Peer::Gateway(id), heard)).collect(),
+        gateways: gateways.chain(crate::rules::gateways::missing(state)).collect(),
         witnesses: witnesses.map(|(id, heard)| role(Peer::Witness(id), heard)).collect(),
         catalog: state.catalog(),
     }

@@ -1,6 +1,5 @@
 //! Finds what is wrong with processes that report, and that the states of the groups do not show.
 
-use std::collections::HashMap;
 use std::time::SystemTime;
 
 use twinsite_api::Name;
@@ -58,9 +57,7 @@ pub(crate) fn of(state: &State) -> Vec<ProcessFault> {
 /// An attachment needs the manager and its catalog, which may be lost with the same site. The site
 /// of a host that is not a gateway is unknown, so such a host counts for both.
 pub(crate) fn attached_at_one_site(state: &State) -> Vec<Name> {
-    let gateways = state.reports.gateways(state.now).map(|(id, _)| Peer::Gateway(id));
-    let sites: HashMap<_, _> =
-        gateways.filter_map(|it| Some((state.name_of(it), state.site_of(it)?))).collect();
+    let sites = super::gateways::sites(state);
     let volumes = state.wanted.groups().flat_map(|group| &group.volumes);
     let one_sided = volumes.filter(|volume| {
         let are_all_at = |site| volume.hosts.keys().all(|it| sites.get(it.as_str()) == Some(&site));

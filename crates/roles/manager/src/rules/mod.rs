@@ -3,6 +3,7 @@
 pub(crate) mod diverged;
 pub(crate) mod faults;
 pub(crate) mod fences;
+pub(crate) mod gateways;
 pub(crate) mod health;
 pub(crate) mod names;
 pub(crate) mod placement;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::GroupId;
 
-use super::{fences, relocation, revisions, volumes};
+use super::{fences, gateways, relocation, revisions, volumes};
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
 
@@ -18,6 +18,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
     groups
         .chain(abandoned)
         .chain(removals(state))
+        .chain(gateways::edit(state, None))
         .chain(last_known_states(state))
         .chain(state.history.edits())
         .collect()

@@ -19,6 +19,7 @@ mod resync;
 mod traffic_history;
 mod wanted;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use directories::Recollections;
@@ -57,6 +58,8 @@ pub(crate) struct State {
     /// the catalog lacks.
     pub removals: Removals,
     pub wanted: wanted::Wanted,
+    /// The gateways in the catalog's [`Record::Gateways`].
+    pub saved_gateways: BTreeMap<Name, Site>,
     pub reports: Reports,
     pub orders: orders::Orders,
     pub history: history::History,
@@ -86,6 +89,7 @@ impl State {
             fleet: Fleet::new(nodes),
             removals: Removals::default(),
             wanted: Default::default(),
+            saved_gateways: BTreeMap::new(),
             reports: Default::default(),
             orders: Default::default(),
             history: Default::default(),
@@ -139,6 +143,8 @@ impl State {
                 self.fleet.put(node);
                 self.share_resync_cap();
             }
+            Edit::Put(Record::Gateways(gateways)) => self.saved_gateways = gateways,
+            Edit::Remove(Key::Gateways) => self.saved_gateways.clear(),
             // Node records are never deleted: a removed node keeps its record, which overrides the
             // settings.
             Edit::Remove(Key::Node(_)) => {}

@@ -192,6 +192,28 @@ fn a_volume_that_is_attached_at_one_site_only_is_named() {
     assert_eq!(named(), []);
 }
 
+#[test]
+fn a_gateway_with_attachments_is_remembered_until_they_are_gone() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let gateway = name(&lab.client.roles().unwrap().gateways.remove(0).name);
+    lab.client.attach(&name("v"), &gateway).unwrap();
+    lab.gateway = None;
+    lab.restart_manager(LONG);
+    let status = lab.client.status().unwrap();
+    assert_eq!(status.attached_at_one_site, [name("v")]);
+    let listed = Vec::from_iter(status.roles.gateways.iter().map(|it| (&*it.name, it.reachable)));
+    assert_eq!(listed, [(gateway.as_str(), false)]);
+
+    lab.start_gateway();
+    lab.await_roles();
+    assert_eq!(lab.client.roles().unwrap().gateways.len(), 1);
+
+    lab.gateway = None;
+    lab.restart_manager(LONG);
+    lab.client.detach(&name("v"), &gateway).unwrap();
+    assert!(lab.client.roles().unwrap().gateways.is_empty());
+}
+
 /// The manager cannot tell a gateway that it has never heard from a host with a certificate.
 #[test]
 #[should_panic(expected = "the volume is not named")]
