@@ -18,6 +18,7 @@ A stall can still hide a site that is late, but no write that is lost, and no si
 An independent review checked that change by staging a stall after the claim. A site that could not serve, for lack of its node, its gateway or the witness, failed the case each time, where the reruns could have let it pass.
 A site that is only late is now excused by one stall and not by three, which is the price of running no case twice; that includes the three cases with a given fault. The review found one fault. A split was read from the advice to promote,
 which names only one of the groups that it is for, so a stall that split both groups failed the case although nothing false had been claimed. It is now read from the group's own state, which also excuses no other advice to promote.
+A second review read that change, and found it as strict: it applies only after a stall, and the promotion must still keep the writes that the claim vouched for.
 
 ## What it does not show
 It draws no fault of the manager's own process or disk, and no host has a certificate. A promotion that is said to give up the writes since a split is held only to keep those from before the faults.

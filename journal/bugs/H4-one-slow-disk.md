@@ -30,3 +30,4 @@ One that is late on average, but not every time, leaves only when its deficit is
 
 **Review.** An independent review found that [the only whole copy could leave](new-whole-copy-left-for-being-slow.md). It added `the_last_member_stays_however_slow_it_is`, and
 `a_copy_with_a_slow_disk_never_calls_its_exit_clean` for a fault that the simulator had found: a slow copy that was removed as if it had been shut down left its site's hosts unwarned.
+A second review only read the rule for a disk whose every sync is late, and reran the case of one slow disk with real processes.

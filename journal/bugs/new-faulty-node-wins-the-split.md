@@ -18,3 +18,6 @@ With real processes behind a relay that held up long TLS records, in either dire
 If it is slow while the path to the witness drops large packets, the ping blocks that connection, and the arbitration is up to 6 s late.
 
 **What remains.** Nothing is known.
+
+**Review.** An independent review used real processes under load, with the witness 0.2 s away. A plain cut adds too little to a path's deficit for any report to be delayed: the preferred site won in 2.2 s, and also won with its gateway down.
+It won in 5.8 s when the link dropped large packets. When its own node dropped them, the other site won, and no write waited over 8.3 s. When that node died during a fault of the link, the other site served after 4.7 s. It found no fault.

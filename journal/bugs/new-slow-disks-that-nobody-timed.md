@@ -14,3 +14,4 @@
 
 **Review.** An independent review added the second test, and saw both fail without the fix. The write is outside the journal, so it causes no checkpoint, and the file does not grow.
 With the disks of all the nodes and of the witness just quick enough to pass, the other site served after at most 7.5 s in nine runs.
+A second review read the test read and the average, here and at the witness. One stall cannot raise either alarm, and the probes that follow at once end it as soon as the disk is quick.
