@@ -22,6 +22,7 @@ Each manager reads one more range from etcd four times a second. A preferred man
 
 **Review.** An independent review ran the rotation as documented, with five members, and it worked. It found that the reproduction, which skips the restarts, still failed, and added the certification of the new authority.
 A second review saw `a_manager_that_no_node_can_call_makes_way` fail without the withdrawal. By reading, it found no way for managers to keep deposing each other: one withdraws only while no node calls it, and returns only once one does or it is the last.
+A third checked with OpenSSL that after four rotations the newest authority alone accepts nothing that an earlier one signed, even with every cross-certificate shown, and that each earlier one accepts the newest credentials.
 
 **What remains.** etcd accepts what the old authority signed until it is restarted. Only etcd can change when it reads its authorities. The chain has been tested through ten rotations, and an authority that was made before this fix does not allow it.
 `doctor` fails as soon as a new connection would be refused. A leader that some node still reaches keeps its place. While etcd is full and the preferred manager is down,

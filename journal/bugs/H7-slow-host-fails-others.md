@@ -17,4 +17,4 @@ And hosts that read slowly but steadily kept the buffer full. Once another host 
 
 **What remains.** While the budget for reading ahead is used up, the gateway learns a client's speed only by giving it a permit, so those delays still add up. `known_issue_slow_payloads_add_up_while_nothing_can_be_read_ahead` shows it.
 
-**Review.** An independent review repeated the slow hosts, and the other hosts had no error. The second part of the fix has not been reviewed.
+**Review.** An independent review repeated the slow hosts, and the other hosts had no error. A second review read the second part, and found no fault.

@@ -36,9 +36,11 @@ The test is `known_issue_a_client_whose_proxy_closed_while_the_volume_was_shared
 
 Two more stay, because a complete fix would break a promise.
 - The manager may not have saved a takeover when the survivor is lost. The promoted log then has nothing to tell that writer from the destination of a migration. If a first write waited for the manager, no guest could be restarted on a survivor
-  that has lost the manager with the other site, which breaks P6. If the promoted log fenced every client that it does not know, no guest could migrate without a command. The witness could save takeovers as it saves a survivor's position,
-  which would close the case unless the witness is lost too. That has not been tried. The test is `known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back`.
+  that has lost the manager with the other site, which breaks P6. We tried the other way: after a promotion and until `volume unfence`, the log fenced each new client once another had written.
+  That passed the test below. But with real processes, a guest that was restarted after a later loss of its site got `EIO`, although the group had been in sync again. Every exclusive volume would have needed the command, so we undid it. The witness could save takeovers as it saves a survivor's position,
+  which would close the case unless the witness is lost too. That has not been built: it needs a list of sessions for each volume in the witness's record, and a way from there to the promoted log. The test is `known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back`.
 - A connection to a shared volume that has never written has no session if its gateway dies before the log has recorded it, as during an outage. Nor has it one if the table already has 16 sessions of its gateway or 64 in all, since writers need the room.
   The handshake would have to fail in both cases. Then no host could connect while its group takes no log entries, and a shared volume would serve only so many readers. The test is `known_issue_a_reader_that_the_log_had_no_room_for_takes_the_volume_back`.
 
-**Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. The registration of readers has not been reviewed.
+**Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. A second read the registration of readers,
+reran four of the cases, and moved QEMU between the sites on a volume that `nbdcopy`, `fio` and QEMU had used while it was shared. No rightful host was fenced. `fio` closes without `NBD_CMD_DISC`, so it counts as lost on an exclusive volume.

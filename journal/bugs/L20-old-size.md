@@ -14,4 +14,8 @@ got no answer is served nothing until the shard has confirmed its size. If that 
 **What remains.** During an outage, a tool that only prints the size may print an old one, if its gateway has also missed the growth. That gateway cannot tell this from a volume that has not grown, so it would have to refuse every
 handshake during an outage, and a host that reconnects during a failover would get an error. `known_issue_a_handshake_during_an_outage_names_the_size_in_an_old_directory` shows it.
 
+We tried that all the same: the handshake waited 7 s for the shard, and was then refused. No old size could then be named, but no host could connect to a group that did not serve, whether or not a volume had ever grown. Such a host now gets `EIO`, and
+goes on by the same connection afterwards. The kernel's client does not connect again by itself. Two tests of crossed groups failed for that reason, and we undid it.
+A gateway that asked the manager as well would refuse only while it can reach neither. That has not been built.
+
 **Review.** An independent review read the change and reran both cases, and found nothing.

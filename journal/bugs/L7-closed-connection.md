@@ -98,4 +98,7 @@ It could not refute either pair of histories: a segment that is sent again carri
 `nbdcopy`, `fio`, QEMU with TLS and a client of simple replies had no error beside new writers while a node was killed and restarted. The kernel's client was not run.
 
 A third review tried those two fixes, and found that the second had caused a bug. A client that passed by an old acknowledgement of its third byte counted as seen at that moment, so for 0.1 s its next writes were taken from a silent machine.
-There is [no such check any more](#checks-that-passed-too-easily). That change has not been reviewed.
+There is [no such check any more](#checks-that-passed-too-easily).
+
+A fourth review ran `nbdcopy`, `fio`, `qemu-io` and a client of simple replies against that change, with and without TLS, beside new writers and while a node was killed and restarted. It also ran the guests, the kernel's client among them.
+None had an error or read wrong data. It only read the change of the stamp at a promotion.

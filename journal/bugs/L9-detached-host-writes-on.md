@@ -18,4 +18,5 @@ shuts out one host too many, and attaching that host cures it.
 **What remains.** A detached host that connects again and shows no certificate has no name, so an attached gateway or one with `serve_unattached` lets it write, unless that requires TLS. No fix is possible. Another host
 without a certificate, which was never detached and must be served, sends the same bytes. `known_issue_a_detached_host_that_shows_no_certificate_writes_as_any_other_would` shows it.
 
-**Review.** An independent review read the change and reran the four cases, and found no write that lands.
+**Review.** An independent review read the change and reran the four cases, and found no write that lands. A second reran them, and could not refute the two histories:
+a list of the addresses that detached hosts have used would shut out other hosts behind the same address, and miss one that has changed its own.

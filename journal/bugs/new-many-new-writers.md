@@ -40,5 +40,5 @@ The kernel probes a closed window ever more rarely, so a host that has read no r
 `known_issue_a_client_that_is_there_passes_any_number_of_checks` shows the limit on checks.
 
 **Review.** An independent review followed holds through repeated requests, refusals and changes that race, and found no way for one to let a write land. The tests fail without the holds, and without the check of a full socket.
-Over a link of 20 Mb/s, a loop of new writers added about 2 s to a large write. One that took 6.4 s alone succeeded, and one that took 7.2 s alone failed. The review therefore listed the remainder as a known issue again. The early holds and their release came later, and have not been reviewed.
+Over a link of 20 Mb/s, a loop of new writers added about 2 s to a large write. One that took 6.4 s alone succeeded, and one that took 7.2 s alone failed. The review therefore listed the remainder as a known issue again. A second review read the early holds and their release, and ran writes of up to 32 MiB beside new writers. None failed. A new writer waited up to 4.2 s, since one that has met a hold waits it out even if it is released.
 The probes for [writes that were held up](L7-closed-connection.md#writes-that-were-held-up) count as checks too, so a write that has had three of those skips the hold of 0.25 s.

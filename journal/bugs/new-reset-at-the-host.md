@@ -19,4 +19,5 @@ While a volume is contested so, each further connection of a client takes up to 
 
 **What remains.** The old connection passes for alive if a proxy keeps it open. The gateway then sees what it sees when a guest migrates back, as in the known issue `replaced_client_reconnects`.
 
-**Review.** An independent review read the fix and the code around it, and found no fault. The stricter check has not been reviewed.
+**Review.** An independent review read the fix and the code around it, and found no fault. A second ran the stricter check with `nbdcopy`, `fio` and QEMU on a contested volume, and none was closed or fenced. Four connections of `nbdcopy` took about 3 s to open.
+Beside a client that had read no reply for 15 s, a handshake took 3 s, which is the time after which such a connection is given up.
