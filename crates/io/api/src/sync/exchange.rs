@@ -149,9 +149,12 @@ impl<R: Role> Exchange<R> {
         if !reply.orders.is_empty() {
             self.role.apply_orders(reply.orders);
         }
+        // A manager that this process returns to lacks the changes that another has confirmed, and
+        // cannot know that.
+        let is_another = self.applied.is_none_or(|last| last.manager != reply.cursor.manager);
+        self.wants_full = reply.wants_full || is_another || self.wants_full && !reported;
         self.stamp = Some(reply.stamp);
         self.applied = Some(reply.cursor);
-        self.wants_full = reply.wants_full;
         Ok(period.min(LONG_POLL_MAX).saturating_sub(began.elapsed()))
     }
 }

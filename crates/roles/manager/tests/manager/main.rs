@@ -8,5 +8,6 @@ mod fences;
 mod hostile;
 mod provisioning;
 mod resync;
+mod succession;
 mod unlisted;
 mod world;
