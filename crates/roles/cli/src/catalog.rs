@@ -85,19 +85,20 @@ fn keep_if_it_knows_more(path: &Path, new: &[u8]) -> std::io::Result<Option<Path
 }
 
 /// The ids of the groups and volumes that a backup lists, and of those that it knows to be deleted.
-fn ids(backup: &[u8]) -> (HashSet<u64>, HashSet<u64>) {
+fn ids(backup: &[u8]) -> (HashSet<String>, HashSet<String>) {
     fn items(list: &Value) -> impl Iterator<Item = &Value> {
         list.as_array().into_iter().flatten()
     }
+    let id = |id: &Value| (!id.is_null()).then(|| id.to_string());
     let backup: Value = serde_json::from_slice(backup).unwrap_or_default();
     let (mut listed, mut deleted) = (HashSet::new(), HashSet::new());
     for record in items(&backup["records"]) {
         let (group, tombstone) = (&record["group"], &record["tombstone"]);
-        listed.extend(group["id"].as_u64());
-        listed.extend(items(&group["volumes"]).filter_map(|it| it["spec"]["id"].as_u64()));
-        deleted.extend(tombstone["id"].as_u64());
+        listed.extend(id(&group["id"]));
+        listed.extend(items(&group["volumes"]).filter_map(|it| id(&it["spec"]["id"])));
+        deleted.extend(id(&tombstone["id"]));
         let volumes = items(&group["deleted_volumes"]).chain(items(&tombstone["deleted_volumes"]));
-        deleted.extend(volumes.filter_map(|it| it[0].as_u64()));
+        deleted.extend(volumes.filter_map(|it| id(&it[0])));
     }
     (listed, deleted)
 }
@@ -116,6 +117,8 @@ fn save(path: &Path, contents: &[u8]) -> std::io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use twinsite_protocol::types::ids::GroupId;
+
     use super::*;
 
     #[test]
@@ -123,14 +126,19 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("backup");
         let backup = |record: Value| json!({"records": [record]}).to_string().into_bytes();
-        let good = backup(json!({"group": {"id": 1, "volumes": [{"spec": {"id": 2}}]}}));
+        let id = GroupId(u128::MAX);
+        let good = backup(json!({"group": {"id": id, "volumes": [{"spec": {"id": 2}}]}}));
         assert_eq!(keep_if_it_knows_more(&path, &good).unwrap(), None);
         save(&path, &good).unwrap();
 
-        let deleted = backup(json!({"tombstone": {"id": 1, "deleted_volumes": [[2, "v"]]}}));
+        let deleted = backup(json!({"tombstone": {"id": id, "deleted_volumes": [[2, "v"]]}}));
         assert_eq!(keep_if_it_knows_more(&path, &deleted).unwrap(), None);
-        let forgotten = backup(json!({"group": {"id": 1, "volumes": []}}));
+        let forgotten = backup(json!({"group": {"id": id, "volumes": []}}));
         let kept = keep_if_it_knows_more(&path, &forgotten).unwrap().unwrap();
         assert_eq!(std::fs::read(kept).unwrap(), good);
+
+        save(&path, &forgotten).unwrap();
+        assert_eq!(keep_if_it_knows_more(&path, &deleted).unwrap(), None);
+        assert!(keep_if_it_knows_more(&path, &backup(json!({}))).unwrap().is_some());
     }
 }
