@@ -26,4 +26,7 @@ The gateways' sync route has a new version. There is one new command and one new
 **Review.** An independent review found that [a name could still be given out again](new-name-given-out-again.md), and that an adoption lost the names of volumes that were
 first reported while it ran. Both are fixed. It found no way for an adoption or a deletion under way to erase data.
 
+A later review found two more, each with a test that failed. With an empty catalog and nobody heard, `wait in-sync` and `wait witness` succeeded. The first now needs a witness or every node of one site
+to have reported, and the second a witness (`a_manager_that_has_lost_its_catalog_and_hears_nobody_does_not_end_a_wait`). And once a group's id had become a string, the command line no longer kept a backup for a forgotten group that had no volumes.
+
 **What remains.** A group's name is known only to the catalog and its backups. The review's entry describes the case in which a volume's name is still given out again.

@@ -53,13 +53,18 @@ fn witness(client: &Client, Args { timeout, format }: Args) -> anyhow::Result<()
     let mut ready_since = None;
     loop {
         let asked = Instant::now();
-        if let Some(group) = client.status()?.groups.iter().find(|group| !group.witness_ready) {
+        let status = client.status()?;
+        if let Some(group) = status.groups.iter().find(|group| !group.witness_ready) {
             ensure!(
                 began.elapsed() < timeout,
                 "timed out with no witness ready for group {}; see that one runs, and that every \
                  node of the group reaches it",
                 group.name
             );
+            ready_since = None;
+        } else if !status.roles.witnesses.iter().any(|witness| witness.reachable) {
+            // A catalog that has been lost lists no groups.
+            ensure!(began.elapsed() < timeout, "timed out with no witness reporting; start one");
             ready_since = None;
         } else if asked.duration_since(*ready_since.get_or_insert_with(Instant::now)) >= STABLE_FOR
         {

@@ -259,6 +259,11 @@ pub(crate) enum Error {
          `twinsite status` says what to do"
     )]
     NotInSync { count: usize, total: usize, group: Name, reason: String },
+    #[error(
+        "{0} has not reported since this manager started, nor has a witness, so there may be groups \
+         that the catalog has forgotten; start either"
+    )]
+    GroupsUnheard(String),
     #[error("{0} keeps the diverged extents, and does not answer; try again once it does")]
     DivergedNodeSilent(String),
     #[error("{node} cannot read the extents that it gave up: {reason}; check its disk")]

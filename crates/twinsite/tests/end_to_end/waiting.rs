@@ -53,6 +53,16 @@ fn an_empty_witness_is_enough_after_the_witness_and_a_node_failed_together() {
 }
 
 #[test]
+fn a_manager_that_has_lost_its_catalog_and_hears_nobody_does_not_end_a_wait() {
+    let lab = Lab::up("--catalog embedded");
+    lab.add_volume("v", "g", "a", "1MiB");
+    run_steps(&lab, &["kill manager-0", "kill a", "kill b", "kill witness-0", "wipe manager-0"]);
+    lab.control("start manager-0").succeeds();
+    lab.admin("wait in-sync --timeout 1s").fails_saying("has not reported");
+    lab.admin("wait witness --timeout 3s").fails_saying("no witness reporting");
+}
+
+#[test]
 fn the_advice_without_a_witness_depends_on_the_number_of_copies() {
     for (copies, advice) in [(1, "restart nothing else"), (2, "One node at a time may fail")] {
         let (lab, _) = lab_with(copies);

@@ -136,6 +136,7 @@ fn status_of(error: &Error) -> StatusCode {
         | CommitHangs
         | NoWitness(_)
         | EmptyCopyUnheard(_)
+        | GroupsUnheard(_)
         | DivergedNodeSilent(_)
         | PromotionUnfinished { .. }
         | ResumeUnheard(_)

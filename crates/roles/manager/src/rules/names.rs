@@ -40,17 +40,22 @@ pub(crate) fn require_unused<'a>(
 
 /// A node that has yet to report, and that may be the only one to reveal a forgotten volume.
 pub(crate) fn needed_node(state: &State) -> Option<NodeId> {
-    // Every group has copies at both sites, so the nodes of either reveal all the groups.
-    let unheard_at = |site| {
-        let mut nodes = state.fleet.present();
-        nodes.find(|node| node.site == site && !is_accounted_for(state, node.id))
-    };
-    if let Some(node) = unheard_at(Site::B).and(unheard_at(Site::A)) {
-        return Some(node.id);
+    if let Some(node) = unheard_at_both_sites(state) {
+        return Some(node);
     }
     let groups = state.wanted.groups().map(|group| group.id).chain(state.reports.groups());
     let mut groups = groups.filter(|id| !state.is_deleted(*id) && !state.wanted.is_abandoned(*id));
     groups.find_map(|id| unheard_copy(state, id))
+}
+
+/// A node that has yet to report, if each site has one. Every group has copies at both sites, so the
+/// nodes of either reveal all the groups.
+pub(crate) fn unheard_at_both_sites(state: &State) -> Option<NodeId> {
+    let unheard_at = |site| {
+        let mut nodes = state.fleet.present();
+        nodes.find(|node| node.site == site && !is_accounted_for(state, node.id))
+    };
+    unheard_at(Site::B).and(unheard_at(Site::A)).map(|node| node.id)
 }
 
 /// A copy that is not in service may have missed a volume, so a shard that has been reported by no

@@ -270,3 +270,13 @@ fn known_issue_a_name_is_given_out_if_the_catalog_has_forgotten_its_unheard_node
     lab.create_group("g", GroupOptions::default()).unwrap();
     assert_refused(lab.create_volume("later", MIB), "");
 }
+
+#[test]
+fn a_manager_that_has_heard_nobody_does_not_say_that_all_is_in_sync() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[Site::A], Rule::Preference);
+    lab.nodes.clear();
+    lab.witness = None;
+    lab.lose_catalog(SHORT);
+    assert_refused(lab.client.wait_in_sync(Duration::ZERO), "has not reported");
+}
