@@ -11,7 +11,7 @@ use serde_json::Value;
 use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, Restored, ResyncControl};
 use twinsite_protocol::types::fence::FencePolicy;
-use twinsite_protocol::types::ids::{GroupId, ShardIndex};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twox_hash::XxHash3_64;
 
 use super::record;
@@ -53,17 +53,29 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     check(&records).map_err(refusal)?;
     let _fast_reports = manager.request_fast_reports();
     let present = manager.records().await?.iter().map(|it| it.key().to_string()).collect();
+    let keepers = keepers_of_diverged_data(&records);
     let (restored, last_known_states) =
         manager.edit(move |state| plan(state, records, &present)).await?;
     manager.update(|state| {
         last_known_states
             .into_iter()
-            .for_each(|(id, last_known)| state.restore_last_known(id, last_known))
+            .for_each(|(id, last_known)| state.restore_last_known(id, last_known));
+        keepers.into_iter().for_each(|(id, node)| state.restore_keeper(id, node));
     });
     let Restored { groups, volumes } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
     await_confirmation(&manager).await;
     Ok(restored)
+}
+
+fn keepers_of_diverged_data(records: &[Record]) -> Vec<(GroupId, NodeId)> {
+    let mut keepers = Vec::new();
+    for record in records {
+        if let Record::LastKnown(group, last_known) = record {
+            keepers.extend(last_known.keep_diverged.iter().map(|node| (*group, *node)));
+        }
+    }
+    keepers
 }
 
 /// Waits for the nodes to confirm restored records, and for the gateways to hear of them. The
@@ -184,10 +196,11 @@ fn plan(
                 let volumes = lost_volumes(state, &saved, current)?;
                 restored.volumes += volumes.len();
                 match current {
-                    // Neither names nor unconfirmed volumes are part of the layout, so this needs no
-                    // new revision.
+                    // Neither names nor unconfirmed volumes are part of the layout, and nodes take
+                    // fences under the revision that they have. So this needs no new one.
                     Some(current) => {
                         let mut group = with_names_of(state, current, &saved);
+                        add_fences_of(&mut group, &saved);
                         group.volumes.extend(volumes);
                         edits.extend((group != *current).then(|| group.into()));
                     }
@@ -245,6 +258,17 @@ fn with_names_of(state: &State, current: &Group, saved: &Group) -> Group {
         }
     }
     group
+}
+
+/// The backup may be all that knows of a fence, if the copies that committed it are lost.
+fn add_fences_of(group: &mut Group, saved: &Group) {
+    let saved: HashMap<_, _> = saved.volumes.iter().map(|it| (it.spec.id, &it.fence)).collect();
+    for Volume { spec, fence, hosts, .. } in &mut group.volumes {
+        if let Some(saved) = saved.get(&spec.id) {
+            fence.merge(saved);
+            hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
+        }
+    }
 }
 
 fn lost_volumes(

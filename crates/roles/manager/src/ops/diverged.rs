@@ -59,6 +59,9 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
     let (id, discarded, transient_orders) = {
         let state = manager.state();
         let (group, listed) = (state.wanted.group(&name)?, list(&state, &name)?);
+        if let Some(node) = diverged::unheard_keepers(&state, group).next() {
+            return Err(Error::DivergedNodeSilent(state.fleet.name(node)));
+        }
         let holders = state.reports.diverged(group).filter(|(_, kept)| !kept.sets.is_empty());
         let transient_orders: Vec<_> =
             holders.map(|(node, _)| (node, OrderId(rand::random()))).collect();

@@ -111,7 +111,11 @@ impl Role for Nodes {
         if has_large {
             state.limit_unlisted_groups(call.id)?;
         }
+        let may_keep_less = report.full || !diverged.gone.is_empty();
         changed.extend(state.reports.merge_diverged(call.id, report.full, diverged)?);
+        if may_keep_less {
+            state.release_keeper(call.id);
+        }
         state.reports.prune_reporters();
         state.reports.applied.insert(call.id, state.version_of(call.applied));
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
@@ -121,7 +125,7 @@ impl Role for Nodes {
         if !changed.is_empty() && state.resync_control.cap_bytes_per_second.is_some() {
             state.share_resync_cap();
         }
-        Ok(CallOutcome { wants_full: false, had_changes: report.full || changed.len() > routine })
+        Ok(CallOutcome { wants_full: false, had_changes: may_keep_less || changed.len() > routine })
     }
 
     fn orders(state: &State, id: NodeId, version: u64) -> (Vec<NodeOrder>, u64) {

@@ -10,6 +10,24 @@ use crate::catalog::Finding;
 use crate::rules::warnings;
 
 impl State {
+    /// Takes a backup's word that the node keeps diverged data of the group, unless the node has
+    /// said itself that it has none.
+    pub(crate) fn restore_keeper(&mut self, id: GroupId, node: NodeId) {
+        let may_keep = !self.reports.has_heard(node) || self.reports.keeps_diverged(node, id);
+        if let Some(last_known) = self.last_known_states.get_mut(&id).filter(|_| may_keep) {
+            last_known.keep_diverged.insert(node);
+        }
+    }
+
+    /// Stops counting the node as a keeper of the groups of which it reports no diverged data.
+    pub(super) fn release_keeper(&mut self, node: NodeId) {
+        for (id, last_known) in &mut self.last_known_states {
+            if last_known.keep_diverged.contains(&node) && !self.reports.keeps_diverged(node, *id) {
+                last_known.keep_diverged.remove(&node);
+            }
+        }
+    }
+
     pub(super) fn record_findings(&mut self, node: NodeId, id: GroupId) {
         let (Some(group), Some(last_known)) =
             (self.wanted.get(id), self.last_known_states.get_mut(&id))

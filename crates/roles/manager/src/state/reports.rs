@@ -173,6 +173,12 @@ impl Reports {
         nodes.filter_map(|node| Some((node, self.diverged.get(&node)?.get(&group.id)?)))
     }
 
+    /// Whether the node's latest report, however old, lists diverged extents of the group.
+    pub(super) fn keeps_diverged(&self, node: NodeId, group: GroupId) -> bool {
+        let status = self.diverged.get(&node).and_then(|groups| groups.get(&group));
+        status.is_some_and(|status| !status.sets.is_empty())
+    }
+
     /// Whether a witness has reported its groups, at any time since this manager started.
     pub(crate) fn has_heard_a_witness(&self) -> bool {
         self.witnesses.values().any(ReportCache::has_a_report)

@@ -102,3 +102,32 @@ fn a_site_is_not_promoted_before_it_has_heard_of_a_detachment() {
     lab.client.promote(&name("g"), PROMOTE_B).unwrap();
     assert!(lab.world().layouts[&B0].values().all(|layout| !layout.fences.is_empty()));
 }
+
+#[test]
+fn a_backup_s_detachments_are_added_to_those_of_an_old_catalog() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let (volume, host) = (name("v"), name("h"));
+    lab.client.attach(&volume, &host).unwrap();
+    let epoch = epoch_of(&lab, "h").unwrap();
+    lab.nodes.remove(&B0);
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    lab.await_roles();
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.client.detach(&volume, &host).unwrap();
+    let backup = lab.client.back_up_catalog().unwrap();
+
+    // Only the backup knows of the detachment now.
+    lab.nodes.remove(&A0);
+    lab.manager = None;
+    std::fs::write(lab.catalog_file(), old).unwrap();
+    lab.world().only_group().fences.clear();
+    lab.start_node(B0);
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.client.restore_catalog(backup).unwrap();
+
+    lab.client.promote(&name("g"), PROMOTE_B).unwrap();
+    assert!(committed(&lab).revoked.contains(epoch));
+    assert_eq!(lab.client.volume(&volume).unwrap().hosts, []);
+}

@@ -180,21 +180,50 @@ fn name_of(lab: &Deployment, id: NodeId) -> twinsite_api::Name {
     name(&lab.client.nodes().unwrap().nodes.into_iter().find(|node| node.id == id).unwrap().name)
 }
 
+/// Whether the catalog records that the node keeps diverged data, and that no other does.
+fn is_saved_as_keeper(lab: &Deployment, node: NodeId) -> bool {
+    let backup = String::from_utf8(lab.client.back_up_catalog().unwrap()).unwrap();
+    backup.replace(char::is_whitespace, "").contains(&format!(r#""keep_diverged":[{}]"#, node.0))
+}
+
 #[test]
 fn a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard() {
     let mut lab = Deployment::new(2);
     let keeper = keep_diverged(&mut lab, None);
     lab.nodes.remove(&keeper);
-    let saved = format!(r#""keep_diverged":[{}]"#, keeper.0);
-    eventually(true, || {
-        lab.client.back_up_catalog().is_ok_and(|it| {
-            String::from_utf8_lossy(&it).replace(char::is_whitespace, "").contains(&saved)
-        })
-    });
+    eventually(true, || is_saved_as_keeper(&lab, keeper));
     lab.restart_manager(SHORT);
     eventually(GroupState::InSync, || lab.group().state);
     assert!(!lab.client.diverged(&name("g")).unwrap().complete);
     assert_refused(lab.client.check_node(&name_of(&lab, keeper)), "keeps extents");
+    assert_refused(lab.client.discard_diverged(&name("g")), "does not answer");
+
+    // It returns on an empty disk.
+    let empty = || Some(NodeStatus { copies: Vec::new().into(), diverged: Vec::new(), disk: None });
+    let contact = lab.contact(Role::Node(Site::BOTH[keeper.0 as usize % 2], keeper));
+    lab.nodes.insert(keeper, sync::node(&contact, keeper, empty, drop));
+    eventually(false, || is_saved_as_keeper(&lab, keeper));
+    lab.client.discard_diverged(&name("g")).unwrap();
+}
+
+#[test]
+fn a_restore_brings_back_which_nodes_keep_diverged_data() {
+    for is_listed_already in [false, true] {
+        let mut lab = Deployment::new(2);
+        lab.create_group("g", GroupOptions::default()).unwrap();
+        let older = lab.client.back_up_catalog().unwrap();
+        let keeper = report_diverged(&mut lab, None);
+        lab.nodes.remove(&keeper);
+        eventually(true, || is_saved_as_keeper(&lab, keeper));
+        let backup = lab.client.back_up_catalog().unwrap();
+        lab.lose_catalog(SHORT);
+        if is_listed_already {
+            lab.client.restore_catalog(older).unwrap();
+        }
+        lab.client.restore_catalog(backup).unwrap();
+        eventually(GroupState::InSync, || lab.group().state);
+        assert_refused(lab.client.check_node(&name_of(&lab, keeper)), "keeps extents");
+    }
 }
 
 /// To the manager this is the history in which the node never had diverged data.

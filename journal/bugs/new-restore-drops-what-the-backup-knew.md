@@ -1,0 +1,20 @@
+# New: a restore left out the backup's fences, and which nodes keep diverged data
+
+**How it showed.** An independent review found both by reading, and staged them in the manager's tests.
+- A host was detached while one site ran alone. That site was lost, the catalog went back to before the detachment, and the newest backup was restored. After the promotion the host was attached again and could write, which breaks P10.
+- The catalog was lost, and a backup was restored while a node with diverged data was down. `node check` said that its disk could be emptied, although the backup knew of that data.
+
+**Cause.** A restore took nothing but the name for a volume that the catalog already listed. It dropped a group's last known state if the group was listed or in service.
+
+**Fix.** The backup's fences are merged into every listed volume, which is always safe because fences only move forwards. Its keepers of diverged data are added, except those that have since reported none.
+
+Two relatives were fixed with it. `group diverged --discard` succeeded without discarding anything if the manager had not heard the keeper since it started, and is now refused.
+And a node stayed on record as a keeper after its data was gone, until its copy next changed.
+
+**Test.** `a_backup_s_detachments_are_added_to_those_of_an_old_catalog`, `a_restore_brings_back_which_nodes_keep_diverged_data` and `a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard`.
+
+**Cost.** An old backup can name a keeper whose data has been discarded since. Until that node is heard or removed, `node check` and `--discard` are refused.
+
+**What remains.** A fence that neither the backup nor any remaining node knows of is lost, as [the limits of fencing](../../docs/promises.md#the-limits-of-fencing) say.
+
+**Review.** None yet.
