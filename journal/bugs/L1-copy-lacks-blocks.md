@@ -20,5 +20,7 @@ and nothing remembered what it had failed to repair.
 The report, the status, the journal and the checkpoint have new fields. The API has the condition `refilling`, and `lacks_blocks` in a promotion's images.
 
 **What remains.** If the whole copy is lost or stopped during the refill, the other one serves, and reads of the blocks that it lacks fail until the whole copy is back.
+The first write to part of a damaged block makes a checkpoint ask for another pass, even if the block is known to be lost at every copy. A group with many such blocks therefore stays `degraded` while hosts keep reaching new ones.
+Each pass still ends, and the group does lack those blocks, so this is left as it is.
 
 **Review.** An independent review reran the reproductions, and saw the tests of the manager and the command line fail without the fix. It found that a survivor with lost blocks [let the absent copy's disk be wiped](L17-only-current-copy-removed.md).
