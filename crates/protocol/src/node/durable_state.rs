@@ -445,8 +445,11 @@ impl DurableReplica {
         }
     }
 
+    /// A copy that has an entry of a later view has gone on with the members after all, as it does when
+    /// they set its removal aside.
     pub(super) fn exceeds(&self, limit: TailLimit) -> bool {
         (limit.node, limit.timeline) == (self.placement.node, self.timeline)
+            && self.log.last_entry().view < limit.view
             && self.log.exceeds(limit)
     }
 
@@ -612,6 +615,23 @@ mod tests {
         assert_eq!(take(end.clone()), Rescrub::Wanted);
         assert_eq!(take(begin), Rescrub::Running);
         assert_eq!(take(end), Rescrub::NotNeeded);
+    }
+
+    #[test]
+    fn a_limit_spares_a_tail_that_a_later_view_has_added_to() {
+        let view = |number| View { number, ..View::default() };
+        let limit =
+            TailLimit { node: ME, timeline: <_>::default(), view: view(2), index: Index(0) };
+        for (views, kept) in [([1, 1], 0), ([1, 2], 2)] {
+            let mut durable = DurableReplica::new(ME, &layout()).unwrap();
+            for number in views {
+                let enter = Step::Enter(view(number), Box::new(durable.log.tail().clone()));
+                durable.apply(&enter, &mut Vec::new());
+                durable.apply(&Step::Append(Entry::Rescrub(ME)), &mut Vec::new());
+            }
+            durable.apply(&Step::Truncate(limit), &mut Vec::new());
+            assert_eq!(durable.log.end().index, Index(kept));
+        }
     }
 
     /// A copy that has resigned takes `steps`, and then `proposal` becomes active.

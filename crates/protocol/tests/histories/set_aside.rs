@@ -1,7 +1,7 @@
 //! The only witness fails in the middle of a change that the operator has asked for.
 
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::node::{NodeInput, Record, Step};
 use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::types::status::ReplicaState;
@@ -143,6 +143,38 @@ fn a_removed_member_stops_serving_before_the_others_go_on() {
         plant(Some(Mutant::LearnWithoutLeaseWait));
         assert!(overlaps(), "the history does not show the planted bug");
     }
+}
+
+/// The witness returns and makes the removal active, while node 1 still takes part in commits.
+#[test]
+fn a_removed_member_discards_nothing_that_committed_while_its_removal_was_set_aside() {
+    let first = with(&[place(0, 0), place(0, 1), place(0, 3)]);
+    let mut cluster = founded(&first, 4);
+    let others = [peer(0), peer(3), WITNESS];
+    cluster.cut(&[peer(1)], &others);
+    let has_accepted = |it: &Cluster, node| {
+        it.has_pledged(peer(node), |step| matches!(step, AcceptorStep::Accept(_)))
+    };
+    cluster.run_until("both have accepted", |it| has_accepted(it, 0) && has_accepted(it, 3));
+    cluster.stop(WITNESS);
+    cluster.heal(&[peer(1)], &others);
+    cluster.run_until("they all serve again", |it| all_serve(it, &first.placements));
+    let before = cluster.newest_config().id;
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    cluster.run_until("the change is active", |it| it.newest_config().id > before);
+    cluster.all_nodes().into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
+    let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
+    tell_all(&mut cluster, &Layout { revision: 2, founded: true, volumes, ..first });
+    let has_it = |it: &Cluster| it.status(peer(0)).is_some_and(|it| it.volumes.len() == 1);
+    cluster.run_until("an entry commits", has_it);
+
+    let mut disk = cluster.disk(peer(1));
+    while disk.pop_if(|record| record.is_lazy()).is_some() {}
+    cluster.restart(peer(1), disk);
+    cluster.all_nodes().into_iter().for_each(|node| cluster.release_notes(WITNESS, node));
+    cluster.run_for(3000);
+    let discards = |record: &Record| matches!(record, Record::Step(_, Step::Truncate(_)));
+    assert!(!cluster.disk(peer(1)).iter().any(discards), "a committed entry is discarded");
 }
 
 /// Site b returns after a split, and the witness fails as it is admitted.
