@@ -193,7 +193,11 @@ impl Referee {
         match peer {
             Peer::Node(node) => {
                 evidence.copies[node.0 as usize].clear();
-                let mut salvage = world.salvage_for_promotion(node);
+                // No other node may need a limit to keep the order of writes.
+                let mut salvage = match evidence.history.has_stopped_clock(node) {
+                    true => world.salvage_for_promotion(node),
+                    false => world.salvage(node),
+                };
                 for group in evidence.groups() {
                     let placement = evidence.placement(group, node);
                     let image = Image::of(&mut salvage, group, placement, &evidence.history);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{BLOCK, Extent};
-use twinsite_protocol::types::ids::{GatewayId, GroupId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 
 use super::register::Register;
@@ -180,6 +180,10 @@ impl History {
             }
         }
         self.clock_stops.push(stop);
+    }
+
+    pub(crate) fn has_stopped_clock(&self, node: NodeId) -> bool {
+        self.clock_stops.iter().any(|it| it.placement.node == node)
     }
 
     fn prolong(&mut self, request: Request, clock_resumes: Time) {
