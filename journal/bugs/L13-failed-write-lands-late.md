@@ -24,9 +24,10 @@ These designs were not built:
 **Test.** `a_write_that_has_failed_does_not_land_at_a_node_whose_clock_stood_still`, `a_block_that_both_sites_keep_rewriting_takes_no_longer_than_any_other`, `a_volume_is_protected_again_once_its_contention_has_ended`, and the unit tests of `recent_writes.rs`.
 The simulator now excuses only writes of a gateway that was sending that volume's writes with no mark. A new script stops every clock but one gateway's, and it catches the planted bug `ExpireByClockAlone`.
 
-**Cost.** A write is about 8 bytes longer. Each member keeps about 100 bytes for each block written in the last 1.5 s, and at most 131,072 blocks for a shard. A write is sent to its node twice if another gateway wrote one of its blocks in the 0.1 s before, or if a view began then.
+**Cost.** A write is about 8 bytes longer. Each member keeps about 100 bytes for each block written in the last 1.5 s, and at most 131,072 blocks for a shard. Only the rate of writes bounds the sum over a node's shards. A write is sent to its node twice if another gateway wrote one of its blocks in the 0.1 s before, or if a view began then.
 If the other write passed it on the link, it also takes a second round trip. The wire's version is 14.
-In one run of a debug build on a very busy machine, 4,000 requests a second to a shared journal were as fast as the other writes, with a median of 3 ms from either site. Peak load has not been measured.
+Debug builds from before and after the change each ran three times with 20,000 writes a second to a shared journal. Neither gave an error or a wrong read. The median was 2.3 to 2.6 ms before and 2.2 to 2.6 ms after,
+the 99th percentile 5.3 to 8.2 ms before and 3.1 to 7.5 ms after, and the memory the same. Peak load has not been measured.
 
 **What remains.** Nearly every write to a shared journal is overtaken in that sense. So a gateway sends a volume's writes with no mark for 10 s once one has been refused 8 times, or 100 in a second (`gateway/contention.rs`). Those still rest on the nodes' clocks.
 `known_issue_a_failed_write_to_a_contended_volume_lands_at_a_node_whose_clock_stood_still` shows it.
@@ -36,4 +37,4 @@ thousands of times a second. In the second every machine but the far gateway's w
 writes of that block must wait meanwhile or overtake it again. That is the lock which a shared journal must not have, and it breaks the promise of one round trip from either site.
 The log could instead order the far write *before* the near one, by leaving those sectors out, once the near write's own gateway has confirmed that it is unanswered. That changes how every write is applied, and we have not tried it.
 
-**Review.** None yet.
+**Review.** An independent review read the change, made those measurements and ran 3,000 fresh seeds of `stopped-clocks`. It found no fault, and the simulator's excuse is narrower than before.

@@ -13,13 +13,18 @@ beyond it, as Raft's followers discard what a new leader lacks. It hears the lim
 
 We had tried a lease check before every write. That took two round trips where one is promised.
 
-**Test.** `a_promotion_leaves_out_what_a_removed_node_has_logged_on_an_old_lease` and three more in `lost_sectors/stopped_clock.rs`. The simulator no longer excuses such writes. It judges a promoted image as it is, and any other with the limits
-that have been sent or saved. It catches the planted bug `KeepLateWrites`.
+**Test.** `a_promotion_leaves_out_what_a_removed_node_has_logged_on_an_old_lease` and three more in `lost_sectors/stopped_clock.rs`. The simulator no longer excuses such writes. It judges a promoted image as it is. It applies the limits
+that have been sent or saved only to the preview of a promotion, and to a stopped node whose clock has stood still. It catches the planted bug `KeepLateWrites`.
 
 **Cost.** None for a write. Reports, announcements, statuses, logs and a witness's records have a field more, so the wire's version is 14 and the disk format 10.
 
 **What remains.** The copy may be promoted before it has heard any member, by a witness that has lost its disk or never heard the survivor. In one history its last entry was acknowledged just before the removal, and in the other it was logged afterwards.
-Its disk is the same in both, and all who knew better are gone, so no fix is possible while a write takes one round trip and one sync.
+Its disk is the same in both, so if all who knew better are gone, no fix is possible while a write takes one round trip and one sync.
 `known_issue_a_late_write_is_promoted_if_the_survivor_and_the_witnesss_disk_are_both_lost` shows it. Nor is there a limit for an omitted member that was never removed, which is promoted only with `--accept-older-image`.
+A copy whose removal was set aside may have none until it hears a member.
 
-**Review.** None yet.
+Two things have not been tried. The manager could keep the limits, as it keeps the watermarks, which would leave only the case in which it has not heard them either. Or the sequencer could sync a record that the other site has an entry
+before anybody acknowledges or reads it, and a promotion could leave out its own site's entries that have none. That would add a sync to each of that site's writes.
+
+**Review.** An independent review found that a limit could [discard a committed entry](new-limit-discards-a-committed-entry.md), and that the simulator applied limits to every stopped node. Both are fixed.
+It staged a promoted survivor whose disk had gone back, which limits no other copy. Old witness disks, standbys, omitted members, several shards and hostile limits were only read, and left to 17,000 fresh seeds of the simulator, of which none failed.

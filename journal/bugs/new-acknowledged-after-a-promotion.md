@@ -21,4 +21,5 @@ at once, and the promotion then gives the write up, as P2 allows. In the other t
 A gateway whose clock stands still looks the same to its host, and a check by round trip would only move the pause to just after the check. The write is among those that `status` showed at risk.
 `known_issue_an_acknowledgement_that_is_held_up_unnoticed_arrives_after_a_promotion` shows it.
 
-**Review.** None yet.
+**Review.** An independent review read the change, and could not refute the two histories. A write that is sent again keeps its id, so the log applies it once. The lease ends when the connection would be closed for silence anyway,
+so a shorter pause changes nothing. It staged no further history.
