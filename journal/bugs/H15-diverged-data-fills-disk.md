@@ -17,3 +17,4 @@ A group whose diverged data cannot be saved does not hold up the saves of the no
 
 **Review.** An independent review reran the three reproductions, and saw the test of the free space fail without the fix. It found that [the queue of a stuck saver grew with each attempt](new-stuck-saver-queue-grows.md).
 Another review checked that no save is acknowledged while any save of its group has failed, and saw `a_group_that_cannot_save_holds_up_no_other` fail without the fix.
+A further one found that the node [took one group's acknowledgement for another's](new-unsaved-diverged-data-is-overwritten.md), which is fixed.

@@ -52,7 +52,8 @@ pub enum NodeInput {
     /// that it keeps the space that a deletion or a restart needs. It leaves the groups that can go
     /// on without it.
     Full(bool),
-    /// The diverged blocks of every [`NodeOutput::GiveUp`] up to this one are durable.
+    /// The diverged blocks of this [`NodeOutput::GiveUp`] are durable. Earlier ones of other groups
+    /// may not be.
     DivergedSaved(GiveUpId),
 }
 

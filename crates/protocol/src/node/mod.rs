@@ -326,9 +326,7 @@ impl Node {
                 }
             }
             NodeInput::DivergedSaved(saved) => {
-                while let Some((_, group, attempt)) =
-                    self.shared.diverged_saves.pending.pop_front_if(|it| it.0 <= saved)
-                {
+                if let Some((group, attempt)) = self.shared.diverged_saves.finish(saved) {
                     self.touch(now, group, |replica, _| replica.handle_diverged_saved(attempt));
                 }
             }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use twinsite_protocol::gateway::{
     Command, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag, VolumeAddress,
 };
-use twinsite_protocol::node::{DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record};
+use twinsite_protocol::node::{
+    DurableState, GiveUpId, Node, NodeInput, NodeOptions, NodeOutput, Record,
+};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
 use twinsite_protocol::types::ids::{
@@ -66,6 +68,8 @@ pub(crate) struct Cluster {
     /// A node that runs, but reaches no other process.
     pub(crate) isolated: Option<NodeId>,
     pub(crate) gateway_disks: [Cuts; 2],
+    /// If this is set, saves of diverged data are listed here and are not acknowledged.
+    pub(crate) held_saves: Option<Vec<GiveUpId>>,
     layout: Layout,
     hosts: Vec<Host>,
     witness: Witness,
@@ -125,6 +129,7 @@ impl Cluster {
             has_claimed_clean_exit: false,
             isolated: None,
             gateway_disks: Default::default(),
+            held_saves: None,
             layout: layout(),
             hosts: NODES.map(host).into(),
             witness: Witness::new(WitnessId(0), 0, Vec::new(), now),
@@ -587,7 +592,10 @@ impl Cluster {
                 }
                 Some(NodeOutput::GiveUp(save, diverged)) => {
                     diverged.pieces.iter().for_each(|it| store::write(&mut host.diverged, it));
-                    self.tell(id, NodeInput::DivergedSaved(save));
+                    match &mut self.held_saves {
+                        Some(held) => held.push(save),
+                        None => self.tell(id, NodeInput::DivergedSaved(save)),
+                    }
                 }
                 _ => {}
             }

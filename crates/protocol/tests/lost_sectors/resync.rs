@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use twinsite_protocol::gateway::Command;
-use twinsite_protocol::node::DirtyMap;
+use twinsite_protocol::node::{DirtyMap, GiveUpId, NodeInput};
 use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::{Site, VolumeId};
 use twinsite_protocol::types::scrub::{Completeness, LostSectors};
@@ -63,6 +63,29 @@ fn a_sector_that_was_written_and_then_lost_is_kept_as_diverged_data_and_not_serv
     assert!(lost.clone().all(|sector| !cluster.holds(B, sector..sector + 1, 1)));
     assert_eq!(cluster.diverged(B), Vec::from_iter(lost.map(|sector| (sector, Some(1)))));
     assert_eq!(cluster.status(B).unwrap().lost_blocks, 1);
+}
+
+/// The driver acknowledges the later saves of other groups while those of one group fail.
+#[test]
+fn the_acknowledgement_of_a_later_save_does_not_let_diverged_data_be_overwritten() {
+    let mut cluster = split();
+    cluster.write(Site::A, OLD, 2);
+    cluster.stop(A);
+    cluster.run_for(5000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+    cluster.held_saves = Some(Vec::new());
+    cluster.heal_link();
+    cluster.restart(A);
+    cluster.run_until("a save is asked for", |it| it.held_saves.iter().flatten().count() > 0);
+    let save = cluster.held_saves.take().unwrap()[0];
+    cluster.tell(A, NodeInput::DivergedSaved(GiveUpId(save.0 + 1)));
+    cluster.run_for(5000);
+    assert!(cluster.holds(A, OLD, 2), "the diverged data has been overwritten");
+
+    cluster.tell(A, NodeInput::DivergedSaved(save));
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, OLD, 1));
 }
 
 #[test]

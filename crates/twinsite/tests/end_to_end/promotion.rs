@@ -155,6 +155,38 @@ fn what_is_diverged_stays_listed_after_the_copy_has_moved() {
     lab.expect_mirrored("g", "v", &scene.promoted);
 }
 
+#[test]
+fn a_group_that_cannot_save_keeps_what_is_diverged_while_another_saves() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("catalog backup only-g").succeeds();
+    let backup = fs::read_to_string(lab.path("only-g")).unwrap();
+    let is_id = |word: &&str| word.len() == 32 && u128::from_str_radix(word, 16).is_ok();
+    let obstacle = lab.path("lab/a-node-0/diverged").join(backup.split('"').find(is_id).unwrap());
+    lab.add_volume("w", "h", "a", "8MiB");
+    let promoted = lab.fill("a", "v", 0, 64 * KIB);
+    lab.split(&[("g", "a"), ("h", "a")]);
+    let diverged = lab.fill("a", "v", 0, 64 * KIB);
+    lab.fill("a", "w", 0, 8 * MIB);
+    lab.control("kill a-node-0").succeeds();
+    lab.control("heal").succeeds();
+    for group in ["g", "h"] {
+        eventually("the group is unavailable", || lab.group(group)["state"] == "unavailable");
+        lab.admin(&format!("group promote {group} --site b --accept-data-loss")).succeeds();
+    }
+
+    fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
+    fs::write(&obstacle, "").unwrap();
+    lab.control("start a-node-0").succeeds();
+    eventually("g cannot save", || lab.group("g").to_string().contains("cannot save"));
+    eventually("h is in sync", || lab.group("h")["state"] == "in-sync");
+    lab.control("kill a-node-0").succeeds();
+    fs::remove_file(obstacle).unwrap();
+    lab.control("start a-node-0").succeeds();
+    lab.expect_mirrored("g", "v", &promoted);
+    let exported = lab.report("group diverged g --export out");
+    Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "a-node-0");
+}
+
 /// Also returns what volume `v` has been filled with.
 fn two_copies_a_site() -> (Lab, Vec<u8>) {
     let lab = Lab::up("--nodes-per-site 2");

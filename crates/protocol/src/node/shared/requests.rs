@@ -54,7 +54,7 @@ impl Queries {
     }
 }
 
-/// The batches of diverged blocks that the driver has yet to save. It saves them in order.
+/// The batches of diverged blocks that the driver has yet to save. It saves each group's in order.
 pub(in crate::node) struct DivergedSaves {
     pub(in crate::node) pending: VecDeque<(GiveUpId, GroupId, Attempt)>,
     last: GiveUpId,
@@ -73,5 +73,10 @@ impl DivergedSaves {
         self.last.0 += 1;
         self.pending.push_back((self.last, group, attempt));
         self.last
+    }
+
+    pub(in crate::node) fn finish(&mut self, id: GiveUpId) -> Option<(GroupId, Attempt)> {
+        let place = self.pending.iter().position(|it| it.0 == id)?;
+        self.pending.remove(place).map(|(_, group, attempt)| (group, attempt))
     }
 }

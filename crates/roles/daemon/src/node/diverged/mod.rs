@@ -40,7 +40,7 @@ pub(super) struct DivergedHandle {
 
 impl DivergedHandle {
     /// Starts the threads. The node's folder must have been claimed. `saved` is called for each
-    /// save once it is durable, in order.
+    /// save once it is durable, in order within each group.
     pub(super) fn start(
         settings: &NodeSettings,
         manager: &Contact,
