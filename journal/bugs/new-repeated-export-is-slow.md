@@ -13,4 +13,4 @@ One thread saves for all groups, so every resync that had data to save would hav
 
 **What remains.** Nothing that is known.
 
-**Review.** It has had none.
+**Review.** An independent review read the change, checked that no sector can count both as saved and as lost, and ran the test with the fix.
