@@ -8,10 +8,11 @@
 
 **Fix.** The backup's fences are merged into every listed volume, which is always safe because fences only move forwards. Its keepers of diverged data are added, except those that have since reported none.
 
-Two relatives were fixed with it. `group diverged --discard` succeeded without discarding anything if the manager had not heard the keeper since it started, and is now refused.
+Four relatives were fixed with it. A listed group with no copy in service now takes the backup's members and writes at risk if those are newer; `status` had shown nothing at risk.
+A keeper that had reported before the restore or adoption is now recorded. `group diverged --discard` succeeded without discarding anything if the manager had not heard the keeper since it started, and is now refused.
 And a node stayed on record as a keeper after its data was gone, until its copy next changed.
 
-**Test.** `a_backup_s_detachments_are_added_to_those_of_an_old_catalog`, `a_restore_brings_back_which_nodes_keep_diverged_data` and `a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard`.
+**Test.** `a_backup_s_detachments_are_added_to_those_of_an_old_catalog`, `a_backup_tells_an_old_catalog_of_a_split_that_nobody_else_remembers`, `a_keeper_of_diverged_data_that_reported_before_a_restore_is_recorded`, `a_restore_brings_back_which_nodes_keep_diverged_data` and `a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard`.
 
 **Cost.** An old backup can name a keeper whose data has been discarded since. Until that node is heard or removed, `node check` and `--discard` are refused.
 

@@ -195,6 +195,7 @@ fn plan(
                 saved.deleted_volumes.retain(|(volume, _)| !in_service.contains(volume));
                 let volumes = lost_volumes(state, &saved, current)?;
                 restored.volumes += volumes.len();
+                restored_states.insert(saved.id, None);
                 match current {
                     // Neither names nor unconfirmed volumes are part of the layout, and nodes take
                     // fences under the revision that they have. So this needs no new one.
@@ -209,7 +210,6 @@ fn plan(
                     }
                     None => {
                         restored.groups += 1;
-                        restored_states.insert(saved.id, None);
                         edits.push(saved.into());
                     }
                 }

@@ -204,13 +204,23 @@ impl State {
         });
     }
 
-    /// Sets the last known state of a restored group, from the backup and from any reports that
+    /// Advances the last known state of a restored group, from the backup and from any reports that
     /// arrived while the group was unknown.
     pub(crate) fn restore_last_known(&mut self, id: GroupId, last_known: Option<LastKnown>) {
         // A copy in service knows the configuration better than any backup does.
         let last_known = last_known.filter(|_| self.reports.serving_copies(id).next().is_none());
-        self.last_known_states.extend(last_known.map(|last_known| (id, last_known)));
+        if let Some(saved) = last_known {
+            let known = self.last_known_states.entry(id).or_insert_with(|| saved.clone());
+            known.see_config(&saved.config);
+            if known.is_exposure_of(&saved.config) {
+                known.see_counts_by_site(saved.at_risk_by_site);
+                known.see_counts(saved.at_risk);
+            }
+        }
         self.update_last_known(id);
+        let Some(group) = self.wanted.get(id) else { return };
+        let reporters = Vec::from_iter(self.reports.diverged(group).map(|(node, _)| node));
+        reporters.into_iter().for_each(|node| self.restore_keeper(id, node));
     }
 
     /// Tells the [`reconfig_debounce`] at which sites the group serves now, unless it is fully in

@@ -302,3 +302,14 @@ fn what_was_saved_of_lost_blocks_is_not_discarded_while_they_are_lost() {
     lab.await_roles();
     assert_refused(lab.client.discard_diverged(&name("g")), "may be their last copy");
 }
+
+#[test]
+fn a_keeper_of_diverged_data_that_reported_before_a_restore_is_recorded() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let backup = lab.client.back_up_catalog().unwrap();
+    let keeper = report_diverged(&mut lab, None);
+    lab.lose_catalog(SHORT);
+    lab.client.restore_catalog(backup).unwrap();
+    eventually(true, || is_saved_as_keeper(&lab, keeper));
+}

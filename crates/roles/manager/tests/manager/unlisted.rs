@@ -280,3 +280,28 @@ fn a_manager_that_has_heard_nobody_does_not_say_that_all_is_in_sync() {
     lab.lose_catalog(SHORT);
     assert_refused(lab.client.wait_in_sync(Duration::ZERO), "has not reported");
 }
+
+#[test]
+fn a_backup_tells_an_old_catalog_of_a_split_that_nobody_else_remembers() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let older = lab.client.back_up_catalog().unwrap();
+    lab.nodes.remove(&B0);
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    lab.world().only_group().at_risk = Exposure { writes: 200, bytes: MIB };
+    let backup = || lab.client.back_up_catalog().unwrap();
+    eventually(true, || {
+        String::from_utf8(backup())
+            .unwrap()
+            .replace(char::is_whitespace, "")
+            .contains(r#""writes":200"#)
+    });
+    let newer = backup();
+
+    lab.nodes.clear();
+    lab.witness = None;
+    lab.lose_catalog(SHORT);
+    for backup in [older.clone(), newer, older] {
+        lab.client.restore_catalog(backup).unwrap();
+    }
+    assert_eq!(lab.group().at_risk.map(|it| it.writes), Some(200));
+}
