@@ -8,12 +8,12 @@ that group's nodes.
 
 **Fix.** The manager refuses a node's or a witness's report if the squares of the copies of its large unlisted groups add up to more than 2^26.
 
-A thief could also prevent its own removal, since every check of `node remove` rests on what the node reports. `--accept-data-loss` now skips them all, and what a removed node has reported blocks nothing.
+A thief could also prevent its own removal, since every check of `node remove` rests on what the node reports. `--accept-data-loss --stolen` skips them all, and what a removed node has reported blocks nothing.
 
 **Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. Beside it are `a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing`, and two `known_issue_` tests of what remains.
 
 **Cost.** A node with copies of more than 64 groups of 1,024 copies, or 16,384 groups of 64, is not heard by a manager that has lost them until a backup is restored. Neither is a witness of that many.
-The flag no longer waits for a node to count as lost. If it is given for the wrong node, `node add` brings that back with its disk untouched.
+`node remove` has one more flag. If it is given for the wrong node, `node add` brings that back with its disk untouched.
 
 **What remains.** The commands stay blocked until the operator removes the thief. The manager hears the same in these two histories:
 1. A thief invents a key and a group with one volume, and reports its own copy.
@@ -28,5 +28,7 @@ The commands then stay blocked until all the nodes of the second group have been
 A record in the catalog by which the operator dismisses one volume of one group would mend it, and has not been built.
 
 **Review.** An independent review did the same with a witness's credential, which the bound did not cover. With one node unheard, 3,000 invented groups kept `status` from answering for 15 s.
-The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change, or the one to `node remove`.
-The latter was also run against a serving node under load: no write failed, and its copy was rebuilt.
+The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change.
+The removal was also run against a serving node under load: no write failed, and its copy was rebuilt.
+At first `--accept-data-loss` alone skipped every check. A second review found that this brought [L17](L17-only-current-copy-removed.md) back: errors advise that flag for a disk that is gone, and it then removed, without a word,
+a node that was serving a group's only current copy. So a running node needs `--stolen` too, which nobody else has reviewed. See `accepting_the_loss_of_a_disk_does_not_remove_a_node_that_serves_the_only_current_copy`.

@@ -44,9 +44,12 @@ pub enum Command {
     Remove {
         #[command(flatten)]
         node: Named,
-        /// Remove the node even if it is running, or may have the only current copy of a group, or diverged data.
+        /// Remove a lost node even if it may have the only current copy of a group, or diverged data.
         #[arg(long)]
         accept_data_loss: bool,
+        /// A thief has its credential: remove it even if it is serving the only current copy of a group.
+        #[arg(long, requires = "accept_data_loss")]
+        stolen: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -86,11 +89,17 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
                 format!("No group needs the disk of {name}.")
             })
         }
-        Command::Remove { node: Named { name, format }, accept_data_loss, confirmation } => {
+        Command::Remove {
+            node: Named { name, format },
+            accept_data_loss,
+            stolen,
+            confirmation,
+        } => {
             confirmation.ask(&name, || {
                 Ok(format!("{name} will be refused by every process, until it is added again."))
             })?;
             let nodes = match accept_data_loss {
+                true if stolen => client.remove_stolen_node(&name)?,
                 true => client.remove_node_with_its_data(&name)?,
                 false => client.remove_node(&name)?,
             };

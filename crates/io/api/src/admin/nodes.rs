@@ -74,9 +74,12 @@ pub struct AddNode {
 /// The options of a node's removal.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct RemoveNode {
-    /// Removes the node even if it is running, or may hold data that no other node does.
+    /// Removes a lost node even if it may hold data that no other node does.
     #[serde(default)]
     pub accept_data_loss: bool,
+    /// With `accept_data_loss`, removes the node even if it is running, because a thief has its credential.
+    #[serde(default)]
+    pub stolen: bool,
 }
 
 impl Nodes {

@@ -170,17 +170,18 @@ pub(crate) async fn check(manager: Manager, name: Name) -> Result<(), Error> {
 /// Removes a node that is empty, or lost and not needed. Every process refuses its credential from
 /// then on.
 ///
-/// `accept_data_loss` skips every check. They all rest on what the node says, so a thief with its
-/// credential could make each of them fail for ever.
+/// `accept_data_loss` skips the checks for a lost node. With `stolen` it does so for any node, because
+/// they all rest on what the node says, and a thief could make each of them fail for ever.
 pub(crate) async fn remove(
     manager: Manager,
     name: Name,
-    RemoveNode { accept_data_loss }: RemoveNode,
+    RemoveNode { accept_data_loss, stolen }: RemoveNode,
 ) -> Result<Nodes, Error> {
     change(&manager, format!("{name} removed"), move |state| {
         let node = find(state, &name)?;
-        if !accept_data_loss {
-            if !state.failure_detector.is_lost(node.id) {
+        let is_lost = state.failure_detector.is_lost(node.id);
+        if !(accept_data_loss && (is_lost || stolen)) {
+            if !is_lost {
                 require_empty(state, node.id, name.clone())?;
             }
             spare::require_spare(state, node.id, &name, Moment::ZERO)?;

@@ -226,6 +226,14 @@ fn a_lost_node_with_the_only_current_copy_is_removed_only_if_the_loss_is_accepte
     lab.client.remove_node_with_its_data(&node).unwrap();
 }
 
+/// The operator believes that the node's disk is gone, but the node has returned, or is another.
+#[test]
+fn accepting_the_loss_of_a_disk_does_not_remove_a_node_that_serves_the_only_current_copy() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[Site::A], Rule::Preference);
+    assert_refused(lab.client.remove_node_with_its_data(&name("a-node-0")), "is not lost");
+}
+
 #[test]
 fn a_disk_may_be_emptied_only_if_its_node_is_stopped_and_its_groups_serve_without_it() {
     let mut lab = Deployment::with_volume(GroupOptions::default());

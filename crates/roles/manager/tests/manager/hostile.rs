@@ -512,7 +512,7 @@ fn a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing() {
 
     let thief = lab.client.nodes().unwrap().nodes.into_iter().find(|it| it.id == A0).unwrap();
     assert_refused(lab.client.remove_node(&name(&thief.name)), "is not lost");
-    lab.client.remove_node_with_its_data(&name(&thief.name)).unwrap();
+    lab.client.remove_stolen_node(&name(&thief.name)).unwrap();
     assert!(!lab.client.status().unwrap().catalog_is_incomplete);
     assert_backup_can_be_restored(&lab);
     lab.create_volume("w", MIB).unwrap();

@@ -91,9 +91,14 @@ impl Client {
         self.delete(&format!("nodes/{node}"))
     }
 
-    /// Removes the node even if it is running, or may hold data that no other node does.
+    /// Removes a lost node even if it may hold data that no other node does.
     pub fn remove_node_with_its_data(&self, node: &Name) -> Result<Nodes, Error> {
         self.delete(&format!("nodes/{node}?accept_data_loss=true"))
+    }
+
+    /// Removes the node with no check, even if it is serving the only current copy of a group.
+    pub fn remove_stolen_node(&self, node: &Name) -> Result<Nodes, Error> {
+        self.delete(&format!("nodes/{node}?accept_data_loss=true&stolen=true"))
     }
 
     /// Succeeds once the node has stopped, and no data depends on its disk.
