@@ -11,6 +11,9 @@ The removed copy lost power before its record of that commit was durable, and th
 
 **Cost.** The witness has no limit for such a copy at first. The members give it one when they meet it.
 
-**What remains.** Nothing that is known.
+**What remains.** The later view may adopt an entry that only the removed copy had, and commit it without adding one. If that copy then loses power, and hears the witness's limit before any member's, it discards the entry.
+The members at both sites keep it, so it is lost only if they all are, and the removed copy is promoted. `known_issue_a_limit_discards_an_entry_that_a_later_view_has_only_adopted` shows it.
 
-**Review.** It has had none.
+No fix has been tried. To spare every copy that has entered a later view might keep late writes, since that view may have come to nothing. Such a view could instead commit what it has adopted only together with an entry of its own, as in Raft.
+
+**Review.** An independent review staged the case that remains.

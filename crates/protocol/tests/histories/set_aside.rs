@@ -189,3 +189,36 @@ fn known_issue_the_loss_of_the_witness_during_the_admission_of_a_site_stops_the_
     cluster.run_for(10_000);
     assert!(all_serve(&cluster, &[place(0, 0)]), "the survivor serves");
 }
+
+/// Node 0 logs an entry while it is cut off, and the next view commits that entry and adds none.
+#[test]
+#[should_panic = "a committed entry is discarded"]
+fn known_issue_a_limit_discards_an_entry_that_a_later_view_has_only_adopted() {
+    let first = with(&[place(0, 0), place(0, 2), place(0, 1)]);
+    let mut cluster = founded(&first, 3);
+    let others = [peer(1), peer(2), WITNESS];
+    cluster.cut(&[peer(0)], &others);
+    let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
+    let second = Layout { revision: 2, founded: true, volumes, ..first.clone() };
+    cluster.tell_node(peer(0), NodeInput::Layout(second));
+    let before = cluster.newest_config().id;
+    let has_accepted = |it: &Cluster, node| {
+        it.has_pledged(peer(node), |step| matches!(step, AcceptorStep::Accept(_)))
+    };
+    cluster.run_until("both have accepted", |it| has_accepted(it, 1) && has_accepted(it, 2));
+    cluster.all_nodes().into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
+    cluster.run_until("the change is active", |it| it.newest_config().id > before);
+    cluster.all_nodes().into_iter().for_each(|node| cluster.release_notes(WITNESS, node));
+    cluster.stop(WITNESS);
+    cluster.heal(&[peer(0)], &others);
+    let has_it = |it: &Cluster| it.status(peer(1)).is_some_and(|it| it.volumes.len() == 1);
+    cluster.run_until("the entry commits", has_it);
+
+    let mut disk = cluster.disk(peer(0));
+    while disk.pop_if(|record| record.is_lazy()).is_some() {}
+    cluster.restart(peer(0), disk);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    cluster.run_for(3000);
+    let discards = |record: &Record| matches!(record, Record::Step(_, Step::Truncate(_)));
+    assert!(!cluster.disk(peer(0)).iter().any(discards), "a committed entry is discarded");
+}
