@@ -30,11 +30,11 @@ A layer that is set aside keeps its space until the admission, or until the resy
 
 **What remains.** In these cases a sector that was current is kept only as diverged data, and hosts get errors until the operator writes it back: a resync by comparison,
 a write to part of a rotten block once the dirty log has 4,096 such runs, and a sector that only a staged layer had.
-The layers that were set aside are freed if the resync lacks room, since it could otherwise never end, and a volume keeps only the last eight. Rot that the source has not read by then loses a write that only the source had
+The layers that were set aside are freed if the resync lacks room, since it could otherwise never end, and a volume keeps only the last eight. Rot that the source has not told the joiner of by then loses a write that only the source had
 acknowledged. `known_issue_a_layer_that_is_freed_for_room_is_not_asked_for_rot_that_the_source_reads_later` shows it.
 
 **Review.** An independent review looked for a sector that is left out although the joiner's is stale, through comparisons, resumed layers and inherited maps, and found none. It saw the tests of the store and the saver fail without the fix.
 It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the source forgot what it had left out](new-source-forgets-what-it-left-out.md).
 Another review followed each message that can overtake a waiting chunk, and each way in which the export of a staged layer can be interrupted. It found no fault, and saw the three tests of the staged layer fail without the fix.
 A further review only read the new parts of a set. No data is left out, but a higher part need not have the newer data for a sector.
-The setting aside of layers has had no review.
+An independent review of the setting aside of layers read the checkpoint, the freeing of space and the order of `AskRoom` and the seal, and ran the tests. It staged restarts between two new beginnings (`a_layer_that_was_set_aside_outlasts_restarts_and_is_never_served`), and found no way for such a layer to be served or leaked.

@@ -15,4 +15,4 @@ and says how to end that.
 
 **What remains.** A replaced survivor that cannot read part of its image is named only in its own log, and by the warning of its diverged data.
 
-**Review.** None.
+**Review.** An independent review only read this. It found no fault.

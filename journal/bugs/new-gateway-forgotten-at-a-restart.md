@@ -13,3 +13,5 @@ It is forgotten once nothing is attached to it, which is how a gateway is retire
 **Cost.** The catalog and its backups have one more record. Each reconciliation looks at every attachment.
 
 **What remains.** A gateway with no attachments is still forgotten at a restart, even if it serves unattached volumes; the site's other gateways need not serve those. Nor is [one that was never heard](new-status-ok-where-doctor-failed.md) known.
+
+**Review.** An independent review only read this. A retired gateway stops failing `doctor` once its volumes are detached or deleted, and the manager that last heard it has restarted.

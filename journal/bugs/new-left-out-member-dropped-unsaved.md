@@ -12,3 +12,5 @@ It returned with the only copy of an acknowledged write, and was dropped without
 **Cost.** Such a copy saves its whole image even if it was no newer, and `status` shows diverged data until that is discarded.
 
 **What remains.** Nothing is known.
+
+**Review.** An independent review read this and ran its test. It found no fault.

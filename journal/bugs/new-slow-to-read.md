@@ -21,3 +21,4 @@ To move reads only to a node with none overdue would leave them at a failed disk
 **Review.** An independent review used real processes. With one disk that took 1 or 3 s to read, no read failed or waited over 3.6 s. With all disks slow, or a lone copy, nobody was removed and no write failed.
 With all disks slow, queues of 5.1 s gave no errors, and queues of 6.4 s gave those above. It also found that a nearly full copy counted as better than a slow one, so that writes got `ENOSPC`,
 and fixed that (`a_copy_that_is_slow_to_read_is_not_left_for_one_that_refuses_data`).
+Another review only read that fix, and found no fault.

@@ -249,7 +249,6 @@ fn writable() -> Fixture {
     fixture
 }
 
-/// Two fixtures have the same gateway, so the second stands for a snapshot of the first.
 #[test]
 fn a_copy_that_is_slow_to_read_is_not_left_for_one_that_refuses_data() {
     let routes = [Preference::SlowToRead, Preference::NearlyFull].map(|it| Some(Route::Open(it)));
@@ -259,6 +258,7 @@ fn a_copy_that_is_slow_to_read_is_not_left_for_one_that_refuses_data() {
     assert_eq!(fixture.run(routes, 3000), Some(true));
 }
 
+/// Two fixtures have the same gateway, so the second stands for a snapshot of the first.
 #[test]
 fn a_gateway_whose_memory_has_gone_back_acknowledges_no_write_that_is_not_applied() {
     for (writes_since, fill, delay) in [(3, 2, 0), (1, 2, 0), (1, 1, 500)] {

@@ -232,3 +232,23 @@ fn known_issue_a_layer_that_is_freed_for_room_is_not_asked_for_rot_that_the_sour
     cluster.await_whole(&[A, B]);
     assert!(cluster.diverged(B).contains(&(0, Some(2))), "the staged sectors were saved");
 }
+
+#[test]
+fn a_layer_that_was_set_aside_outlasts_restarts_and_is_never_served() {
+    for delay in [0, 5, 20, 100] {
+        let mut cluster = staged_in_part();
+        cluster.rot(A, 0..8);
+        cluster.write(Site::A, 8..64, 3);
+        for _ in 0..2 {
+            begin_anew(&mut cluster);
+            cluster.run_until("the layer is set aside", |it| it.has_set_aside(B));
+            cluster.run_for(delay);
+            cluster.stop(B);
+        }
+        cluster.restart(B);
+        cluster.await_whole(&[A, B]);
+        assert!(cluster.diverged(B).contains(&(0, Some(2))));
+        assert!(cluster.holds(B, 8..64, 3) && cluster.holds(B, 64..16_384, 2));
+        assert!(!cluster.has_set_aside(B));
+    }
+}
