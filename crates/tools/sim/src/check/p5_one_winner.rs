@@ -9,6 +9,7 @@ use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require};
 use crate::agenda::Time;
+use crate::evidence::may_be_set_aside;
 use crate::evidence::{Evidence, Request};
 use crate::world::{Route, World};
 
@@ -171,9 +172,7 @@ pub(crate) fn on_copy(world: &World, evidence: &Evidence, copy: &ReplicaStatus) 
         let may_outlast = |old: &Config| {
             let has_gone_on =
                 |it: ReplicaStatus| is_fellow(&it) && it.config.is_some_and(|it| it.id > old.id);
-            old.id.timeline == newest.id.timeline
-                && old.exposed.is_empty()
-                && newest.exposed.is_empty()
+            may_be_set_aside(old, newest, copy.placement.shard)
                 && !newest.members.iter().flat_map(copies_on).any(has_gone_on)
         };
         require!(

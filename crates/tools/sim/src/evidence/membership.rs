@@ -21,6 +21,16 @@ pub(crate) struct Reign {
     pub(crate) config: Config,
 }
 
+/// Whether the members of `shard` may go on under `old` while `new` is active. That takes both sites in every
+/// shard, before and after the change, and three members in common if the shard could omit one.
+pub(crate) fn may_be_set_aside(old: &Config, new: &Config, shard: ShardIndex) -> bool {
+    let kept = old.members_of(shard).filter(|it| new.has(it.node)).count();
+    old.id.timeline == new.id.timeline
+        && old.exposed.is_empty()
+        && new.exposed.is_empty()
+        && (kept >= 3 || !old.has_two_a_site(shard))
+}
+
 impl Membership {
     pub(crate) fn new(layout: &Layout) -> Membership {
         let reigns = vec![Reign { since: Time::ZERO, config: Config::first(layout) }];
@@ -38,16 +48,14 @@ impl Membership {
     }
 
     /// Whether `node` could still be in the view of `shard` at `time`, because its members had set aside the
-    /// change that removes it. That takes both sites in every shard, before and after the change.
+    /// change that removes it.
     pub(crate) fn may_have_kept(&self, node: NodeId, shard: ShardIndex, time: Time) -> bool {
         self.reigns.windows(2).any(|pair| {
             let (old, new) = (&pair[0].config, &pair[1].config);
             let mut later =
                 self.entered.iter().filter(|((it, id), _)| *it == shard && *id > old.id);
-            old.has(node)
-                && old.id.timeline == new.id.timeline
-                && old.exposed.is_empty()
-                && new.exposed.is_empty()
+            old.members_of(shard).any(|it| it.node == node)
+                && may_be_set_aside(old, new, shard)
                 && later.all(|(_, entered)| *entered > time)
         })
     }

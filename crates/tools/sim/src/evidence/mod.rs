@@ -26,7 +26,7 @@ use self::fullness::Fullness;
 pub(crate) use self::history::{ClockStop, History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
 pub(crate) use self::inquest::Inquest;
-pub(crate) use self::membership::{Membership, Reign};
+pub(crate) use self::membership::{Membership, Reign, may_be_set_aside};
 use self::replies::Replies;
 use self::unreadable::Unreadable;
 use self::watermarks::Watermarks;
