@@ -211,7 +211,7 @@ None lost a write or read wrong data. The table gives the cause of each failure,
 | `stopped-clocks` 1812 and 9020556 | [`NoSpace` rested on an old lease](bugs/new-no-space-on-an-old-lease.md). We traced the first, and the second passes with the same fix. | Fixed |
 | `aftershocks` 7100652, 7100996 and 9502537 | [A node dies as a standby takes over](bugs/new-node-dies-as-a-standby-takes-over.md). | Fixed |
 | `aftershocks` 9110385, 9501007 and 9501424 | [A restarted site waits for the other site's path to a witness](bugs/new-restarted-site-waits-for-the-others-witness.md). | Fixed |
-| `aftershocks` 7101984 and 9000236 | [A restarted survivor needs both witnesses at once](bugs/new-survivor-needs-both-witnesses-at-once.md). | Fixed |
+| `aftershocks` 7101984 and 9000236 | [A restarted survivor needs both witnesses at once](bugs/new-survivor-needs-both-witnesses-at-once.md). | Open, and excused |
 | `aftershocks` 400 | Two of four members restart while the witness that they last used is away ([L12](bugs/L12-survivor-loses-newest-writes.md)). | Open, and excused |
 | `bad-files` 9610697 | [A volume grows over the lost end of its last block](bugs/new-growth-over-a-lost-block.md). | Open, and not excused |
 

@@ -10,7 +10,7 @@ lost power and returned while the link stayed cut.
 In the first case site a now goes on by itself. A change must keep two of a shard's four members, so as a last resort the witness keeps one from site b for that shard. The group then takes no writes, which keeps site b's ordered image,
 and the next change removes that member. The rule that a change keeps two is unchanged, so the model is too. The simulator now allows a site to have part of a group while its complements hold the writes.
 
-**Test.** `a_site_that_has_lost_one_copy_goes_on_with_a_vote_from_the_other` and `a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody`.
+**Test.** `a_site_that_has_lost_one_copy_goes_on_with_a_vote_from_the_other`, which catches the planted bug `KeepQuorumInSite`, and `a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody`.
 
 **Cost.** None.
 

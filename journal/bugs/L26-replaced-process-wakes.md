@@ -19,7 +19,7 @@ It loses its trust and waits for the witness, so it cannot serve with a copy tha
 The first process and that copy may instead reach only a standby that never heard the clone. The copy's report names the run that it last met. So a term now treats a trusted member as one that has restarted if a peer has last met another run of it,
 and [waits for the former witness](new-standby-forgets-a-split.md).
 
-**Test.** `a_process_that_was_replaced_does_not_serve_when_it_wakes` and the tests after it in `tests/histories/survivor.rs`, which include restarts of the recorder and old disks. There is no planted bug, because neither the simulator nor the model can run a node twice.
+**Test.** `a_process_that_was_replaced_does_not_serve_when_it_wakes` and the tests after it in `tests/histories/survivor.rs`, which include restarts of the recorder and old disks. They catch the planted bug `IgnoreOtherRun`. Neither the simulator nor the model can run a node twice.
 
 **Cost.** One more round trip to the witness before a survivor serves. After a restart it waits for a save at each recorder, and for one more round if it has restarted before in that split. A copy sends its status once more when it first hears a run of a peer. The wire's version is 14, and the folders' format 10.
 
@@ -30,3 +30,6 @@ A hostile recorder can raise a claim to the highest number, which ends this prot
 A second found that one false refusal, from a stale copy or a witness, could take a claim to the highest number. The survivor then served no more, even after restarts and with the liar gone.
 `a_claim_at_the_highest_number_locks_no_survivor_out` tests the remedy, which nobody else has reviewed. It also added `two_runs_that_supersede_each_other_do_not_both_commit`, and ran 1,500 random histories of restarts, cuts and old or
 empty witnesses, after each of which the survivor served through one more failure. It only read the rule by which peers tell a replaced run.
+
+A third got round the standby's rule: the copy restarts, which makes it forget the clone, and hears the first witness just before the clone goes on alone.
+That answer no longer counts once its connection has closed. The test is `a_replaced_process_does_not_serve_beside_a_peer_that_has_forgotten_its_clone`.

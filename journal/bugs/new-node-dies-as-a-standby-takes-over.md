@@ -14,10 +14,10 @@ The three cannot omit the fourth, as they do with no witness. Until the takeover
   A member goes back only if it was trusted when it promised, since an old disk may have forgotten a promise in between.
 
 **Test.** `a_standby_that_was_asked_earlier_does_not_take_over_from_a_witness_that_decides` and `the_first_witness_goes_on_if_a_node_dies_as_a_standby_takes_over`.
-The model searches `a_standby_loses_a_member_as_it_takes_over` to the end, and catches the planted bug `AbandonUsedTerm`.
+The model searches `a_standby_loses_a_member_as_it_takes_over` to the end, and catches the planted bug `AbandonUsedTerm`. `a_report_that_is_no_longer_meant_starts_no_takeover` catches `KeepReportAtStandby`.
 
 **Cost.** One new message and two new fields, so the wire's version is 14.
 
 **What remains.** If the first witness is gone too, or had a change under way, the group waits for the node, as it does whenever a witness and a node fail together.
 
-**Review.** It has had none.
+**Review.** An independent review read the rules, added that last test, and found nothing.

@@ -6,10 +6,13 @@ The survivor had now heard every [recorder](L12-survivor-loses-newest-writes.md)
 **Cause.** It promises the witness that has returned, which starts a new term. A member that is not yet trusted reports the witness that it last used as unheard while that is out of reach, and the term waits for it (`may_have_missed_a_split`).
 An earlier answer does not count, since that witness may since have activated a change that the survivor accepted before it restarted, and that an old disk would not show.
 
-**Fix.** The witness now forgets such an acceptance before it answers, so [the answer counts for the member's whole run](new-restarted-site-waits-for-the-others-witness.md).
+**Fix.** None is possible without a wrong answer. We let the earlier answer count for the member's whole run, and undid that. In one history the first witness stops after its answer. In the other it is only cut off,
+and the operator, who cannot reach the survivor either, promotes the other site through it. The survivor and the second witness see the same in both, and in the second both sites would serve.
 
-**Test.** `a_restarted_survivor_does_not_need_both_witnesses_at_once`. The simulator no longer excuses the wait.
+**Test.** `known_issue_a_restarted_survivor_needs_both_witnesses_at_once` and `it_does_not_serve_on_an_answer_from_before_a_promotion` play the two histories. The simulator excuses the wait unless it is run with `--strict`.
 
-**Cost.** The answer does not rule out a later promotion by that witness. A survivor that runs out of its sight can then serve with the other, which is [L23](L23-promotion-does-not-stop-the-survivor.md).
+**Cost.** None.
 
-**Review.** It has had none.
+**What remains.** The wait. The return of the other witness ends it, and no data is lost.
+
+**Review.** An independent review staged the second history on real nodes, saw both sites serve, and undid the fix.

@@ -124,6 +124,14 @@ pub enum Mutant {
     AbandonUsedTerm,
     /// A witness tells a member what is active, and then still counts what its last run accepted.
     KeepOldAcceptance,
+    /// A copy leaves its report with a standby although its own witness decides again.
+    KeepReportAtStandby,
+    /// A term believes a trusted member although a peer has last met another run of its node.
+    IgnoreOtherRun,
+    /// A site that has lost one copy of a shard never gets its second member from the other site.
+    KeepQuorumInSite,
+    /// A promotion takes a joiner that has given up its seal for one that has its admitted image.
+    PromoteUnsealed,
     /// The members set aside a proposal that leaves the shard to one site.
     SetAsideSplit,
     /// The members set aside a proposal that keeps only two of four.

@@ -4,7 +4,8 @@
 //! The witness is the proposer, and the copies are the acceptors. The witness **proposes** a
 //! configuration. Each copy named in it **accepts** it, which stops that copy from serving under
 //! the old one. When all have accepted, the witness records that the configuration is **active**,
-//! and only then is it used. (If the witness fails first, some proposals can be set aside.) Until that moment the witness may drop a proposal for another.
+//! and only then is it used. Until that moment the witness may drop a proposal for another. If the
+//! witness fails first, the members can set some proposals aside.
 //!
 //! A witness works in a **term**, and decides nothing until a quorum of members has **promised**
 //! that term, and so stopped accepting the proposals of older terms. Each new configuration keeps a
@@ -57,8 +58,8 @@ pub struct Report {
     /// The listed witnesses that this member has turned from, and is out of touch with. Each may have
     /// let the other members go on alone.
     pub unheard_witnesses: SmallVec<WitnessId>,
-    /// The witnesses that have told this incarnation that they know of no newer configuration. They
-    /// can have made none active with this copy that it has forgotten.
+    /// The witnesses that have told this copy, on its present connections, that they know of no newer
+    /// configuration. They can have made none active with this copy that it has forgotten.
     pub cleared_by: SmallVec<WitnessId>,
     pub active_config: Option<Config>,
     pub accepted: Option<Config>,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::durable_state::Step;
 use super::shared::Cx;
 use crate::membership::{AcceptorStep, Announcement, HealthCheck, Report};
+use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, LogPoint, Term, Timeline};
 use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
 use crate::types::log::Index;
@@ -242,7 +243,8 @@ impl ProposerClient {
                 cx.shared.connections.send(peer, cx.group, message);
                 self.reported.insert(*witness, report.clone());
             }
-            if !wanted && self.has_witness() && self.reported.get(*witness).is_some() {
+            let withdraws = self.has_witness() && !mutants::active(Mutant::KeepReportAtStandby);
+            if !wanted && withdraws && self.reported.get(*witness).is_some() {
                 self.reported.remove(*witness);
                 cx.shared.connections.send(peer, cx.group, GroupMessage::Withdraw);
             }

@@ -4,7 +4,7 @@ use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::node::{NodeInput, Record, Step};
 use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
-use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::status::{ImageAge, ReplicaState};
 
 use crate::cluster::{Cluster, WITNESS};
 use crate::common::layout;
@@ -175,6 +175,35 @@ fn a_removed_member_discards_nothing_that_committed_while_its_removal_was_set_as
     cluster.run_for(3000);
     let discards = |record: &Record| matches!(record, Record::Step(_, Step::Truncate(_)));
     assert!(!cluster.disk(peer(1)).iter().any(discards), "a committed entry is discarded");
+}
+
+/// Node 3 returns to site b, and its admission is active but set aside. The members are then lost.
+#[test]
+fn a_joiner_that_has_given_up_its_seal_is_promoted_only_as_an_older_image() {
+    let age = || {
+        let first = with(&[place(0, 0), place(0, 1), place(0, 3)]);
+        let mut cluster = founded(&first, 4);
+        cluster.stop(peer(3));
+        cluster.run_for(3000);
+        cluster.restart(peer(3), cluster.disk(peer(3)));
+        interrupt(&mut cluster, 3, true);
+        cluster.run_for(4000);
+        assert!(all_serve(&cluster, &first.placements[..2]));
+        [0, 1].into_iter().for_each(|node| cluster.stop(peer(node)));
+        cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+        // The witness has its report, and it has yet to hear that its admission is active.
+        cluster.hold_notes(WITNESS, peer(3));
+        cluster.run_for(1000);
+        let [_, at_b] = cluster.witness_status(WITNESS).promoted_images;
+        at_b[0].age
+    };
+    assert_eq!(age(), ImageAge::Unknown);
+    #[cfg(debug_assertions)]
+    {
+        use twinsite_protocol::mutants::{Mutant, plant};
+        plant(Some(Mutant::PromoteUnsealed));
+        assert_ne!(age(), ImageAge::Unknown, "the history does not show the planted bug");
+    }
 }
 
 /// Site b returns after a split, and the witness fails as it is admitted.

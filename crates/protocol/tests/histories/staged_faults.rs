@@ -51,9 +51,23 @@ fn a_site_that_has_lost_one_copy_goes_on_with_a_vote_from_the_other() {
     [B0, B1, lost].into_iter().for_each(|node| cluster.stop(node));
     cluster.run_for(4000);
     let config = cluster.newest_config();
-    assert_eq!((config.sole_site(), config.holds_writes()), (Some(Site::A), false));
+    assert_eq!(
+        (config.sole_site(), config.holds_writes()),
+        (Some(Site::A), false),
+        "site a goes on"
+    );
     assert_eq!(cluster.serving_nodes(), [A0, A1]);
     assert!([2, 3].into_iter().all(|node| config.falls_back_on(NodeId(node))));
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic = "site a goes on"]
+fn a_witness_that_takes_no_vote_from_the_other_site_is_caught() {
+    use twinsite_protocol::mutants::{Mutant, plant};
+
+    plant(Some(Mutant::KeepQuorumInSite));
+    a_site_that_has_lost_one_copy_goes_on_with_a_vote_from_the_other();
 }
 
 /// The same, but site b loses everything.

@@ -59,6 +59,31 @@ fn a_standby_that_was_asked_earlier_does_not_take_over_from_a_witness_that_decid
     assert_eq!(cluster.serving_nodes(), [A0, A1, B1], "three members serve");
 }
 
+/// Site b turns to the standby while that cannot hear site a. Its own witness is back before the standby can.
+#[test]
+fn a_report_that_is_no_longer_meant_starts_no_takeover() {
+    let takes_over = || {
+        let mut cluster = Cluster::serving(1);
+        cluster.cut(&[A0, A1], &[STANDBY]);
+        cluster.run_for(1500);
+        cluster.cut(&[B0, B1], &[WITNESS]);
+        cluster.run_for(2500);
+        cluster.heal(&NODES, &[WITNESS]);
+        cluster.run_for(1500);
+        cluster.heal(&NODES, &[STANDBY]);
+        cluster.run_for(3000);
+        let is_standbys = |step: &_| matches!(step, AcceptorStep::Promise(it) if Peer::Witness(it.witness) == STANDBY);
+        NODES.into_iter().any(|node| cluster.has_pledged(node, is_standbys))
+    };
+    assert!(!takes_over());
+    #[cfg(debug_assertions)]
+    {
+        use twinsite_protocol::mutants::{Mutant, plant};
+        plant(Some(Mutant::KeepReportAtStandby));
+        assert!(takes_over(), "the history does not show the planted bug");
+    }
+}
+
 /// Site b has lost the first witness, so the takeover is needed. Site a has promised when site b dies.
 #[test]
 fn the_first_witness_goes_on_if_a_node_dies_as_a_standby_takes_over() {

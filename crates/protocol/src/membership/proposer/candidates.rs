@@ -165,8 +165,8 @@ impl Proposer {
         // A joiner that has given up its seal will not get its place, even if it has accepted it.
         let is_promoted =
             report.active_config_id().is_none_or(|it| it.timeline != base.id.timeline);
-        let awaits_its_place =
-            report.accepted_id() == Some(base.id) && (report.sealed.is_some() || is_promoted);
+        let is_sealed = report.sealed.is_some() || mutants::active(Mutant::PromoteUnsealed);
+        let awaits_its_place = report.accepted_id() == Some(base.id) && (is_sealed || is_promoted);
         let age = match removed_replica {
             Some(removed_replica)
                 if removed_replica.omitted && !mutants::active(Mutant::PromoteOmitted) =>

@@ -61,8 +61,9 @@ pub(super) fn choose<'a>(
         |node| is_omitted(node) && answer(node).is_some_and(|it| !it.omissions.may_be_omitted);
     let is_behind = |node| is_out(node) || is_rolled_back(node);
     let choice = choice.or_else(|| quorum(cross_sites(config, &able, is_behind, lesser_rule)?));
+    let any_site = !mutants::active(Mutant::KeepQuorumInSite);
     choice.or_else(|| {
-        possible_winners(config, &able, lesser_rule).find_map(|it| quorum_from(it, true))
+        possible_winners(config, &able, lesser_rule).find_map(|it| quorum_from(it, any_site))
     })
 }
 

@@ -216,7 +216,7 @@ impl Proposer {
     /// Whether the members that have restarted may have gone on alone under a witness that nobody has
     /// heard since. If their disks are old, a loser that is still trusted would vouch for them.
     /// So would one that has just restarted, since they may still have its last run's status. A member
-    /// that has itself heard that witness since it restarted has forgotten nothing of the kind.
+    /// that is itself in touch with that witness has forgotten nothing of the kind.
     fn may_have_missed_a_split(&self, active_config: &Config) -> bool {
         let is_trusted = |node| self.promise(node).is_some_and(|it| it.fitness == Fitness::Trusted);
         let has_trusted = active_config.members.iter().any(|it| is_trusted(it.node));
@@ -249,6 +249,7 @@ impl Proposer {
     fn may_have_been_replaced(&self, report: &Report) -> bool {
         let mut met = self.members_promises().flat_map(|it| &it.met);
         met.any(|(node, run)| *node == report.placement.node && *run != report.incarnation)
+            && !mutants::active(Mutant::IgnoreOtherRun)
     }
 
     /// Whether the term cannot begin to decide until some other witness has been heard.

@@ -312,7 +312,7 @@ impl Replica {
             has_sole_witness: self.proposer_client.has_sole_witness(cx),
             can_go_back: self.proposer_client.can_go_back(cx),
             unheard_witnesses: self.unheard_former_witnesses(cx),
-            cleared_by: self.cleared_by.clone(),
+            cleared_by: self.clearing_witnesses(),
             active_config: acceptor.active_config.clone(),
             accepted: acceptor.accepted.clone(),
             reaccepted: acceptor.reaccepted,

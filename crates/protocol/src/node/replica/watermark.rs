@@ -177,6 +177,13 @@ impl Replica {
         cx.durable.former_witnesses.iter().copied().filter(is_unheard).collect()
     }
 
+    /// The same holds for these answers: the witness may since have promoted another copy, or have let a
+    /// peer's clone go on alone.
+    pub(super) fn clearing_witnesses(&self) -> SmallVec<WitnessId> {
+        let is_in_touch = |it: &WitnessId| self.recorders.can_use(Peer::Witness(*it));
+        self.cleared_by.iter().copied().filter(is_in_touch).collect()
+    }
+
     /// Called at each health check. A term that may have a rival runs one once it has its promises, so
     /// the answers that it relies on are newer than those.
     pub(super) fn ask_former_witnesses_again(&mut self, cx: &Cx) {

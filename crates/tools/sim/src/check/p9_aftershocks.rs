@@ -118,8 +118,7 @@ impl Situation {
         let enough = |shard| 1 + usize::from(config.has_two_a_site(shard));
         let missing = |shard| config.members_of(shard).filter(|it| misses_its_witness(*it)).count();
         let may_have_gone_on =
-            config.members.iter().all(|it| missing(it.shard) >= enough(it.shard))
-                && config.members.iter().any(|it| config.exposure_of(it.shard).is_none());
+            config.members.iter().all(|it| missing(it.shard) >= enough(it.shard));
         may_have_gone_on
             || config.members.iter().any(|member| match config.exposure_of(member.shard) {
                 Some(_) => {
