@@ -20,4 +20,4 @@ It could not help a group whose shards are newest at different sites. In one his
 **Review.** An independent review found that the fix let a needless promotion through just after any change, when the members had yet to report under the new configuration and so nobody could be chosen. The witness now takes
 a member's acceptance of that configuration for a report. The test is `a_promotion_is_still_needless_just_after_a_failover`.
 
-A second review read that change, and saw its test fail without it. The refusal ends as soon as the members have reported.
+A second review read that change, and saw its test fail without it. The refusal ends as soon as the members have reported. Another read the vote from the other site, and found nothing.

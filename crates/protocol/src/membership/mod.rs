@@ -91,7 +91,8 @@ pub struct Report {
     /// Whether the copy is connected to any of the group's copies at the other site. It finds that
     /// out only while it has suspects, or some site has only part of the group.
     pub reaches_other_site: bool,
-    /// The incarnation of each other member that the copy last worked with.
+    /// The incarnation of each other member that the copy last worked with. There are two if it
+    /// cannot tell which is the later.
     pub met: SmallVec<(NodeId, Incarnation)>,
     /// The joiners whose resync from this copy is nearly complete, each with its seal if it has
     /// one.

@@ -39,6 +39,9 @@ pub(super) struct PeerReplica {
     pub(super) spent: Option<ViewNonce>,
     /// The peer's incarnation when we last heard from it as a member.
     met: Option<Incarnation>,
+    /// The run that we heard before the present one, if that was already trusted when it took its place.
+    /// The present one may then be the older, and not know of the other until it has heard our status.
+    rival_run: Option<Incarnation>,
     /// The last two runs of the peer that we have heard, the latest first.
     pub(super) runs: SmallVec<HeardRun>,
     /// The runs of this node that the peer listed, since it first listed this one.
@@ -65,6 +68,7 @@ impl PeerReplica {
             reached: None,
             spent: None,
             met: None,
+            rival_run: None,
             runs: SmallVec::new(),
             our_runs: SmallVec::new(),
             was_heard_unbound: false,
@@ -117,12 +121,17 @@ impl PeerReplica {
         let (node, incarnation) = (self.placement.node, peer_status.view_nonce.incarnation);
         if self.runs.first().is_none_or(|it| it.incarnation != incarnation) {
             let serial = self.runs.first().map_or(0, |it| it.serial.wrapping_add(1));
+            self.rival_run = self.runs.first().map(|it| it.incarnation);
             self.runs.truncate(1);
             self.runs.insert(0, HeardRun { node, incarnation, serial });
         }
         self.was_heard_unbound |= !peer_status.has_accepted;
         if matches!(peer_status.member_state, MemberState::Member { .. }) {
             self.met = Some(peer_status.view_nonce.incarnation);
+        }
+        if !matches!(peer_status.member_state, MemberState::Member { credit: Credit::Trusted, .. })
+        {
+            self.rival_run = None;
         }
         self.peer_status = Some(peer_status);
     }
@@ -272,7 +281,18 @@ impl PeerReplicas {
     }
 
     pub(super) fn met(&self, config: &Config) -> SmallVec<(NodeId, Incarnation)> {
-        self.members(config).filter_map(|peer| Some((peer.placement.node, peer.met?))).collect()
+        let runs = |peer: &PeerReplica| {
+            let node = peer.placement.node;
+            peer.met.into_iter().chain(peer.rival_run).map(move |run| (node, run))
+        };
+        self.members(config).flat_map(runs).collect()
+    }
+
+    /// Called once a view is established. Each member but the `omitted` has heard our status by then.
+    pub(super) fn forget_rival_runs(&mut self, omitted: Option<NodeId>) {
+        for peer in self.all.iter_mut().filter(|peer| Some(peer.placement.node) != omitted) {
+            peer.rival_run = None;
+        }
     }
 
     /// Called just before the configuration changes. A peer that is not yet a fellow member has its
@@ -282,7 +302,7 @@ impl PeerReplicas {
             cx.membership().is_some_and(|config| config.has(peer.placement.node))
         };
         for peer in self.all.iter_mut().filter(|peer| !fellow(peer)) {
-            (peer.fellow_since, peer.troubled_since) = (cx.now, None);
+            (peer.fellow_since, peer.troubled_since, peer.rival_run) = (cx.now, None, None);
         }
     }
 

@@ -416,6 +416,28 @@ fn a_replaced_process_does_not_serve_beside_a_peer_that_has_forgotten_its_clone(
     assert_never_serves(&mut cluster, A);
 }
 
+/// Site b hears the first process for a moment, and its own status, which tells of the clone, is lost.
+#[test]
+fn a_replaced_process_does_not_go_on_alone_after_its_peer_has_heard_it_again() {
+    let mut cluster = Cluster::new(&layout(), 2);
+    cluster.run_for(2000);
+    let sleeper = cluster.replace_by_clone(A);
+    cluster.cut(&[A, B], &[STANDBY]);
+    cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
+    cluster.cut(&[B], &[A, WITNESS]);
+    cluster.run_for(3000);
+    commit(&mut cluster);
+    cluster.cut(&[A], &[WITNESS]);
+    cluster.run_for(1000);
+    cluster.wake(A, sleeper);
+    cluster.hold_notes(B, A);
+    cluster.heal(&[A], &[B]);
+    cluster.run_for(100);
+    cluster.cut(&[A], &[B]);
+    cluster.heal(&[A, B], &[STANDBY]);
+    assert_never_serves(&mut cluster, A);
+}
+
 /// The deliberate bug must end in a wrong state that a checker can see, and not in an endless loop.
 #[cfg(debug_assertions)]
 #[test]

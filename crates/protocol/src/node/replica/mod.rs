@@ -272,6 +272,9 @@ impl Replica {
         let everywhere = view.commit(cx, &self.peers, self.recorders.commit_limit(cx.durable));
         self.recorders.note_durable_everywhere(everywhere);
         self.needs_reconcile |= view.is_established() != was_established;
+        if view.is_established() && !was_established {
+            self.peers.forget_rival_runs(self.omission.member);
+        }
         self.needs_reconcile |= cx.durable.log.quorums().next() != quorum;
         if self.tail_in_doubt && view.is_established() {
             let next = cx.durable.log.unapplied().next();
