@@ -1,7 +1,10 @@
 //! Two witnesses that fail in turn.
 
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::types::ids::{NodeId, Peer};
+use twinsite_protocol::node::{Record, Step};
+use twinsite_protocol::types::ids::{NodeId, Peer, Site};
+use twinsite_protocol::types::layout::Layout;
+use twinsite_protocol::witness::{Promotion, WitnessInput};
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 use crate::common::layout;
@@ -116,4 +119,40 @@ fn a_restarted_site_does_not_wait_until_the_other_reaches_its_last_witness() {
     cluster.heal(&[b], &[WITNESS]);
     cluster.run_until("the cut has healed, and both serve", |it| it.serving_nodes() == [a, b]);
     assert_eq!(serving, [a, b], "both serve with the cut");
+}
+
+/// Only the standby knows that a1 never accepted its proposal, and its old disk cannot rely on an empty one.
+#[test]
+#[should_panic = "the group serves again"]
+fn known_issue_neither_witness_can_settle_a_change_after_two_disks_are_lost() {
+    let mut cluster = Cluster::serving(1);
+    cluster.run_for(2000);
+    let old = cluster.witness_disk(STANDBY);
+    cluster.cut(&NODES, &[WITNESS]);
+    cluster.run_for(5000);
+    cluster.cut(&[A0, A1], &[B0, B1]);
+    let is_acceptance = |step: &_| matches!(step, AcceptorStep::Accept(_));
+    cluster.run_until("a0 has accepted", |it| it.has_pledged(A0, is_acceptance));
+    let is_earlier =
+        |it: &Record| !matches!(it, Record::Step(_, Step::Acceptor(step)) if is_acceptance(step));
+    let before_power_loss = cluster.disk(A1).into_iter().take_while(is_earlier).collect();
+    cluster.restart(A1, before_power_loss);
+    cluster.restart_witness(STANDBY, old);
+    let Record::Layout(node, first) = &cluster.disk(B0)[0] else { unreachable!() };
+    let founded = Layout { founded: true, ..Layout::clone(first) };
+    cluster.restart(B0, vec![Record::Layout(*node, founded.into())]);
+    cluster.heal(&NODES, &[WITNESS, B0, B1]);
+    cluster.run_for(15_000);
+    let served_by_itself = !cluster.serving_nodes().is_empty();
+
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::A, known, accept_older: false, emptied };
+    for witness in [WITNESS, STANDBY] {
+        if cluster.serving_nodes().is_empty() {
+            cluster.tell_witness(witness, WitnessInput::Promote(layout().group, promotion.clone()));
+            cluster.run_for(5000);
+        }
+    }
+    assert!(cluster.serving_nodes().contains(&A0), "a promotion ends the wait");
+    assert!(served_by_itself, "the group serves again");
 }
