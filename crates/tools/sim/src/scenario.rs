@@ -48,6 +48,8 @@ pub enum Family {
     Rollbacks,
     /// A storm is followed by lasting faults and repairs, one at a time.
     Aftershocks,
+    /// Hosts take a volume from each other, while survivors are lost and the other site is promoted.
+    LostTakeovers,
 }
 
 impl Family {
@@ -75,6 +77,10 @@ impl Family {
             Rollbacks => Scenario::rollbacks(rng),
             Failovers => Scenario::failovers(rng),
             Aftershocks => Scenario::with_aftershocks(rng),
+            LostTakeovers => {
+                let faults = vec![Fault::LinkCut, Fault::SurvivorLoss];
+                Scenario { fenced_volume: true, ..Scenario::under(rng, faults) }
+            }
         }
     }
 }
