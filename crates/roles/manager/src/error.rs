@@ -266,6 +266,11 @@ pub(crate) enum Error {
     GroupsUnheard(String),
     #[error("{0} keeps the diverged extents, and does not answer; try again once it does")]
     DivergedNodeSilent(String),
+    #[error(
+        "{0} has had the order, and still lists diverged extents, which it may have saved since; \
+         export them before you discard again"
+    )]
+    DivergedLeft(String),
     #[error("{node} cannot read the extents that it gave up: {reason}; check its disk")]
     DivergedUnreadable { node: String, reason: String },
 

@@ -122,6 +122,7 @@ fn status_of(error: &Error) -> StatusCode {
         | PromotionNeedsLink { .. }
         | NoEmptyCopy(_)
         | ImageTurnedUp(_)
+        | DivergedLeft(_)
         | RefusedAfterDeletion { .. }
         | PromotionRefused { .. } => StatusCode::CONFLICT,
         Standby | Superseded => StatusCode::MISDIRECTED_REQUEST,

@@ -8,6 +8,7 @@ use twinsite_api::sync::{DivergedStatus, ExportChunk, NodeOrder, OrderId};
 use twinsite_protocol::types::ids::NodeId;
 
 use super::record;
+use super::resync::await_orders_applied;
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::manager::Manager;
@@ -53,8 +54,8 @@ pub(crate) async fn read(manager: Manager, request: ReadDiverged) -> Result<Expo
     }
 }
 
-/// Discards a group's diverged extents, and returns the list of them. The order is withdrawn when
-/// the command ends, so that it cannot destroy extents from a later promotion.
+/// Discards a group's diverged extents, and returns the list of them. The order is withdrawn once
+/// the nodes have it, so that a node which restarts does not also discard what it has saved since.
 pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Error> {
     let (id, discarded, transient_orders) = {
         let state = manager.state();
@@ -101,13 +102,18 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
         let order = NodeOrder::DiscardDiverged(id);
         manager.update(|state| state.orders.begin_transient_order(*node, *order_id, order));
     }
-    let left = |state: &State| list(state, &name).map_or(Vec::new(), |left| left.volumes);
-    manager.wait_until_zero(|state| left(state).len()).await;
+    let nodes = transient_orders.iter().map(|(node, _)| *node).collect();
+    let mut unheard_by = await_orders_applied(&manager, nodes).await.unheard_by;
     for (node, order_id) in transient_orders {
         manager.update(|state| state.orders.end_transient_order(node, order_id));
     }
+    if let Some(node) = unheard_by.pop() {
+        return Err(Error::DivergedNodeSilent(node));
+    }
+    let left = |state: &State| list(state, &name).map_or(Vec::new(), |left| left.volumes);
+    manager.wait_until_zero(|state| left(state).len()).await;
     if let Some(volume) = left(&manager.state()).pop() {
-        return Err(Error::DivergedNodeSilent(volume.node));
+        return Err(Error::DivergedLeft(volume.node));
     }
     record(&manager, Some(&name), format!("discarded {} diverged bytes", discarded.bytes));
     Ok(discarded)

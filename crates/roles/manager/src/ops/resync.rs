@@ -105,7 +105,7 @@ fn pause_message(paused: bool) -> String {
 }
 
 /// Waits until each of `nodes` has either applied all its orders so far or fallen silent.
-async fn await_orders_applied(manager: &Manager, nodes: Vec<NodeId>) -> OrderReceipt {
+pub(super) async fn await_orders_applied(manager: &Manager, nodes: Vec<NodeId>) -> OrderReceipt {
     let _fast_reports = manager.request_fast_reports();
     let goals: Vec<_> = {
         let state = manager.state();

@@ -1,10 +1,12 @@
 //! Controlling resync, and the warnings that must reach the operator.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use twinsite_api::admin::*;
-use twinsite_api::sync::{self, DivergedSetId, DivergedSetStatus, DivergedStatus, NodeStatus};
+use twinsite_api::sync::{
+    self, DivergedSetId, DivergedSetStatus, DivergedStatus, NodeOrder, NodeStatus,
+};
 use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::ids::{NodeId, Site, VolumeId};
@@ -148,6 +150,51 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     assert_refused(lab.client.discard_diverged(&name("g")), "still holds a former copy");
     holds_copy.store(false, SeqCst);
     eventually(true, || listed().complete);
+}
+
+#[test]
+fn what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let member = lab.world().only_group().config.members[0];
+    let former = NodeId(member.node.0 ^ 2);
+    let mut copy = lab.world().node_status(member.node).remove(0);
+    (copy.placement.node, copy.state) = (former, ReplicaState::Out);
+    let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
+    let set = DivergedSetId { group, timeline, salvaged_at: None, volume, part: 0 };
+    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let diverged =
+        vec![DivergedStatus { group, key: copy.key, sets, trouble: Some("full".into()) }];
+
+    // The node fills the room at once, so its report never changes.
+    let [discards, later_reports] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    let contact = lab.contact(Role::Node(member.site, former));
+    let start = || {
+        let (copy, diverged) = (copy.clone(), diverged.clone());
+        let (seen, discards, reports) = (discards.clone(), discards.clone(), later_reports.clone());
+        let status = move || {
+            reports.fetch_add(seen.load(SeqCst), SeqCst);
+            let (copies, diverged) = (vec![copy.clone()].into(), diverged.clone());
+            Some(NodeStatus { copies, diverged, disk: None })
+        };
+        sync::node(&contact, former, status, move |orders| {
+            let ordered = orders.iter().filter(|it| matches!(it, NodeOrder::DiscardDiverged(_)));
+            discards.fetch_add(ordered.count(), SeqCst);
+        })
+    };
+    lab.nodes.remove(&former);
+    let node = start();
+    let listed = || lab.client.diverged(&name("g")).unwrap();
+    eventually((4096, GroupState::InSync), || (listed().bytes, lab.group().state));
+
+    let client = lab.client_as(Role::Admin);
+    let command = std::thread::spawn(move || client.discard_diverged(&name("g")));
+    eventually(true, || later_reports.load(SeqCst) >= 10);
+    drop(node);
+    let _restarted = start();
+    let outcome = command.join().unwrap();
+    assert_eq!(discards.load(SeqCst), 1);
+    assert_refused(outcome, "export them before you discard again");
 }
 
 /// Makes a node without a placement report a set of diverged data, and returns that node.

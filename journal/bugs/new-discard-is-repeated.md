@@ -1,0 +1,17 @@
+# A discard could also erase the diverged data that a node saved after it
+
+**How it showed.** By reading, and then in a test of the manager. A replaced copy that has no room to save more may have its diverged data discarded, and then saves the rest.
+The command waited 20 s for an empty list, and then said that the node did not answer and that the operator should try again, which would have erased the rest unexported.
+A node that restarted in those 20 s was given the order a second time.
+
+**Cause.** The order stood until the list was empty, and any other outcome was taken for silence.
+
+**Fix.** The order is withdrawn once the nodes have reported that they have it, or have fallen silent. If extents are still listed after that, the command says that they may be new and should be exported first.
+
+**Test.** `what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too`, which sees two orders without the fix.
+
+**Cost.** A node that restarts after it has reported the order, and before it has deleted the files, keeps them, and the command fails.
+
+**What remains.** A node that restarts before the order has been withdrawn still gets it again. That time is now one report of the slowest of the nodes, or the few seconds after which it counts as silent.
+
+**Review.** It has had none.
