@@ -136,6 +136,8 @@ struct Session {
     /// The rank of the newest session when this one last wrote.
     newest_at_write: Rank,
     lost: bool,
+    /// The newest rank when it was opened or, once it is lost, when that happened.
+    since: Rank,
     fenced: Option<Fenced>,
 }
 
@@ -148,7 +150,14 @@ impl Session {
             resumed: false,
             newest_at_write: Rank::OLDEST,
             lost: false,
+            since: Rank::OLDEST,
             fenced: None,
+        }
+    }
+
+    fn lose(&mut self, newest: Rank) {
+        if !self.lost {
+            (self.lost, self.since) = (true, newest);
         }
     }
 
@@ -289,6 +298,7 @@ impl SessionTable {
     ) {
         self.note_run(id);
         if !self.contains(id) {
+            self.newest.0 += 1;
             let resumed = fenced.is_none();
             self.insert(Session { fenced, resumed, ..Session::new(id, host, Rank::OLDEST) });
         }
@@ -297,18 +307,22 @@ impl SessionTable {
         }
     }
 
-    /// A session that writes takes the place of one that its client has lost, unless that is fenced.
+    /// A session that writes takes the place of the last that its client had lost before it opened,
+    /// unless that is fenced. One that was lost later has a reconnection of its own still to come.
     pub(super) fn note_write(&mut self, id: SessionId) {
         let Some(session) = self.sessions.iter_mut().find(|it| it.id == id) else { return };
         session.newest_at_write = self.newest;
         if !std::mem::take(&mut session.resumed) {
             return;
         }
-        let (host, rank) = (session.host.clone(), session.rank);
+        let (host, rank, opened) = (session.host.clone(), session.rank, session.since);
         let is_replaced = |it: &Session| {
             it.was_lost_by(id.gateway, &host) && it.fenced.is_none() && it.rank == rank
         };
-        if let Some(at) = self.sessions.iter().position(is_replaced) {
+        let earlier = self.sessions.iter().enumerate().filter(|(_, it)| it.since < opened);
+        if let Some((at, _)) =
+            earlier.filter(|(_, it)| is_replaced(it)).max_by_key(|(_, it)| it.since)
+        {
             self.sessions.remove(at);
         }
     }
@@ -321,7 +335,7 @@ impl SessionTable {
             Ending::ByClient | Ending::Unused => false,
         };
         if is_lost {
-            self.sessions[at].lost = true;
+            self.sessions[at].lose(self.newest);
             self.drop_redundant();
         } else {
             self.sessions.remove(at);
@@ -341,20 +355,23 @@ impl SessionTable {
 
     fn insert(&mut self, new: Session) {
         if self.has_room_for(new.id.gateway) {
-            self.sessions.push(new);
+            self.sessions.push(Session { since: self.newest, ..new });
         }
     }
 
     /// The sessions of the gateway's other runs are lost.
     fn note_run(&mut self, id: SessionId) {
         for session in self.sessions.iter_mut().filter(|it| it.id.gateway == id.gateway) {
-            session.lost |= session.id.incarnation != id.incarnation;
+            if session.id.incarnation != id.incarnation {
+                session.lose(self.newest);
+            }
         }
         self.drop_redundant();
     }
 
     /// Drops the lost sessions that add nothing to their client's others. One that is fenced is
     /// enough to keep a client out, and one that never wrote has not taken its predecessor's place.
+    /// The session that stands for a dropped one counts as lost no earlier than that.
     fn drop_redundant(&mut self) {
         for session in std::mem::take(&mut self.sessions) {
             let others = || {
@@ -370,6 +387,13 @@ impl SessionTable {
                 };
             if !is_redundant {
                 self.sessions.push(session);
+                continue;
+            }
+            let covers = self.sessions.iter_mut().filter(|it| {
+                it.was_lost_by(session.id.gateway, &session.host) && it.rank <= session.rank
+            });
+            if let Some(cover) = covers.max_by_key(|it| it.since) {
+                cover.since = cover.since.max(session.since);
             }
         }
     }

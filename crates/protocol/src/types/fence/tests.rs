@@ -521,6 +521,59 @@ fn a_connection_that_only_reads_does_not_hide_a_client_that_was_lost() {
     }
 }
 
+/// `second` was open before `first` was lost, so it is not that connection's reconnection.
+#[test]
+fn a_session_does_not_take_the_place_of_one_that_was_lost_after_it_opened() {
+    for (first_writes, reconnects) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut scene = Scene::new(Access::Exclusive);
+        let earlier = scene.writer(A);
+        scene.close(earlier, Ending::Lost);
+        let (first, second) = (scene.open(A), scene.open(A));
+        if first_writes {
+            scene.write(first).unwrap();
+        }
+        scene.close(first, Ending::Lost);
+        scene.write(second).unwrap();
+        if reconnects {
+            scene.writer(A);
+        }
+        scene.writer(B);
+        assert_eq!(scene.try_open(A, None).1, if reconnects { Ok(()) } else { RECONNECTED });
+    }
+}
+
+#[test]
+fn nor_does_a_connection_to_a_shared_volume() {
+    let mut scene = Scene::new(Access::Shared);
+    let since = scene.policy().access;
+    let register = |writes| SessionChange::Register { host: None, since, writes };
+    let [first, second] = [0, 1].map(|it| scene.host(A, Connection::Session(SessionNumber(it))));
+    scene.change(first, register(true)).unwrap();
+    scene.change(second, register(false)).unwrap();
+    scene.close(first, Ending::Lost);
+    scene.change(second, register(true)).unwrap();
+    scene.set(Access::Exclusive);
+    scene.writer(B);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
+fn a_client_that_has_replaced_each_lost_connection_may_migrate_back() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let earlier = scene.writer(A);
+    scene.close(earlier, Ending::Lost);
+    let (first, second) = (scene.open(A), scene.open(A));
+    scene.write(first).unwrap();
+    scene.write(second).unwrap();
+    scene.close(first, Ending::Lost);
+    let third = scene.open(A);
+    scene.close(second, Ending::Lost);
+    scene.writer(A);
+    scene.write(third).unwrap();
+    scene.writer(B);
+    assert_eq!(scene.try_open(A, None).1, Ok(()));
+}
+
 #[test]
 fn a_close_without_a_disconnect_is_trusted_only_of_the_source_of_a_migration() {
     for (migrates, verdict) in [(true, Ok(())), (false, RECONNECTED)] {
