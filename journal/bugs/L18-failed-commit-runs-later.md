@@ -13,7 +13,7 @@ A commit also has two phases, so a change counts only once a first sync has succ
 **Cost.** After a failure the catalog needs room for a second copy of its file. A commit takes two syncs.
 
 **Review.** An independent review read the undoing for a failure at each step, and reran the reproduction. It found no way to lose a record. The first test [failed now and then](new-folder-stays-locked.md) for another reason.
-A second review refuted the claim that nothing could be done for a disk that goes on failing, and added the two phases. Nobody else has reviewed those.
+A second review refuted the claim that nothing could be done for a disk that goes on failing, and added the two phases. A third saw their test fail without them, and found nothing.
 
 **What remains.** If the disk begins to fail at the second sync, and takes no write until the manager stops, the change may be in the file at the next start. No fix is possible, since further phases only move the problem to the last one.
 In one history the last write reaches the disk, its sync succeeds, the command succeeds, and the manager crashes. In the other that write reaches the disk too, but the sync fails. The files are the same, and the first change must be kept.

@@ -17,6 +17,6 @@ One bit of redb's header, under no checksum, still chooses between the last two 
 **Cost.** Both formats have changed, and a catalog in the old one is refused. A manager with a damaged file does not start until the file is moved aside. It keeps its records in memory once more, as text.
 A change to the embedded catalog takes four syncs instead of one, and a start reads the whole file into memory.
 
-**Review.** An independent review read both checks, reran the reproductions, and found nothing. A second found the loss after a crash, and fixed that and the panics. Nobody else has reviewed those fixes.
+**Review.** An independent review read both checks, reran the reproductions, and found nothing. A second found the loss after a crash, and fixed that and the panics. A third saw their test fail without them. It also opened 450 images of the file, as a crash after each write would leave it, and each had the last confirmed change.
 
 **What remains.** Nothing is known.

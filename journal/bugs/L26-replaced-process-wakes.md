@@ -28,7 +28,7 @@ A hostile recorder can raise a claim to the highest number, which ends this prot
 
 **Review.** An independent review read the first fix and reran its script, and found nothing.
 A second found that one false refusal, from a stale copy or a witness, could take a claim to the highest number. The survivor then served no more, even after restarts and with the liar gone.
-`a_claim_at_the_highest_number_locks_no_survivor_out` tests the remedy, which nobody else has reviewed. It also added `two_runs_that_supersede_each_other_do_not_both_commit`, and ran 1,500 random histories of restarts, cuts and old or
+`a_claim_at_the_highest_number_locks_no_survivor_out` tests the remedy, which a third review read, and saw that test fail without. The second also added `two_runs_that_supersede_each_other_do_not_both_commit`, and ran 1,500 random histories of restarts, cuts and old or
 empty witnesses, after each of which the survivor served through one more failure. It only read the rule by which peers tell a replaced run.
 
 A third got round the standby's rule: the copy restarts, which makes it forget the clone, and hears the first witness just before the clone goes on alone.

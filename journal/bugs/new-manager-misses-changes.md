@@ -13,4 +13,4 @@ That one showed the group as in sync, and went on doing so. It happens when a le
 
 **What remains.** Nothing known.
 
-**Review.** None yet. It was not staged with etcd.
+**Review.** An independent review read the fix, saw the test fail without it, and found nothing. It was not staged with etcd.

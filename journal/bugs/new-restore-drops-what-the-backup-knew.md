@@ -6,7 +6,7 @@
 
 **Cause.** A restore took nothing but the name for a volume that the catalog already listed. It dropped a group's last known state if the group was listed or in service.
 
-**Fix.** The backup's fences are merged into every listed volume, which is always safe because fences only move forwards. Its keepers of diverged data are added, except those that have since reported none.
+**Fix.** The backup's fences are merged into every listed volume. Where a serving copy agrees with the catalog, the merge neither makes an exclusive volume shared nor repeats an `unfence`. Its keepers of diverged data are added, except those that have since reported none.
 
 Four relatives were fixed with it. A listed group with no copy in service now takes the backup's members and writes at risk if those are newer; `status` had shown nothing at risk.
 A keeper that had reported before the restore or adoption is now recorded. `group diverged --discard` succeeded without discarding anything if the manager had not heard the keeper since it started, and is now refused.
@@ -17,5 +17,8 @@ And a node stayed on record as a keeper after its data was gone, until its copy 
 **Cost.** An old backup can name a keeper whose data has been discarded since. Until that node is heard or removed, `node check` and `--discard` are refused.
 
 **What remains.** A fence that neither the backup nor any remaining node knows of is lost, as [the limits of fencing](../../docs/promises.md#the-limits-of-fencing) say.
+While the manager has heard no serving copy, a backup can still lift a fence that was made after a promotion with an old catalog. The counters do not say which change was the later one.
+`known_issue_a_restore_lifts_a_later_fence_while_no_serving_copy_is_heard` shows it.
 
-**Review.** None yet.
+**Review.** An independent review saw the first, fourth and fifth of those tests fail without the fix. It found that the merge was not always safe: a backup from a timeline that had been given up made a volume shared that the operator had since made exclusive.
+`a_restore_lifts_no_fence_of_a_volume_in_service` tests the remedy, which nobody else has reviewed, and which was not run with real nodes.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, Restored, ResyncControl};
-use twinsite_protocol::types::fence::FencePolicy;
+use twinsite_protocol::types::fence::{Access, FencePolicy};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twox_hash::XxHash3_64;
 
@@ -201,7 +201,7 @@ fn plan(
                     // fences under the revision that they have. So this needs no new one.
                     Some(current) => {
                         let mut group = with_names_of(state, current, &saved);
-                        add_fences_of(&mut group, &saved);
+                        add_fences_of(state, &mut group, &saved);
                         group.volumes.extend(volumes);
                         edits.extend((group != *current).then(|| group.into()));
                     }
@@ -261,12 +261,24 @@ fn with_names_of(state: &State, current: &Group, saved: &Group) -> Group {
 }
 
 /// The backup may be all that knows of a fence, if the copies that committed it are lost.
-fn add_fences_of(group: &mut Group, saved: &Group) {
+///
+/// It lifts no fence that is in force. A serving copy lacks one of the backup's changes only if a
+/// promotion gave that change up, and the fences that it has now may be later ones.
+fn add_fences_of(state: &State, group: &mut Group, saved: &Group) {
+    let serving = state.reports.serving_copies(group.id).flat_map(|copy| &copy.fences);
+    let in_force: HashSet<_> =
+        serving.map(|(id, it)| (*id, it.policy.access.0, it.policy.unfence_requests)).collect();
     let saved: HashMap<_, _> = saved.volumes.iter().map(|it| (it.spec.id, &it.fence)).collect();
     for Volume { spec, fence, hosts, .. } in &mut group.volumes {
-        if let Some(saved) = saved.get(&spec.id) {
-            fence.merge(saved);
-            hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
+        let Some(saved) = saved.get(&spec.id) else { continue };
+        let (access, unfence_requests) = (fence.access, fence.unfence_requests);
+        fence.merge(saved);
+        hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
+        if in_force.contains(&(spec.id, access.0, unfence_requests)) {
+            fence.unfence_requests = unfence_requests;
+            if access.access() == Access::Exclusive {
+                fence.access = fence.access.with(Access::Exclusive);
+            }
         }
     }
 }

@@ -131,3 +131,60 @@ fn a_backup_s_detachments_are_added_to_those_of_an_old_catalog() {
     assert!(committed(&lab).revoked.contains(epoch));
     assert_eq!(lab.client.volume(&volume).unwrap().hosts, []);
 }
+
+/// Only the backup knows that the volume was exclusive, unfenced and then shared, as after a
+/// promotion with an old catalog. The operator has made it exclusive since.
+fn restore_changes_that_were_given_up(is_heard: bool) {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let volume = name("v");
+    let set = |lab: &Deployment, access| {
+        lab.client.set_volume(&volume, &SetVolume { access }).unwrap();
+    };
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    set(&lab, Access::Exclusive);
+    lab.client.unfence(&volume).unwrap();
+    set(&lab, Access::Shared);
+    eventually(true, || {
+        let world = lab.world();
+        let mut fences = world.layouts.values().flat_map(|it| it.values()).map(|it| &it.fences);
+        fences.all(|it| it.iter().any(|(_, policy)| policy.access.0 == 2))
+    });
+    let backup = lab.client.back_up_catalog().unwrap();
+
+    lab.nodes.clear();
+    lab.manager = None;
+    std::fs::write(lab.catalog_file(), old).unwrap();
+    lab.world()
+        .layouts
+        .values_mut()
+        .flat_map(|it| it.values_mut())
+        .for_each(|it| it.fences.clear());
+    lab.world().only_group().fences.clear();
+    [A0, B0].into_iter().for_each(|node| lab.start_node(node));
+    lab.restart_manager(COMMAND_TIMEOUT);
+    set(&lab, Access::Exclusive);
+    if !is_heard {
+        lab.nodes.clear();
+        lab.restart_manager(COMMAND_TIMEOUT);
+    }
+
+    lab.client.restore_catalog(backup).unwrap();
+    let access = lab.client.volume(&volume).unwrap().access;
+    assert!(access == Access::Exclusive, "the restore has made the volume shared");
+    eventually(3, || committed(&lab).access.0);
+    assert_eq!(committed(&lab).unfence_requests, 0);
+}
+
+#[test]
+fn a_restore_lifts_no_fence_of_a_volume_in_service() {
+    restore_changes_that_were_given_up(true);
+}
+
+/// See `journal/bugs/new-restore-drops-what-the-backup-knew.md`.
+#[test]
+#[should_panic(expected = "the restore has made the volume shared")]
+fn known_issue_a_restore_lifts_a_later_fence_while_no_serving_copy_is_heard() {
+    restore_changes_that_were_given_up(false);
+}
