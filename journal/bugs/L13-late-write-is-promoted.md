@@ -21,7 +21,7 @@ that have been sent or saved only to the preview of a promotion, and to a stoppe
 **What remains.** The copy may be promoted before it has heard any member, by a witness that has lost its disk or never heard the survivor. In one history its last entry was acknowledged just before the removal, and in the other it was logged afterwards.
 Its disk is the same in both, so if all who knew better are gone, no fix is possible while a write takes one round trip and one sync.
 `known_issue_a_late_write_is_promoted_if_the_survivor_and_the_witnesss_disk_are_both_lost` shows it. Nor is there a limit for an omitted member that was never removed, which is promoted only with `--accept-older-image`.
-A copy whose removal was set aside may have none until it hears a member.
+The same holds for a copy that is removed while its site keeps another, until it hears a member.
 
 Two things have not been tried. The manager could keep the limits, as it keeps the watermarks, which would leave only the case in which it has not heard them either. Or the sequencer could sync a record that the other site has an entry
 before anybody acknowledges or reads it, and a promotion could leave out its own site's entries that have none. That would add a sync to each of that site's writes.

@@ -11,9 +11,10 @@ The removed copy lost power before its record of that commit was durable, and th
 
 **Cost.** The witness has no limit for such a copy at first. The members give it one when they meet it.
 
-**What remains.** The later view may adopt an entry that only the removed copy had, and commit it without adding one. If that copy then loses power, and hears the witness's limit before any member's, it discards the entry.
-The members at both sites keep it, so it is lost only if they all are, and the removed copy is promoted. `known_issue_a_limit_discards_an_entry_that_a_later_view_has_only_adopted` shows it.
+**A second way.** The later view could adopt an entry that only the removed copy had, and commit it without adding one. The copy then discarded that entry in the same way.
+The cause of both is that the witness took an acceptance for the end of a log, although the members might yet set the proposal aside. A member now reports its log's end only for a proposal that cannot be set aside.
+The test is `no_limit_discards_an_entry_that_a_later_view_has_only_adopted`.
 
-No fix has been tried. To spare every copy that has entered a later view might keep late writes, since that view may have come to nothing. Such a view could instead commit what it has adopted only together with an entry of its own, as in Raft.
+**What remains.** A copy that is removed while its site keeps another has no limit until it meets a member, or until a site leaves. If it is promoted before that, which takes `--accept-older-image`, it can keep [a late write](L13-late-write-is-promoted.md).
 
-**Review.** An independent review staged the case that remains.
+**Review.** An independent review found the second way.

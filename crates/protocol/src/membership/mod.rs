@@ -78,7 +78,7 @@ pub struct Report {
     /// The end of the copy's log. A trusted member's log grows constantly, so it reports its commit
     /// index at the last health check instead.
     pub log_point: LogPoint,
-    /// The end of a trusted member's log, while a proposal that it has accepted keeps it from committing.
+    /// The end of a trusted member's log, once it has accepted a proposal that cannot be set aside.
     /// No rule here reads it: the witness makes a [`TailLimit`] of it.
     pub final_log_end: Option<Position>,
     /// Where the copy's log will end if the admission that it has accepted becomes active.

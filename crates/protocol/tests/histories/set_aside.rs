@@ -221,8 +221,7 @@ fn known_issue_the_loss_of_the_witness_during_the_admission_of_a_site_stops_the_
 
 /// Node 0 logs an entry while it is cut off, and the next view commits that entry and adds none.
 #[test]
-#[should_panic = "a committed entry is discarded"]
-fn known_issue_a_limit_discards_an_entry_that_a_later_view_has_only_adopted() {
+fn no_limit_discards_an_entry_that_a_later_view_has_only_adopted() {
     let first = with(&[place(0, 0), place(0, 2), place(0, 1)]);
     let mut cluster = founded(&first, 3);
     let others = [peer(1), peer(2), WITNESS];
