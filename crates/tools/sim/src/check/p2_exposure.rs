@@ -122,7 +122,8 @@ pub(crate) fn on_candidates(
     group: GroupId,
     promoted: &Config,
 ) -> Result<bool, Violation> {
-    let membership = evidence.membership(group);
+    let newest = evidence.membership(group).newest();
+    let membership = evidence.membership(group).without_overtaken(promoted);
     let candidates = || promoted.members.iter().map(|placement| (placement.node, group));
     let with_images =
         promoted.members.iter().filter(|it| !promoted.started_empty.contains(&it.node));
@@ -137,7 +138,8 @@ pub(crate) fn on_candidates(
             let mut reigns = reigns.take_while(|it| split.is_none_or(|split| it.since < split));
             is_mixed || reigns.any(|reign| !completes(&reign.config))
         };
-        left.is_some_and(missed_writes)
+        // A member of an overtaken promotion was judged then.
+        !newest.has(placement.node) && left.is_some_and(missed_writes)
     });
     let rolled_back = candidates()
         .any(|it| evidence.old_candidates.contains(&it) && evidence.harmed.contains(&it));
@@ -252,4 +254,95 @@ fn surely_exposed(
         writes: sum.writes + 1,
         bytes: sum.bytes + write.extent.len,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::membership::{Acceptor, AcceptorStep, Image};
+    use twinsite_protocol::types::ids::NodeId;
+
+    use super::*;
+    use crate::evidence::Reign;
+    use crate::scenario::{Scenario, plain_layout};
+    use crate::topology::Topology;
+
+    const GROUP: GroupId = GroupId(0);
+    const SHARD: ShardIndex = ShardIndex(0);
+
+    /// One shard, with nodes 0 and 2 at site a. Each step names the members that remain.
+    fn after(steps: &[&[u32]]) -> Evidence {
+        let mut layout = plain_layout(GROUP);
+        let placement =
+            |n: u32| Placement { shard: SHARD, site: Site::BOTH[n as usize % 2], node: NodeId(n) };
+        layout.placements = (0..4).map(placement).collect();
+        let topology = Topology { nodes: 4, gateways: 2, witnesses: 2 };
+        let weather = Weather::Scripted(Default::default());
+        let scenario = Scenario::of_one_group(topology, layout, weather, ms(0)..ms(1));
+        let mut evidence = Evidence::new(scenario, false);
+        for (epoch, members) in (1..).zip(steps) {
+            let mut config = promotion(&evidence, 0, members);
+            config.id.epoch = epoch;
+            activate(&mut evidence, &config);
+        }
+        evidence
+    }
+
+    /// Rival promotions have the same number, and are ordered by their terms.
+    fn promotion(evidence: &Evidence, term: u32, members: &[u32]) -> Config {
+        let mut config = Config::first(evidence.layout(GROUP));
+        config.members.retain(|it| members.contains(&it.node.0));
+        config.id.timeline.promotions = term.min(1);
+        config.id.timeline.term.counter = term;
+        config
+    }
+
+    fn activate(evidence: &mut Evidence, config: &Config) {
+        let reigns = &mut evidence.memberships[0].reigns;
+        reigns.push(Reign { since: ms(1000 * reigns.len() as u64), config: config.clone() });
+    }
+
+    /// Judges a promotion of `second`, once a witness has made one of node 0 active.
+    fn judge(mut evidence: Evidence, is_entered: bool, second: &[u32]) -> Result<bool, String> {
+        let first = promotion(&evidence, 1, &[0]);
+        activate(&mut evidence, &first);
+        if is_entered {
+            evidence.memberships[0].entered.insert((SHARD, first.id), ms(9000));
+        }
+        on_candidates(&evidence, GROUP, &promotion(&evidence, 2, second)).map_err(|it| it.kind)
+    }
+
+    #[test]
+    fn a_copy_misses_nothing_in_a_promotion_that_was_overtaken() {
+        assert_eq!(judge(after(&[&[1, 3]]), false, &[0, 2]), Ok(false));
+    }
+
+    #[test]
+    fn a_copy_that_may_have_missed_writes_is_older_after_any_promotion() {
+        let older = Err("P2 an older image was promoted unannounced".into());
+        // Node 0 has come under the first promotion.
+        assert_eq!(judge(after(&[&[1, 3]]), true, &[0, 2]), older);
+        // It still can.
+        assert_eq!(judge(after(&[&[1, 3]]), false, &[2]), older);
+        // Node 2 left before it.
+        assert_eq!(judge(after(&[&[0, 1, 3], &[1, 3]]), false, &[0, 2]), older);
+    }
+
+    #[test]
+    fn the_consent_to_an_older_image_is_not_needed_twice() {
+        assert_eq!(judge(after(&[&[1, 2, 3], &[1, 3]]), false, &[0]), Ok(false));
+    }
+
+    #[test]
+    fn a_copy_that_accepts_a_later_promotion_is_no_member_of_the_earlier() {
+        let evidence = after(&[&[1, 3]]);
+        let (first, second) = (promotion(&evidence, 1, &[0]), promotion(&evidence, 2, &[0, 2]));
+        let mut acceptor = Acceptor::founder(NodeId(0), Config::first(evidence.layout(GROUP)));
+        acceptor.apply(&AcceptorStep::Active(evidence.membership(GROUP).newest().clone()));
+        acceptor.apply(&AcceptorStep::Accept(first.clone()));
+        acceptor.apply(&AcceptorStep::Accept(second.clone()));
+        acceptor.apply(&AcceptorStep::Active(first));
+        assert_eq!(acceptor.image, Image::Stale);
+        acceptor.apply(&AcceptorStep::Active(second.clone()));
+        assert_eq!(acceptor.membership(), Some(&second));
+    }
 }

@@ -8,6 +8,7 @@ use twinsite_protocol::types::layout::Layout;
 
 use crate::agenda::Time;
 
+#[derive(Clone)]
 pub(crate) struct Membership {
     /// Oldest first, and never empty.
     pub(crate) reigns: Vec<Reign>,
@@ -15,6 +16,7 @@ pub(crate) struct Membership {
     pub(crate) entered: BTreeMap<(ShardIndex, ConfigId), Time>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Reign {
     /// When anybody first reported it.
     pub(crate) since: Time,
@@ -58,6 +60,25 @@ impl Membership {
                 && may_be_set_aside(old, new, shard)
                 && later.all(|(_, entered)| *entered > time)
         })
+    }
+
+    /// This history without the promotions at its end that `promoted` has overtaken. No member has come
+    /// under such a promotion, and each of its shards has a member that has accepted `promoted` instead.
+    /// So nothing was served under it.
+    pub(crate) fn without_overtaken(&self, promoted: &Config) -> Membership {
+        let is_overtaken = |config: &Config| {
+            let has_turned = |shard| config.members_of(shard).any(|it| promoted.has(it.node));
+            self.entered.keys().all(|(_, id)| *id != config.id)
+                && config.members.iter().all(|it| has_turned(it.shard))
+        };
+        let mut rest = self.clone();
+        while let [.., before, last] = &rest.reigns[..]
+            && last.config.id.timeline != before.config.id.timeline
+            && is_overtaken(&last.config)
+        {
+            rest.reigns.pop();
+        }
+        rest
     }
 
     /// Since when a site has had no members, if it has none now.
