@@ -76,3 +76,33 @@ fn a_member_that_a_promotion_left_out_saves_its_writes_before_it_is_dropped() {
     cluster.run_until("b is dropped", |it| it.status(B).is_none());
     assert!(has_saved_the_write(&cluster));
 }
+
+/// The witness knows only a lower bound on B's log, and the promoted image reaches that bound.
+#[test]
+fn a_copy_whose_log_is_longer_than_the_witness_knew_saves_its_writes() {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, B, SPARE_B], &[]);
+    cluster.await_members(&[A, B, SPARE_B]);
+    cluster.run_for(2000);
+    let before = [B, SPARE_B].map(|node| cluster.journal_len(node));
+    let write = cluster.submit(Site::A, 0..8, 1);
+    cluster.run_until("b logs the write", |it| it.journal_len(B) > before[0]);
+    cluster.stop(B);
+    cluster.await_members(&[A, SPARE_B]);
+    cluster.run_until("the write succeeds", |it| it.outcome(write) == Some(true));
+    cluster.stop(SPARE_B);
+    cluster.await_members(&[A]);
+    cluster.stop(A);
+    cluster.roll_back(SPARE_B, before[1]);
+    cluster.restart(SPARE_B);
+    cluster.run_for(3000);
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
+    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
+    cluster.await_members(&[SPARE_B]);
+    assert!(!cluster.holds(SPARE_B, 0..8, 1));
+
+    cluster.restart(B);
+    cluster.await_members(&[B, SPARE_B]);
+    assert!(has_saved_the_write(&cluster));
+}

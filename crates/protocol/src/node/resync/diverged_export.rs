@@ -21,7 +21,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
-use crate::types::config::{Config, Timeline};
+use crate::types::config::{Config, LogPoint, Timeline};
 use crate::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
 use crate::types::ids::{GroupId, GroupKey, VolumeId};
 use crate::types::log::{Applied, Index, Log};
@@ -83,13 +83,16 @@ pub(super) struct DivergedExport {
 
 /// Whether this replica served in one site alone, or an image older than its own may have been
 /// promoted. Nothing rules that out for a member which a promotion left out, at either site, nor
-/// for a copy that the configuration has forgotten because the layout has replaced it.
+/// for a copy that the configuration has forgotten because the layout has replaced it. The witness
+/// compares the promoted image with a lower bound on this log, so it says nothing of later entries.
 fn has_unique_writes(cx: &Cx) -> bool {
     let me = cx.shared.id;
+    let end = LogPoint { timeline: cx.durable.timeline, index: cx.durable.log.end().index };
     let may_be_newer = |config: &Config| {
         let Some(removed) = config.removed_replica(me) else { return !config.has(me) };
         let deposed = removed.deposed || (cx.durable.deposed && config.fallback.contains(&me));
-        removed.passed_over || (deposed && !mutants::active(Mutant::ForgetDeposed))
+        let is_unknown = deposed || end > removed.log_point;
+        removed.passed_over || (is_unknown && !mutants::active(Mutant::ForgetDeposed))
     };
     cx.durable.at_risk.is_exposed()
         || cx.durable.acceptor.active_config.as_ref().is_some_and(may_be_newer)
