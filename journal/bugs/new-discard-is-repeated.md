@@ -14,4 +14,4 @@ A node that restarted in those 20 s was given the order a second time.
 
 **What remains.** A node that restarts before the order has been withdrawn still gets it again. That time is now one report of the slowest of the nodes, or the few seconds after which it counts as silent.
 
-**Review.** It has had none.
+**Review.** An independent review only read the fix. A node may carry out the order and fall silent before it has reported that. The command then still says to try again, and a second discard erases what the node has saved since.

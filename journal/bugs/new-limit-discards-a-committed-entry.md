@@ -16,5 +16,8 @@ The cause of both is that the witness took an acceptance for the end of a log, a
 The test is `no_limit_discards_an_entry_that_a_later_view_has_only_adopted`.
 
 **What remains.** A copy that is removed while its site keeps another has no limit until it meets a member, or until a site leaves. If it is promoted before that, which takes `--accept-older-image`, it can keep [a late write](L13-late-write-is-promoted.md).
+`known_issue_a_copy_that_left_before_its_sibling_is_promoted_without_a_tail_limit` shows the missing limit. This case is not impossible to fix, and no fix has been tried.
+The members could send the witness their limits once they have opened a view under the new configuration, as a survivor does.
 
-**Review.** An independent review found the second way.
+**Review.** An independent review found the second way. Another read its fix, saw its test fail without it, and ran 600 fresh seeds of `stopped-clocks`, of which none failed.
+It added the test of what remains. The copy in that history did discard its entry before the second fix, so that fix has widened L13.

@@ -20,4 +20,5 @@ A client that loses one of several connections, and goes on with the others alon
 
 **What remains.** The log cannot tell a reconnection from another new connection of the same client, as L10 says. The handshake on a shared volume does not wait for the log, so there the order is that in which the log heard of each connection.
 
-**Review.** The fix has not had an independent review.
+**Review.** An independent review saw both tests fail without the fix, and read it against restarts of a gateway, promotions and changes of access. It found no way to fence the volume's writer.
+By reading, the cost also falls on a client whose reconnection reaches the log before the loss of its old connection does.

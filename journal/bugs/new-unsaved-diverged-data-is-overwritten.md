@@ -14,4 +14,4 @@ The simulator's saver works in order, so it could not show this.
 
 **What remains.** Nothing that is known.
 
-**Review.** It has had none.
+**Review.** An independent review saw the first test fail without the fix. It read that every driver acknowledges each save by itself, and that the node's mailbox drops none of those.

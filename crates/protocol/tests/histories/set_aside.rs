@@ -1,10 +1,11 @@
 //! The only witness fails in the middle of a change that the operator has asked for.
 
-use twinsite_protocol::membership::AcceptorStep;
+use twinsite_protocol::membership::{AcceptorStep, Promotion};
 use twinsite_protocol::node::{NodeInput, Record, Step};
 use twinsite_protocol::types::ids::{NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::types::status::{ImageAge, ReplicaState};
+use twinsite_protocol::witness::WitnessInput;
 
 use crate::cluster::{Cluster, WITNESS};
 use crate::common::layout;
@@ -249,4 +250,34 @@ fn no_limit_discards_an_entry_that_a_later_view_has_only_adopted() {
     cluster.run_for(3000);
     let discards = |record: &Record| matches!(record, Record::Step(_, Step::Truncate(_)));
     assert!(!cluster.disk(peer(0)).iter().any(discards), "a committed entry is discarded");
+}
+
+/// The entry stands for a late write: the members never had it, and went on without node 0.
+#[test]
+#[should_panic = "the image has an entry that the members never had"]
+fn known_issue_a_copy_that_left_before_its_sibling_is_promoted_without_a_tail_limit() {
+    let first = with(&[place(0, 0), place(0, 2), place(0, 1)]);
+    let mut cluster = founded(&first, 3);
+    cluster.cut(&[peer(0)], &[peer(1), peer(2), WITNESS]);
+    let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
+    let second = Layout { revision: 2, founded: true, volumes, ..first.clone() };
+    cluster.tell_node(peer(0), NodeInput::Layout(second));
+    cluster.run_for(4000);
+    assert!(!cluster.newest_config().has(NodeId(0)) && all_serve(&cluster, &first.placements[1..]));
+    [1, 2].into_iter().for_each(|node| cluster.stop(peer(node)));
+    cluster.heal(&[peer(0)], &[WITNESS]);
+    cluster.run_for(3000);
+
+    let promote = |cluster: &mut Cluster, accept_older| {
+        let (known, emptied) = Default::default();
+        let promotion = Promotion { site: Site::A, known, accept_older, emptied };
+        cluster.tell_witness(WITNESS, WitnessInput::Promote(first.group, promotion));
+        cluster.run_for(4000);
+        all_serve(cluster, &first.placements[..1])
+    };
+    assert!(!promote(&mut cluster, false), "it is promoted only as an older image");
+    assert!(promote(&mut cluster, true), "the promoted copy serves");
+    let discards = |record: &Record| matches!(record, Record::Step(_, Step::Truncate(_)));
+    let is_discarded = cluster.disk(peer(0)).iter().any(discards);
+    assert!(is_discarded, "the image has an entry that the members never had");
 }
