@@ -12,6 +12,7 @@ A node that restarted in those 20 s was given the order a second time.
 
 **Cost.** A node that restarts after it has reported the order, and before it has deleted the files, keeps them, and the command fails.
 
-**What remains.** A node that restarts before the order has been withdrawn still gets it again. That time is now one report of the slowest of the nodes, or the few seconds after which it counts as silent.
+**What remains.** A node that restarts before the order has been withdrawn still gets it again. That time is now one report of the slowest of the nodes, or the few seconds after which it counts as silent. An order that named what it discards would close that, and has not been tried.
+Two more were found by reading, and lose nothing. If the files cannot be deleted, the command still succeeds, and they are listed again after a restart. A save that is stuck when its group is deleted leaves its files behind.
 
-**Review.** An independent review only read the fix. A node may carry out the order and fall silent before it has reported that. The command then still says to try again, and a second discard erases what the node has saved since.
+**Review.** An independent review only read the fix. A node may carry out the order and fall silent before it has reported that. The command then still said to try again, and a second discard would have erased what the node had saved since. It now says to export first (`a_discard_that_a_node_may_have_carried_out_is_not_to_be_repeated_blindly`). That change has had no review.

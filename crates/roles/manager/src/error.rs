@@ -271,6 +271,11 @@ pub(crate) enum Error {
          export them before you discard again"
     )]
     DivergedLeft(String),
+    #[error(
+        "{0} fell silent, and may have had the order and saved more since; once it answers, export \
+         what it lists before you discard again"
+    )]
+    DiscardUnconfirmed(String),
     #[error("{node} cannot read the extents that it gave up: {reason}; check its disk")]
     DivergedUnreadable { node: String, reason: String },
 

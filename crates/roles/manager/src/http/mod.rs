@@ -139,6 +139,7 @@ fn status_of(error: &Error) -> StatusCode {
         | EmptyCopyUnheard(_)
         | GroupsUnheard(_)
         | DivergedNodeSilent(_)
+        | DiscardUnconfirmed(_)
         | PromotionUnfinished { .. }
         | ResumeUnheard(_)
         | PreferencePending { .. }

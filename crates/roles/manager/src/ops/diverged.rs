@@ -108,7 +108,7 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
         manager.update(|state| state.orders.end_transient_order(node, order_id));
     }
     if let Some(node) = unheard_by.pop() {
-        return Err(Error::DivergedNodeSilent(node));
+        return Err(Error::DiscardUnconfirmed(node));
     }
     let left = |state: &State| list(state, &name).map_or(Vec::new(), |left| left.volumes);
     manager.wait_until_zero(|state| left(state).len()).await;

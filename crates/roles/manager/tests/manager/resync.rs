@@ -13,7 +13,7 @@ use twinsite_protocol::types::ids::{NodeId, Site, VolumeId};
 use twinsite_protocol::types::layout::ResyncPolicy;
 use twinsite_protocol::types::log::Index;
 use twinsite_protocol::types::status::{
-    ReplicaState, ResyncState, ResyncStatus, Rule, VerifyStatus,
+    ReplicaState, ReplicaStatus, ResyncState, ResyncStatus, Rule, VerifyStatus,
 };
 
 use crate::deployment::*;
@@ -152,8 +152,8 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     eventually(true, || listed().complete);
 }
 
-#[test]
-fn what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too() {
+/// A group, and what a node that used to have a copy of it reports when it has no room to save more.
+fn with_a_full_former_copy() -> (Deployment, ReplicaStatus, Vec<DivergedStatus>) {
     let mut lab = Deployment::new(2);
     lab.create_group("g", GroupOptions::default()).unwrap();
     let member = lab.world().only_group().config.members[0];
@@ -165,10 +165,37 @@ fn what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too() 
     let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
     let diverged =
         vec![DivergedStatus { group, key: copy.key, sets, trouble: Some("full".into()) }];
+    (lab, copy, diverged)
+}
+
+#[test]
+fn a_discard_that_a_node_may_have_carried_out_is_not_to_be_repeated_blindly() {
+    let (mut lab, copy, diverged) = with_a_full_former_copy();
+    let (site, former) = (copy.placement.site, copy.placement.node);
+    let has_order = Arc::new(AtomicBool::new(false));
+    let is_silent = has_order.clone();
+    let status = move || {
+        let (copies, diverged) = (vec![copy.clone()].into(), diverged.clone());
+        (!is_silent.load(SeqCst)).then_some(NodeStatus { copies, diverged, disk: None })
+    };
+    lab.nodes.remove(&former);
+    let _node = sync::node(&lab.contact(Role::Node(site, former)), former, status, move |orders| {
+        let is_discard = |order: &NodeOrder| matches!(order, NodeOrder::DiscardDiverged(_));
+        has_order.fetch_or(orders.iter().any(is_discard), SeqCst);
+    });
+    let listed = || lab.client.diverged(&name("g")).unwrap();
+    eventually((4096, GroupState::InSync), || (listed().bytes, lab.group().state));
+    assert_refused(lab.client.discard_diverged(&name("g")), "export what it lists before you");
+}
+
+#[test]
+fn what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too() {
+    let (mut lab, copy, diverged) = with_a_full_former_copy();
+    let (site, former) = (copy.placement.site, copy.placement.node);
 
     // The node fills the room at once, so its report never changes.
     let [discards, later_reports] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
-    let contact = lab.contact(Role::Node(member.site, former));
+    let contact = lab.contact(Role::Node(site, former));
     let start = || {
         let (copy, diverged) = (copy.clone(), diverged.clone());
         let (seen, discards, reports) = (discards.clone(), discards.clone(), later_reports.clone());
