@@ -226,6 +226,16 @@ A further 365,000 seeds ran on `0949e7ec`, from 11,000,000 up, in batches of 5,0
 | `crossed-shards` 11121440 and 11124091 | [Diverged data lacks a write](bugs/new-diverged-data-lacks-a-write.md). |
 | `bad-files` 11150026 | It looks like [the growth over a lost block](bugs/new-growth-over-a-lost-block.md) again. |
 
+Those five have since been fixed or narrowed. After those fixes, 101,600 seeds of all families ran on `c0a96eb`, from 30,000,000 up, and 27,100 on `be2450e`, from 40,000,000 up. Three failed, all on the first. Two more failed in the tests.
+
+| Seed | Cause | State |
+|---|---|---|
+| `aftershocks` 30470161 | [A longer log was resynced unsaved](bugs/new-longer-log-resynced-unsaved.md). | Fixed |
+| `aftershocks` 30470423 | [The checker judged a promotion that had been overtaken](bugs/new-overtaken-promotion-judged.md). | Fixed |
+| `aftershocks` 30330772 | The known wait of [L12](bugs/L12-survivor-loses-newest-writes.md), in a form that the checker does not excuse. | Open |
+| `mixed` 2318, on `ae8ce62` | [An open session hid a lost one](bugs/new-open-session-hides-a-lost-one.md). | Fixed |
+| `mixed` 6590 | [Neither witness settles a change](bugs/new-neither-witness-settles-a-change.md). | Open |
+
 ## Tests of real processes that were looser than their promise
 | Test | Before | Now |
 |---|---|---|
