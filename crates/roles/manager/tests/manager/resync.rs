@@ -154,7 +154,7 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
 
 /// A group, and what a node that used to have a copy of it reports when it has no room to save more.
 fn with_a_full_former_copy() -> (Deployment, ReplicaStatus, Vec<DivergedStatus>) {
-    let mut lab = Deployment::new(2);
+    let lab = Deployment::new(2);
     lab.create_group("g", GroupOptions::default()).unwrap();
     let member = lab.world().only_group().config.members[0];
     let former = NodeId(member.node.0 ^ 2);
