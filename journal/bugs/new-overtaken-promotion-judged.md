@@ -16,4 +16,5 @@ A copy accepts a proposal only while it has the proposer's active configuration,
 
 **What remains.** The checker still objects if a member hears of the first promotion after it has accepted the second, or if the two have no member in common, even where nothing was written. No seed has shown either.
 
-**Review.** None yet.
+**Review.** An independent review found that the old check was wrong, but that the new one passed a promotion of both sites' copies after an overtaken one. Such a promotion is again judged against the whole history,
+which `a_promotion_of_both_sites_is_older_after_one_that_was_overtaken` tests.

@@ -123,11 +123,16 @@ pub(crate) fn on_candidates(
     promoted: &Config,
 ) -> Result<bool, Violation> {
     let newest = evidence.membership(group).newest();
-    let membership = evidence.membership(group).without_overtaken(promoted);
     let candidates = || promoted.members.iter().map(|placement| (placement.node, group));
     let with_images =
         promoted.members.iter().filter(|it| !promoted.started_empty.contains(&it.node));
     let is_mixed = Site::BOTH.iter().all(|site| with_images.clone().any(|it| it.site == *site));
+    // Copies of both sites have different images, whichever promotion came between.
+    let membership = if is_mixed {
+        evidence.membership(group).clone()
+    } else {
+        evidence.membership(group).without_overtaken(promoted)
+    };
     let left_early = with_images.clone().any(|placement| {
         let left = membership.absent_since(placement.node);
         let split = membership.out_since(placement.site).filter(|_| !is_mixed);
@@ -325,6 +330,12 @@ mod tests {
         assert_eq!(judge(after(&[&[1, 3]]), false, &[2]), older);
         // Node 2 left before it.
         assert_eq!(judge(after(&[&[0, 1, 3], &[1, 3]]), false, &[0, 2]), older);
+    }
+
+    #[test]
+    fn a_promotion_of_both_sites_is_older_after_one_that_was_overtaken() {
+        let older = Err("P2 an older image was promoted unannounced".into());
+        assert_eq!(judge(after(&[&[1, 3]]), false, &[0, 1]), older);
     }
 
     #[test]
