@@ -267,8 +267,8 @@ pub(crate) enum Error {
     #[error("{0} keeps the diverged extents, and does not answer; try again once it does")]
     DivergedNodeSilent(String),
     #[error(
-        "{0} has had the order, and still lists diverged extents, which it may have saved since; \
-         export them before you discard again"
+        "{0} has had the order, and still lists diverged extents, which it has saved since or \
+         has not deleted, as its log says; export them before you discard again"
     )]
     DivergedLeft(String),
     #[error(

@@ -19,6 +19,8 @@ pub struct DivergedStatus {
     /// The group's key, which proves that the node has had a placement in the group.
     pub key: GroupKey,
     pub sets: Vec<DivergedSetStatus>,
+    /// A random number that is new whenever the sets have changed or the node has restarted.
+    pub revision: u64,
     /// Why the node cannot save more extents now, if it cannot. The resync waits meanwhile.
     pub trouble: Option<String>,
 }

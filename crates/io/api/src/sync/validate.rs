@@ -55,7 +55,7 @@ impl ValidateBody for NodeReport {
         // A copy's status is validated by itself. A hostile peer can lead an honest node into an
         // invalid one, which must not silence the node's other groups.
         let NodeReport { copies: _, diverged, disk: _ } = self;
-        for DivergedStatus { group: _, key: _, sets, trouble } in &diverged.changed {
+        for DivergedStatus { group: _, key: _, sets, revision: _, trouble } in &diverged.changed {
             let paths =
                 sets.iter().map(|DivergedSetStatus { set: _, bytes: _, extents: _, path }| path);
             paths.chain(trouble).try_for_each(|text| at_most(text.len(), TEXT_LEN_MAX))?;

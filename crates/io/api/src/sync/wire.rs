@@ -21,7 +21,7 @@ use super::{
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/10/node";
+pub const NODE_PATH: &str = "/sync/11/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/11/gateway";
 pub const WITNESS_PATH: &str = "/sync/7/witness";
@@ -142,7 +142,8 @@ pub enum NodeOrder {
         set: DivergedSetId,
         from: u64,
     },
-    DiscardDiverged(GroupId),
+    /// Deletes a group's diverged data, if [`DivergedStatus::revision`] is still this one.
+    DiscardDiverged(GroupId, u64),
 }
 
 /// A change to a gateway's directory.

@@ -177,7 +177,7 @@ fn follow_manager(
         }
         NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
         NodeOrder::ReadDiverged { order_id, set, from } => diverged_data.read(order_id, set, from),
-        NodeOrder::DiscardDiverged(group) => diverged_data.discard(group),
+        NodeOrder::DiscardDiverged(group, revision) => diverged_data.discard(group, revision),
     };
     sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&apply))
 }
@@ -237,7 +237,7 @@ impl Environment<Node> for NodeEnvironment {
                 self.records.push((lsn, record));
             }
             NodeOutput::GiveUp(id, diverged) => self.diverged_data.save(id, diverged),
-            NodeOutput::GroupDeleted(group) => self.diverged_data.discard(group),
+            NodeOutput::GroupDeleted(group) => self.diverged_data.delete_group(group),
             NodeOutput::Refused(group, refusal) => {
                 tracing::error!(%group, "refused an order of the manager: {refusal}");
             }

@@ -54,8 +54,8 @@ pub(crate) async fn read(manager: Manager, request: ReadDiverged) -> Result<Expo
     }
 }
 
-/// Discards a group's diverged extents, and returns the list of them. The order is withdrawn once
-/// the nodes have it, so that a node which restarts does not also discard what it has saved since.
+/// Discards a group's diverged extents, and returns the list of them. Each order names the revision
+/// that was listed, so a node that gets it late or twice keeps what it has saved since.
 pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Error> {
     let (id, discarded, transient_orders) = {
         let state = manager.state();
@@ -65,13 +65,13 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
         }
         let holders = state.reports.diverged(group).filter(|(_, kept)| !kept.sets.is_empty());
         let transient_orders: Vec<_> =
-            holders.map(|(node, _)| (node, OrderId(rand::random()))).collect();
+            holders.map(|(node, kept)| (node, OrderId(rand::random()), kept.revision)).collect();
         transient_orders
             .iter()
-            .try_for_each(|(node, _)| require_in_reach(&state, *node).map(drop))?;
+            .try_for_each(|(node, ..)| require_in_reach(&state, *node).map(drop))?;
         let health = GroupHealth::of(&state, group);
         let is_busy = |node| health.is_catching_up() || health.may_have_begun_to_catch_up(node);
-        if transient_orders.iter().any(|(node, _)| is_busy(*node)) {
+        if transient_orders.iter().any(|(node, ..)| is_busy(*node)) {
             return Err(Error::StillSavingDiverged(name));
         }
         // A node that has no room to save more adds nothing until something has been discarded.
@@ -98,13 +98,13 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
     }
 
     let _fast_reports = manager.request_fast_reports();
-    for (node, order_id) in &transient_orders {
-        let order = NodeOrder::DiscardDiverged(id);
+    for (node, order_id, revision) in &transient_orders {
+        let order = NodeOrder::DiscardDiverged(id, *revision);
         manager.update(|state| state.orders.begin_transient_order(*node, *order_id, order));
     }
-    let nodes = transient_orders.iter().map(|(node, _)| *node).collect();
+    let nodes = transient_orders.iter().map(|(node, ..)| *node).collect();
     let mut unheard_by = await_orders_applied(&manager, nodes).await.unheard_by;
-    for (node, order_id) in transient_orders {
+    for (node, order_id, _) in transient_orders {
         manager.update(|state| state.orders.end_transient_order(node, order_id));
     }
     if let Some(node) = unheard_by.pop() {

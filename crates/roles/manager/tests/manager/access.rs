@@ -61,7 +61,8 @@ fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     config.id.timeline.promotions = u32::MAX;
     config.members = [forged.placement].into_iter().collect();
     let forged = ReplicaStatus { key, config: Some(config), ..forged };
-    let diverged = DivergedStatus { group, key, sets: Vec::new(), trouble: Some("lies".into()) };
+    let diverged =
+        DivergedStatus { group, key, sets: Vec::new(), revision: 0, trouble: Some("lies".into()) };
     let disk = DiskUse { capacity_bytes: 77, ..DiskUse::default() };
 
     lab.nodes.remove(&unplanned);

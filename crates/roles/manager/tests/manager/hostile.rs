@@ -245,7 +245,7 @@ fn what_a_node_says_cannot_control_an_operators_terminal() {
     lab.nodes.remove(&A0);
     let copies = lab.world().node_status(A0);
     let (group, key, trouble) = (copies[0].group, copies[0].key, Some("bad\x1b[2Jdisk".into()));
-    let diverged = vec![DivergedStatus { group, key, sets: Vec::new(), trouble }];
+    let diverged = vec![DivergedStatus { group, key, sets: Vec::new(), revision: 0, trouble }];
     eventually(true, || {
         post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies.clone(), diverged.clone())));
         let (_, shown) = request(&lab, Role::Viewer, "GET /v1/groups/g", 0, &[]);

@@ -132,7 +132,7 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at: None, volume, part: 0 };
     let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
-    let diverged = vec![DivergedStatus { group, key: copy.key, sets, trouble: None }];
+    let diverged = vec![DivergedStatus { group, key: copy.key, sets, revision: 7, trouble: None }];
 
     let holds_copy = Arc::new(AtomicBool::new(true));
     let still_holds = holds_copy.clone();
@@ -163,8 +163,13 @@ fn with_a_full_former_copy() -> (Deployment, ReplicaStatus, Vec<DivergedStatus>)
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at: None, volume, part: 0 };
     let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
-    let diverged =
-        vec![DivergedStatus { group, key: copy.key, sets, trouble: Some("full".into()) }];
+    let diverged = vec![DivergedStatus {
+        group,
+        key: copy.key,
+        sets,
+        revision: 7,
+        trouble: Some("full".into()),
+    }];
     (lab, copy, diverged)
 }
 
@@ -180,7 +185,7 @@ fn a_discard_that_a_node_may_have_carried_out_is_not_to_be_repeated_blindly() {
     };
     lab.nodes.remove(&former);
     let _node = sync::node(&lab.contact(Role::Node(site, former)), former, status, move |orders| {
-        let is_discard = |order: &NodeOrder| matches!(order, NodeOrder::DiscardDiverged(_));
+        let is_discard = |order: &NodeOrder| matches!(order, NodeOrder::DiscardDiverged(_, 7));
         has_order.fetch_or(orders.iter().any(is_discard), SeqCst);
     });
     let listed = || lab.client.diverged(&name("g")).unwrap();
@@ -205,7 +210,7 @@ fn what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too() 
             Some(NodeStatus { copies, diverged, disk: None })
         };
         sync::node(&contact, former, status, move |orders| {
-            let ordered = orders.iter().filter(|it| matches!(it, NodeOrder::DiscardDiverged(_)));
+            let ordered = orders.iter().filter(|it| matches!(it, NodeOrder::DiscardDiverged(_, 7)));
             discards.fetch_add(ordered.count(), SeqCst);
         })
     };
@@ -237,7 +242,7 @@ fn report_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at, volume, part: 0 };
     let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
-    let diverged = vec![DivergedStatus { group, key: copy.key, sets, trouble: None }];
+    let diverged = vec![DivergedStatus { group, key: copy.key, sets, revision: 7, trouble: None }];
     let status = move || {
         Some(NodeStatus { copies: Vec::new().into(), diverged: diverged.clone(), disk: None })
     };

@@ -71,8 +71,12 @@ impl DivergedHandle {
         self.send(Job::Save(id, diverged));
     }
 
-    pub(super) fn discard(&self, group: GroupId) {
-        self.send(Job::Discard(group));
+    pub(super) fn discard(&self, group: GroupId, revision: u64) {
+        self.send(Job::Discard(group, revision));
+    }
+
+    pub(super) fn delete_group(&self, group: GroupId) {
+        self.send(Job::DeleteGroup(group));
     }
 
     pub(super) fn read(&self, order_id: OrderId, set: DivergedSetId, from: u64) {

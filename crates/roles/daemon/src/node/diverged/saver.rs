@@ -18,7 +18,10 @@ const RETRY: Duration = Duration::from_millis(250);
 
 pub(super) enum Job {
     Save(GiveUpId, Diverged),
-    Discard(GroupId),
+    /// Does nothing unless this is the revision of what the group has now.
+    Discard(GroupId, u64),
+    /// Also drops the group's saves that are waiting.
+    DeleteGroup(GroupId),
 }
 
 /// The groups of which something could not be saved, with their keys and the reason.
@@ -37,23 +40,32 @@ impl Saver {
     /// the disk fails, resync waits and the old data stays in place. Discards still run meanwhile,
     /// because they may free the space that is needed. So do the saves of other groups.
     pub(super) fn run(mut self) {
-        let (mut unsaved, mut was_failing) = (Vec::new(), false);
-        self.publish(&Troubles::new());
+        let (mut unsaved, mut troubles) = (Vec::new(), Troubles::new());
+        self.publish(&troubles);
         loop {
             let wait = if unsaved.is_empty() { Duration::MAX } else { RETRY };
             let first = match self.jobs.recv_timeout(wait) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
             };
-            for job in first.into_iter().chain(self.jobs.try_iter()) {
+            for job in Vec::from_iter(first.into_iter().chain(self.jobs.try_iter())) {
                 match job {
                     Job::Save(id, diverged) => unsaved.push((id, diverged)),
-                    Job::Discard(group) => self.store.discard(group).unwrap_or_else(|error| {
-                        tracing::error!(?group, %error, "cannot discard diverged extents");
-                    }),
+                    Job::Discard(group, revision) if self.is_listed(group, revision) => {
+                        self.discard(group, &troubles);
+                    }
+                    Job::Discard(group, _) => {
+                        tracing::warn!(%group, "ignored a discard of an earlier list of extents");
+                    }
+                    Job::DeleteGroup(group) => {
+                        let dropped = unsaved.extract_if(.., |(_, it)| it.group == group);
+                        dropped.for_each(|(id, _)| (self.saved)(id));
+                        self.discard(group, &troubles);
+                    }
                 }
             }
-            let troubles = self.save(&unsaved);
+            let was_failing = !troubles.is_empty();
+            troubles = self.save(&unsaved);
             // Publish before acknowledging, so that a group is never shown as in sync with only
             // part of its diverged data listed.
             self.publish(&troubles);
@@ -62,7 +74,20 @@ impl Saver {
             if let Some((_, error)) = troubles.values().next().filter(|_| !was_failing) {
                 tracing::warn!(%error, "cannot save diverged extents; resync waits");
             }
-            was_failing = !troubles.is_empty();
+        }
+    }
+
+    fn is_listed(&self, group: GroupId, revision: u64) -> bool {
+        self.status.borrow().iter().any(|it| (it.group, it.revision) == (group, revision))
+    }
+
+    fn discard(&mut self, group: GroupId, troubles: &Troubles) {
+        if let Err(error) = self.store.discard(group) {
+            tracing::error!(%group, %error, "cannot discard diverged extents");
+        }
+        // What is saved next needs a new revision, even if it has the same sets and sizes.
+        if self.status.borrow().iter().any(|it| it.group == group) {
+            self.publish(troubles);
         }
     }
 
@@ -83,7 +108,13 @@ impl Saver {
 
     fn publish(&self, troubles: &Troubles) {
         let mut groups = BTreeMap::new();
-        let blank = |group, key| DivergedStatus { group, key, sets: Vec::new(), trouble: None };
+        let blank = |group, key| DivergedStatus {
+            group,
+            key,
+            sets: Vec::new(),
+            revision: rand::random(),
+            trouble: None,
+        };
         for status in self.store.status() {
             let group = status.set.group;
             let Some(key) = self.store.key(group) else { continue };
@@ -93,15 +124,22 @@ impl Saver {
             let status = groups.entry(*group).or_insert_with(|| blank(*group, *key));
             status.trouble = Some(error.to_string());
         }
+        for old in self.status.borrow().iter() {
+            if let Some(new) = groups.get_mut(&old.group).filter(|new| new.sets == old.sets) {
+                new.revision = old.revision;
+            }
+        }
         self.status.send_replace(groups.into_values().collect());
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-    use std::sync::mpsc::channel;
+    use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+    use std::sync::mpsc::{Sender, channel};
+    use std::thread::JoinHandle;
 
     use twinsite_extents::{Place, SUMS_SUFFIX};
     use twinsite_protocol::types::config::{Term, Timeline};
@@ -198,6 +236,94 @@ mod tests {
         assert_eq!(place(&root, third).read(0, u64::MAX).unwrap().0, pieces);
     }
 
+    /// A saver on its own thread, whose disk has room only while `room` is above zero.
+    struct Running {
+        jobs: Sender<Job>,
+        answers: Receiver<GiveUpId>,
+        shown: watch::Receiver<Vec<DivergedStatus>>,
+        /// How many more saves the disk takes.
+        room: Arc<AtomicU32>,
+        thread: JoinHandle<()>,
+    }
+
+    impl Running {
+        fn start(root: &Path, room: u32) -> Running {
+            let ((send, jobs), (answer, answers)) = (channel(), channel());
+            let (status, shown) = watch::channel(Vec::new());
+            let room = Arc::new(AtomicU32::new(room));
+            let (store, left) = (DivergedStore::load(root.into()).unwrap(), room.clone());
+            let thread = std::thread::spawn(move || {
+                let check_room_for = Box::new(move |_| {
+                    let taken = left.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1));
+                    taken.map(drop).map_err(|_| io::ErrorKind::StorageFull.into())
+                });
+                let saved = Box::new(move |id| answer.send(id).unwrap());
+                Saver { store, jobs, status, check_room_for, saved }.run();
+            });
+            Running { jobs: send, answers, shown, room, thread }
+        }
+
+        /// Saves a block, and returns the order that discards all that is listed then.
+        fn save(&self, offset: u64) -> impl Fn() -> Job + use<> {
+            self.jobs.send(Job::Save(GiveUpId(offset), block(offset))).unwrap();
+            assert_eq!(self.answers.recv(), Ok(GiveUpId(offset)));
+            let DivergedStatus { group, revision, .. } = self.shown.borrow()[0];
+            move || Job::Discard(group, revision)
+        }
+
+        /// Runs a last job, and returns how many bytes are listed after it.
+        fn end_with(self, job: Job) -> u64 {
+            self.jobs.send(job).unwrap();
+            drop(self.jobs);
+            self.thread.join().unwrap();
+            self.shown.borrow().iter().flat_map(|it| &it.sets).map(|it| it.bytes).sum()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_discard_that_is_repeated_keeps_what_has_been_saved_since() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut saver = Running::start(folder.path(), u32::MAX);
+        let discard = saver.save(0);
+        saver.jobs.send(discard()).unwrap();
+        saver.shown.wait_for(Vec::is_empty).await.unwrap();
+        let _ = saver.save(8192);
+        assert_eq!(saver.end_with(discard()), 4096);
+        assert_eq!(Running::start(folder.path(), 0).end_with(discard()), 4096);
+    }
+
+    #[test]
+    fn a_discard_keeps_what_was_saved_while_it_was_on_its_way() {
+        let folder = tempfile::tempdir().unwrap();
+        let saver = Running::start(folder.path(), u32::MAX);
+        let discard = saver.save(0);
+        let _ = saver.save(8192);
+        assert_eq!(saver.end_with(discard()), 8192);
+    }
+
+    #[tokio::test]
+    async fn a_node_that_cannot_save_more_carries_out_a_discard() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut saver = Running::start(folder.path(), 1);
+        let discard = saver.save(0);
+        saver.jobs.send(Job::Save(GiveUpId(1), block(8192))).unwrap();
+        saver.shown.wait_for(|all| all[0].trouble.is_some()).await.unwrap();
+        assert_eq!(saver.end_with(discard()), 0);
+    }
+
+    #[tokio::test]
+    async fn a_save_that_waits_when_its_group_is_deleted_is_never_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut saver = Running::start(folder.path(), 0);
+        saver.jobs.send(Job::Save(GiveUpId(1), block(0))).unwrap();
+        saver.shown.wait_for(|all| !all.is_empty()).await.unwrap();
+        saver.jobs.send(Job::DeleteGroup(block(0).group)).unwrap();
+        saver.room.store(u32::MAX, SeqCst);
+        assert_eq!(saver.answers.recv(), Ok(GiveUpId(1)));
+        assert_eq!(saver.end_with(Job::DeleteGroup(GroupId(0xac))), 0);
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+
     #[tokio::test]
     async fn a_full_disk_delays_the_answers_and_loses_nothing() {
         let folder = tempfile::tempdir().unwrap();
@@ -229,7 +355,7 @@ mod tests {
         assert_eq!(Vec::from_iter(reloaded.status()), saved.sets);
         assert_eq!([reloaded.key(saved.group), Some(saved.key)], [Some(block(0).key); 2]);
 
-        send.send(Job::Discard(GroupId(0xab))).unwrap();
+        send.send(Job::Discard(saved.group, saved.revision)).unwrap();
         shown.wait_for(Vec::is_empty).await.unwrap();
         assert_eq!(std::fs::read_dir(root).unwrap().count(), 0);
     }

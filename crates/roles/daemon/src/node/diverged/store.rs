@@ -88,8 +88,8 @@ impl DivergedStore {
     }
 
     fn save_key(&mut self, group: GroupId, key: GroupKey) -> io::Result<()> {
-        if self.key(group) != Some(key) {
-            let folder = group_folder(&self.root, group);
+        let folder = group_folder(&self.root, group);
+        if self.key(group) != Some(key) || !KEY_FILES.iter().all(|it| folder.join(it).exists()) {
             create_private_folder(&folder)?;
             KEY_FILES.iter().try_for_each(|name| checksummed::save(&folder.join(name), &key))?;
             self.keys.insert(group, key);
@@ -97,16 +97,35 @@ impl DivergedStore {
         Ok(())
     }
 
+    /// Deletes a group's sets. If that fails, they are all still listed.
     pub(super) fn discard(&mut self, group: GroupId) -> io::Result<()> {
-        // Forget the writers first, so that none refers to deleted files if the removal fails
-        // halfway.
-        self.sets.retain(|set, _| set.group != group);
+        // No writer may refer to deleted files if the removal fails halfway.
+        let closed = self.sets.extract_if(.., |set, _| set.group == group);
+        self.unopened.extend(closed.map(|(set, _)| set));
+        if let Err(error) = self.remove_files(group) {
+            for set in Vec::from_iter(self.unopened.iter().copied()) {
+                if set.group == group && place(&self.root, set).list().exists() {
+                    _ = self.writer(set);
+                }
+            }
+            return Err(error);
+        }
         self.unopened.retain(|set| set.group != group);
         self.keys.remove(&group);
-        match fs::remove_dir_all(group_folder(&self.root, group)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| sync_folder(&self.root)),
+        Ok(())
+    }
+
+    /// The key goes last, because no set can be listed without it.
+    fn remove_files(&self, group: GroupId) -> io::Result<()> {
+        let folder = group_folder(&self.root, group);
+        if !folder.try_exists()? {
+            return Ok(());
         }
+        let entries = children(vec![folder.clone()])?;
+        entries.iter().filter(|it| it.is_dir()).try_for_each(fs::remove_dir_all)?;
+        sync_folder(&folder)?;
+        fs::remove_dir_all(folder)?;
+        sync_folder(&self.root)
     }
 
     pub(super) fn status(&self) -> impl Iterator<Item = DivergedSetStatus> {
@@ -208,6 +227,29 @@ mod tests {
         }
         let read = |set| place(folder.path(), set).read(0, u64::MAX).unwrap().0;
         assert_eq!(Vec::from_iter(store.status().flat_map(|it| read(it.set))), [7, 8].map(piece));
+    }
+
+    #[test]
+    fn sets_that_could_not_be_deleted_are_still_listed() {
+        let folder = tempfile::tempdir().unwrap();
+        let set = parcel_at(Path::new("ab/timeline-1-2-0-feed/cd.extents")).unwrap();
+        let piece = Piece { offset: 0, content: Content::Data(vec![7; 4096].into()) };
+        let mut store = DivergedStore::load(folder.path().into()).unwrap();
+        store.add(set, GroupKey([9; 16]), [&piece]).unwrap();
+        // A file in place of the folder makes the removal fail for root too.
+        let group = group_folder(folder.path(), set.group);
+        fs::remove_dir_all(&group).unwrap();
+        fs::write(&group, "").unwrap();
+        store.discard(set.group).unwrap_err();
+        assert_eq!(Vec::from_iter(store.status().map(|it| it.set)), [set]);
+        assert!(store.key(set.group).is_some());
+
+        // What is saved next has its key on the disk, although the discard has deleted that.
+        fs::remove_file(&group).unwrap();
+        store.add(set, GroupKey([9; 16]), [&piece]).unwrap();
+        assert!(DivergedStore::load(folder.path().into()).unwrap().key(set.group).is_some());
+        store.discard(set.group).unwrap();
+        assert_eq!((store.status().count(), group.exists()), (0, false));
     }
 
     #[test]
