@@ -32,6 +32,8 @@ pub(super) struct Engine {
     checkpoint: Option<(Checkpoint, bool)>,
     pub(super) unsaved: VecDeque<(GiveUpId, Diverged)>,
     pub(super) saved: Vec<Diverged>,
+    /// A group whose saves fail, and for how many more steps. Those of other groups overtake them.
+    failing_saves: Option<(GroupId, u32)>,
     /// When each worker began its present step.
     pub(super) busy_since: [Option<Time>; WORKERS.len()],
     pub(super) out_of_space: [bool; WORKERS.len()],
@@ -50,6 +52,7 @@ impl Engine {
             checkpoint: None,
             unsaved: VecDeque::new(),
             saved: Vec::new(),
+            failing_saves: None,
             busy_since: [None; WORKERS.len()],
             out_of_space: [false; WORKERS.len()],
             stalled: false,
@@ -86,13 +89,27 @@ impl Engine {
             Worker::Reader => (0..rng.within(1..=8)).try_for_each(|_| self.answer(disk, rng)),
             Worker::Checkpoint => self.save_checkpoint(disk),
             Worker::Saver => {
-                if let Some((id, diverged)) = self.unsaved.pop_front() {
-                    self.replies.push(NodeInput::DivergedSaved(id));
-                    self.saved.push(diverged);
-                }
+                self.save_diverged(rng);
                 Ok(())
             }
         }
+    }
+
+    /// Saves the oldest data of any group whose saves do not fail.
+    fn save_diverged(&mut self, rng: &mut Rng) {
+        self.failing_saves =
+            self.failing_saves.and_then(|(group, steps)| Some((group, steps.checked_sub(1)?)));
+        let failing = self.failing_saves.map(|(group, _)| group);
+        let groups = self.unsaved.iter().map(|(_, it)| it.group);
+        let Some(group) = rng.pick(groups.filter(|it| Some(*it) != failing)) else { return };
+        if failing.is_none() && rng.chance(0.3) {
+            self.failing_saves = Some((group, 1 << rng.within(0..=9)));
+            return;
+        }
+        let oldest = self.unsaved.iter().position(|(_, it)| it.group == group);
+        let (id, diverged) = oldest.and_then(|at| self.unsaved.remove(at)).expect("it has one");
+        self.replies.push(NodeInput::DivergedSaved(id));
+        self.saved.push(diverged);
     }
 
     fn write_journal(&mut self, disk: &mut SimDisk) -> Result<(), DiskError> {
