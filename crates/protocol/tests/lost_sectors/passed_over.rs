@@ -106,3 +106,33 @@ fn a_copy_whose_log_is_longer_than_the_witness_knew_saves_its_writes() {
     cluster.await_members(&[B, SPARE_B]);
     assert!(has_saved_the_write(&cluster));
 }
+
+#[test]
+fn a_copy_that_was_passed_over_saves_its_writes_after_it_has_lost_and_regained_its_placement() {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, B, SPARE_B], &[]);
+    cluster.await_members(&[A, B, SPARE_B]);
+    cluster.stop(SPARE_B);
+    cluster.await_members(&[A, B]);
+    cluster.write(Site::A, 0..8, 1);
+    cluster.run_for(2000);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.stop(A);
+    cluster.restart(SPARE_B);
+    cluster.run_for(3000);
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
+    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
+    cluster.await_members(&[SPARE_B]);
+    cluster.place(&[SPARE_A, SPARE_B], &[]);
+    cluster.await_members(&[SPARE_A, SPARE_B]);
+    cluster.place(&[SPARE_A, B, SPARE_B], &[]);
+    cluster.run_for(3000);
+    cluster.stop(SPARE_A);
+    cluster.await_members(&[SPARE_B]);
+
+    cluster.restart(B);
+    cluster.await_members(&[B, SPARE_B]);
+    assert!(has_saved_the_write(&cluster));
+}
