@@ -15,26 +15,28 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 - The store can read a staged layer, which may have the last copy of a write that the joiner missed. What it has of lost sectors is saved in a set of its own: before a chunk stages them as lost,
   before a source that knows of the loss begins the layer anew, and before a replaced copy is dropped. Later chunks wait behind such a chunk, outside the journal.
 - A layer that cannot be resumed is set aside until the admission, and is read together with the new one. So what it has is also saved if the source finds the rot only when it sends the block again. It never becomes part of the image.
+  Each of its blocks is freed only when it has been staged again, and checkpoints fold such layers into one. At first they were freed whole when the resync lacked room, and a volume kept only eight, which lost what the source had not yet read.
 - Data that differs from what a set has for the same sector goes to a new part of the set, as when a sector is staged and lost twice in one attempt.
 - The promotion that led to the loss is [no longer suggested](L1-copy-lacks-blocks.md).
 
 **Test.** `crates/protocol/tests/lost_sectors/resync.rs`, `lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming`,
 `a_block_that_is_staged_in_part_keeps_the_rest_of_the_image`, `the_same_block_of_two_images_is_kept_twice` and `other_data_for_a_sector_that_has_been_saved_goes_to_another_part`.
 `lost_sectors/moves.rs` has a test for each of the three ways in which a staged sector can go, and `a_layer_that_is_begun_anew_is_asked_for_rot_that_the_source_reads_later`.
-`layers_that_are_set_aside_can_be_read_until_an_admission_frees_them` covers the store. On real processes, a resync whose source was replaced by a copy with a rotten block saved that block only with the fix.
+`layers_that_are_set_aside_can_be_read_until_an_admission_frees_them` covers the store, as do `any_number_of_layers_are_set_aside_and_take_the_space_of_one` and the property test `what_was_set_aside_is_read_until_it_is_staged_again`.
+`a_layer_that_was_set_aside_is_kept_while_the_resync_lacks_room` was the known issue, and `a_resync_that_begins_anew_needs_no_room_for_what_it_stages_again` covers the room. On real processes, a resync whose source was replaced by a copy with a rotten block saved that block only with the fix.
 
 **Cost.** A write that does not cover whole blocks costs a few lookups for each absent copy, and up to 4,096 runs of memory. A large dirty map delays the admission of a third copy by the time that it takes to send.
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.
 Each chunk with lost sectors waits for a read of the staged layer. `Begin` lists what the source has lost.
-A layer that is set aside keeps its space until the admission, or until the resync lacks room.
+A block that is set aside keeps its space until the checkpoint after it has been staged again, or else until the admission. `Begun` estimates that space, and the source counts it as room.
+It still wants an eighth of it free, up to 1 GiB. A joiner that has less, or whose blocks are not staged again and leave too little, shows `no-room` until the operator frees space, where it used to free the layer.
 
 **What remains.** In these cases a sector that was current is kept only as diverged data, and hosts get errors until the operator writes it back: a resync by comparison,
 a write to part of a rotten block once the dirty log has 4,096 such runs, and a sector that only a staged layer had.
-The layers that were set aside are freed if the resync lacks room, since it could otherwise never end, and a volume keeps only the last eight. Rot that the source has not told the joiner of by then loses a write that only the source had
-acknowledged. `known_issue_a_layer_that_is_freed_for_room_is_not_asked_for_rot_that_the_source_reads_later` shows it.
 
 **Review.** An independent review looked for a sector that is left out although the joiner's is stale, through comparisons, resumed layers and inherited maps, and found none. It saw the tests of the store and the saver fail without the fix.
 It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the source forgot what it had left out](new-source-forgets-what-it-left-out.md).
 Another review followed each message that can overtake a waiting chunk, and each way in which the export of a staged layer can be interrupted. It found no fault, and saw the three tests of the staged layer fail without the fix.
 A further review only read the new parts of a set. No data is left out, but a higher part need not have the newer data for a sector.
 An independent review of the setting aside of layers read the checkpoint, the freeing of space and the order of `AskRoom` and the seal, and ran the tests. It staged restarts between two new beginnings (`a_layer_that_was_set_aside_outlasts_restarts_and_is_never_served`), and found no way for such a layer to be served or leaked.
+The freeing block by block has had no independent review.

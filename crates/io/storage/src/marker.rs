@@ -1,4 +1,4 @@
-//! The file that says whose folder this is, and in which format: `twinsite format 10 node 3`.
+//! The file that says whose folder this is, and in which format: `twinsite format 11 node 3`.
 //!
 //! Formatting writes a draft of it first and renames the draft last. So a folder with the draft
 //! holds nothing of value, and a folder with neither is never formatted unless it is empty.
@@ -15,7 +15,7 @@ use crate::disk::{Disk, DiskError, FileId, read_in_steps};
 use crate::recovery::OpenError;
 
 /// Raised with every release that changes what a folder holds.
-pub(crate) const FORMAT: u64 = 10;
+pub(crate) const FORMAT: u64 = 11;
 
 /// The length of each of the marker's two lines. Their padding covers whatever an earlier draft said.
 const LINE_LEN: usize = 64;

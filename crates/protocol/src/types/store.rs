@@ -95,37 +95,20 @@ impl std::fmt::Debug for Unencoded {
 #[derive(Clone, Debug)]
 pub enum Change {
     /// Writes whole sectors of the image. Zeros may cover terabytes.
-    Write {
-        volume: ImageId,
-        piece: Piece,
-    },
+    Write { volume: ImageId, piece: Piece },
     /// Frees a volume's image and whatever is staged for it.
-    DropVolume {
-        volume: ImageId,
-    },
+    DropVolume { volume: ImageId },
     /// Writes whole sectors to the staged layer. The rest of a block keeps what the layer has, or
     /// else what the image has.
-    Stage {
-        volume: ImageId,
-        pieces: Vec<Piece>,
-    },
+    Stage { volume: ImageId, pieces: Vec<Piece> },
     /// The staged blocks become part of the image, and the staged layer is empty again. The layers
     /// that were set aside are freed.
-    AdmitStaged {
-        group: GroupId,
-    },
+    AdmitStaged { group: GroupId },
     /// Frees the staged layer, and those that were set aside.
-    DiscardStaged {
-        group: GroupId,
-    },
+    DiscardStaged { group: GroupId },
     /// Empties the staged layer, but keeps its blocks for [`Query::ReadStaged`]. They never become
-    /// part of the image. A volume keeps only its last few such layers.
-    SetStagedAside {
-        group: GroupId,
-    },
-    DiscardSetAside {
-        group: GroupId,
-    },
+    /// part of the image. Each is freed once the same block has been staged again.
+    SetStagedAside { group: GroupId },
 }
 
 /// A replica names a volume by its [`VolumeId`], and the node adds the replica's group.

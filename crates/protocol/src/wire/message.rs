@@ -517,6 +517,8 @@ pub enum ResyncMessage {
     Begun {
         reached: ChunkId,
         room: u64,
+        /// About how many bytes of earlier layers it frees as their blocks are staged again.
+        set_aside: u64,
         gives_up: bool,
     },
     Room(u64),

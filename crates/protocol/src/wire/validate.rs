@@ -303,7 +303,7 @@ impl Validate for ResyncMessage {
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
             ResyncMessage::Seal(_, snapshot) => snapshot.validate().and(encodable(&**snapshot)),
-            ResyncMessage::Begun { reached: id, room: _, gives_up: _ }
+            ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _ }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),
             ResyncMessage::MapPart(part) => part.validate().and(encodable(part)),

@@ -205,32 +205,27 @@ fn a_layer_that_is_begun_anew_is_asked_for_rot_that_the_source_reads_later() {
     assert!(cluster.holds(B, 8..16_384, 2));
 }
 
-/// Node b has set its layer aside, and has been told that it has too little space for a new one.
-fn set_aside_without_room() -> Cluster {
+#[test]
+fn a_layer_that_was_set_aside_is_kept_while_the_resync_lacks_room() {
     let mut cluster = staged_in_part();
     cluster.rot(A, 0..8);
     begin_anew(&mut cluster);
     cluster.tell(B, NodeInput::FreeSpace(0));
     cluster.run_for(5000);
-    cluster
-}
-
-#[test]
-fn a_layer_that_was_set_aside_is_freed_when_the_resync_lacks_room() {
-    let mut cluster = set_aside_without_room();
-    assert!(!cluster.has_set_aside(B));
-    cluster.tell(B, NodeInput::FreeSpace(u64::MAX));
-    cluster.await_whole(&[A, B]);
-    assert!(cluster.holds(B, 8..16_384, 2));
-}
-
-#[test]
-#[should_panic(expected = "the staged sectors were saved")]
-fn known_issue_a_layer_that_is_freed_for_room_is_not_asked_for_rot_that_the_source_reads_later() {
-    let mut cluster = set_aside_without_room();
     cluster.tell(B, NodeInput::FreeSpace(u64::MAX));
     cluster.await_whole(&[A, B]);
     assert!(cluster.diverged(B).contains(&(0, Some(2))), "the staged sectors were saved");
+    assert!(cluster.holds(B, 8..16_384, 2));
+}
+
+/// The source has 8 MiB to send, of which the joiner has staged more than 1 MiB before.
+#[test]
+fn a_resync_that_begins_anew_needs_no_room_for_what_it_stages_again() {
+    let mut cluster = staged_in_part();
+    begin_anew(&mut cluster);
+    cluster.tell(B, NodeInput::FreeSpace(7 << 20));
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(B, 0..16_384, 2));
 }
 
 #[test]

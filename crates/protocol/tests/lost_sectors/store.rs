@@ -46,7 +46,6 @@ impl Store {
             }
             Change::DiscardStaged { .. } => (self.staged, self.set_aside) = Default::default(),
             Change::SetStagedAside { .. } => self.set_aside.append(&mut self.staged),
-            Change::DiscardSetAside { .. } => self.set_aside.clear(),
         }
     }
 

@@ -88,7 +88,7 @@ impl NewSnapshot {
         }
 
         let (mut stacks, mut folded_away) = (stacks.clone(), Vec::new());
-        for (volume, stack) in frozen.stacks.images() {
+        for (volume, stack) in frozen.stacks.folding() {
             context.begin_volume(stack, &layers);
             let folded = context.fold(stack, &mut layers, &mut fold_budget)?;
             losses.extend(context.take_loss(volume));

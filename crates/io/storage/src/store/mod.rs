@@ -37,7 +37,7 @@ mod steps;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use twinsite_protocol::types::extent::Piece;
+use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::store::{Change, Query};
 
 pub(crate) use self::edit::NewSnapshot;
@@ -112,6 +112,9 @@ impl Store {
                 self.patch(top, [piece]);
             }
             Change::Stage { volume, pieces } => {
+                if let Some(earlier) = self.stacks.last_set_aside(volume) {
+                    self.patch(earlier, pieces.iter().filter_map(zeros_for_whole_blocks));
+                }
                 let layer = self.stacks.staged(volume);
                 let layer = layer.unwrap_or_else(|| self.stacks_mut().begin_staged(volume));
                 self.patch(layer, pieces);
@@ -119,7 +122,6 @@ impl Store {
             Change::AdmitStaged { group } => self.stacks_mut().admit(group),
             Change::DiscardStaged { group } => self.stacks_mut().discard(group),
             Change::SetStagedAside { group } => self.stacks_mut().set_aside(group),
-            Change::DiscardSetAside { group } => self.stacks_mut().discard_set_aside(group),
             Change::DropVolume { volume } => {
                 self.unsaved_drop |= !self.stacks.image(volume).is_empty();
                 self.stacks_mut().drop_volume(volume);
@@ -207,6 +209,13 @@ impl Store {
             patches.insert(piece);
         }
     }
+}
+
+/// The zeros that free the blocks which `piece` hides in a lower layer.
+fn zeros_for_whole_blocks(piece: &Piece) -> Option<Piece> {
+    let (offset, end) =
+        (piece.offset.next_multiple_of(BLOCK), piece.extent().end() / BLOCK * BLOCK);
+    (offset < end).then(|| Piece { offset, content: Content::Zero(end - offset) })
 }
 
 impl FrozenStore {

@@ -78,7 +78,7 @@ impl Snapshot {
     pub(super) fn has_cleanup_work(&self) -> bool {
         !self.to_free.is_empty()
             || self.leaks.is_search_due()
-            || self.stacks.images().any(|(_, stack)| stack.len() > 1)
+            || self.stacks.folding().any(|(_, stack)| stack.len() > 1)
     }
 
     pub(super) fn heap(&self, kind: HeapKind) -> &Heap {

@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::store::ImageId;
 
-/// The most layers of one volume that are set aside. A further one replaces the oldest.
-const SET_ASIDE_MAX: usize = 8;
-
 /// Identifies a layer. Ids are never reused, so a volume that is dropped and recreated does not
 /// find its old contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,7 +16,7 @@ pub(super) struct Stacks {
     /// Each volume's layers, from the bottom up. Writes go to the last one.
     images: BTreeMap<ImageId, Vec<LayerId>>,
     staged: BTreeMap<GroupId, BTreeMap<VolumeId, LayerId>>,
-    /// Earlier staged layers, the oldest first.
+    /// Earlier staged layers, the oldest first. Checkpoints fold them into one.
     set_aside: BTreeMap<ImageId, Vec<LayerId>>,
     last: LayerId,
 }
@@ -31,6 +28,15 @@ impl Stacks {
 
     pub(super) fn images(&self) -> impl Iterator<Item = (ImageId, &[LayerId])> {
         self.images.iter().map(|(volume, stack)| (*volume, stack.as_slice()))
+    }
+
+    /// The stacks that checkpoints fold: the images, and the layers that have been set aside.
+    pub(super) fn folding(&self) -> impl Iterator<Item = (ImageId, &[LayerId])> {
+        self.images.iter().chain(&self.set_aside).map(|(volume, stack)| (*volume, stack.as_slice()))
+    }
+
+    pub(super) fn last_set_aside(&self, volume: ImageId) -> Option<LayerId> {
+        self.set_aside.get(&volume)?.last().copied()
     }
 
     pub(super) fn staged(&self, ImageId { group, volume }: ImageId) -> Option<LayerId> {
@@ -82,13 +88,11 @@ impl Stacks {
 
     pub(super) fn set_aside(&mut self, group: GroupId) {
         for (volume, layer) in self.staged.remove(&group).unwrap_or_default() {
-            let layers = self.set_aside.entry(ImageId { group, volume }).or_default();
-            layers.push(layer);
-            layers.drain(..layers.len().saturating_sub(SET_ASIDE_MAX));
+            self.set_aside.entry(ImageId { group, volume }).or_default().push(layer);
         }
     }
 
-    pub(super) fn discard_set_aside(&mut self, group: GroupId) {
+    fn discard_set_aside(&mut self, group: GroupId) {
         self.set_aside.retain(|volume, _| volume.group != group);
     }
 
@@ -105,7 +109,9 @@ impl Stacks {
 
     /// Takes out a layer that has been folded away, unless its volume has gone since.
     pub(super) fn remove(&mut self, volume: ImageId, layer: LayerId) {
-        self.images.entry(volume).and_modify(|stack| stack.retain(|it| *it != layer));
+        for stacks in [&mut self.images, &mut self.set_aside] {
+            stacks.entry(volume).and_modify(|stack| stack.retain(|it| *it != layer));
+        }
     }
 
     pub(super) fn is_valid(&self) -> bool {
@@ -114,6 +120,6 @@ impl Stacks {
         self.last.0 < 1 << 62
             && self.layers().all(|layer| layer <= self.last)
             && layers.is_sorted_by(|one, next| one < next)
-            && self.images.values().all(|stack| !stack.is_empty())
+            && self.folding().all(|(_, stack)| !stack.is_empty())
     }
 }

@@ -59,7 +59,7 @@ pub(crate) type Sectors = BTreeMap<(u64, u64), Sector>;
 #[derive(Clone, Default)]
 pub(crate) struct Model {
     pub(crate) image: Sectors,
-    staged: Sectors,
+    pub(crate) staged: Sectors,
 }
 
 pub(crate) fn image_id(volume: u64) -> ImageId {

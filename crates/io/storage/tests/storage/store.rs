@@ -464,3 +464,70 @@ fn layers_that_are_set_aside_can_be_read_until_an_admission_frees_them() {
         assert_eq!(rig.disk.bytes_used(FileKind::Data), blocks_left * BLOCK);
     }
 }
+
+#[test]
+fn any_number_of_layers_are_set_aside_and_take_the_space_of_one() {
+    let mut rig = Rig::new(GEOMETRY);
+    rig.run([stage(0..8, Sector::Data(1))]);
+    for round in 2..20 {
+        rig.run([Op::SetAside { group: 0 }, stage(8..72, Sector::Data(round))]);
+        if round % 3 == 0 {
+            rig.checkpoint();
+        }
+    }
+    rig.tidy_up();
+    let mut rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap();
+    assert_eq!(rig.disk.bytes_used(FileKind::Data), 9 * BLOCK);
+    let staged = ever_staged(&mut rig);
+    assert_eq!([staged[&(0, 0)], staged[&(0, 8)]], [1, 19].map(Sector::Data));
+}
+
+/// Every sector that is not zeros in the staged layers, on top of those that were set aside.
+fn ever_staged(rig: &mut Rig) -> Sectors {
+    let mut all = Sectors::new();
+    for volume in 0..VOLUMES {
+        let extents = vec![extent_of(&(0..SECTORS))];
+        let query = Query::ReadStaged { volume: image_id(volume), extents, budget: u64::MAX };
+        let Ok(Answer::Read(pieces)) = rig.store.read(query).answer(&mut rig.disk) else {
+            panic!()
+        };
+        all.extend(sectors_of(&pieces).into_iter().map(|(at, value)| ((volume, at), value)));
+    }
+    all.retain(|_, value| *value != Sector::Zero);
+    all
+}
+
+proptest! {
+    /// Checkpoints fold the layers while more are staged and set aside, and restarts cut them short.
+    #[test]
+    fn what_was_set_aside_is_read_until_it_is_staged_again(
+        steps in vec((prop_oneof![3 => any_op(), 1 => Just(Op::SetAside { group: 0 })], 0..8), 0..60),
+    ) {
+        let mut rig = Rig::new(GEOMETRY);
+        for (op, then) in steps {
+            rig.append(op, false);
+            rig.write_batch().unwrap();
+            rig.apply();
+            match then {
+                0 => rig = Rig::recover(&mut rig.disk, GEOMETRY).unwrap(),
+                1 => rig.settle().unwrap(),
+                _ => {
+                    rig.journal.want_checkpoint();
+                    rig.advance_checkpoint().unwrap();
+                }
+            }
+        }
+        rig.settle().unwrap();
+        let mut ops = rig.ops.clone();
+        ops.retain(|op| !matches!(op, Op::SetAside { .. }));
+        let mut expected = Model::of(&ops).staged;
+        expected.retain(|_, value| *value != Sector::Zero);
+        prop_assert_eq!(&ever_staged(&mut rig), &expected);
+        rig.tidy_up();
+        prop_assert_eq!(&ever_staged(&mut rig), &expected);
+        prop_assert_eq!(rig.image(), Model::of(&rig.ops).image);
+        rig.run((0..VOLUMES).map(|volume| Op::Drop { volume }));
+        rig.tidy_up();
+        prop_assert_eq!(rig.disk.bytes_used(FileKind::Data), 0);
+    }
+}

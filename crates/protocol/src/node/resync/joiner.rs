@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::diverged_export::{DivergedExport, has_lost_volumes};
-use super::{Staging, StagingStep, digest_compare};
+use super::{StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
 use crate::node::replica::Purpose;
@@ -258,13 +258,7 @@ impl Joiner {
             return;
         };
         let (step, answer) = match message {
-            // A source asks only while it is short of room.
             ResyncMessage::AskRoom => {
-                if current.unstaged.is_empty()
-                    && cx.durable.staging.as_ref().is_some_and(Staging::has_set_aside)
-                {
-                    cx.record(Step::Staging(StagingStep::DiscardSetAside));
-                }
                 let room = cx.shared.space.staging.available_to(cx.now, from);
                 return send(cx, from, attempt, ResyncMessage::Room(room));
             }
@@ -380,8 +374,11 @@ impl CurrentAttempt {
             (None, None) => return None,
         };
         let room = cx.shared.space.staging.available_to(cx.now, source);
-        let begun = ResyncMessage::Begun { reached, room, gives_up: diverged_export.is_some() };
-        let answers = VecDeque::from([(cx.record_and_wait(step), begun)]);
+        let lsn = cx.record_and_wait(step);
+        let set_aside = cx.durable.staging.as_ref().map_or(0, |it| it.set_aside_bytes);
+        let gives_up = diverged_export.is_some();
+        let answers =
+            VecDeque::from([(lsn, ResyncMessage::Begun { reached, room, set_aside, gives_up })]);
         if let Some(diverged_export) = &mut diverged_export {
             diverged_export.add_volumes_other_than(cx, volumes);
         }

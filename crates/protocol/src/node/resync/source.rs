@@ -46,6 +46,11 @@ const COMPARISON_COST: u64 = PART_MAX;
 /// How often the source asks a joiner that is short of space for its free space.
 const ASK_SPACE_PERIOD: Duration = Duration::from_millis(500);
 
+/// A joiner frees a block that it has set aside only at a checkpoint after that block has been
+/// staged again. So it needs room for one part in this many of them, up to a limit.
+const RESTAGED_PARTS: u64 = 8;
+const RESTAGED_MAX: u64 = 1 << 30;
+
 /// A resync that the scheduler has not run for this long is reported as queued.
 const QUEUED_AFTER: Duration = Duration::from_millis(500);
 
@@ -95,6 +100,8 @@ pub(super) struct Source {
     shard_bytes: u64,
     /// Whether the joiner also needs space to save its diverged blocks.
     joiner_exports: bool,
+    /// The joiner's estimate of the bytes that it frees as the resync goes on.
+    joiner_set_aside: u64,
     /// Set while the resync is paused by the operator, or the joiner lacks space.
     blocked_by: Option<ResyncState>,
     /// Whether the joiner has been sent a sector as lost that another member may still have.
@@ -138,6 +145,7 @@ impl Source {
             urgency: Urgency::Background,
             shard_bytes: cx.durable.log.size(),
             joiner_exports: false,
+            joiner_set_aside: 0,
             blocked_by: None,
             has_unconfirmed: false,
             ask_space_at: cx.now,
@@ -356,8 +364,12 @@ impl Source {
         }
     }
 
+    /// If the joiner frees less than it has estimated, the resync stops when its room runs out.
     fn space_needed(&self, cx: &Cx) -> u64 {
-        self.dirty_log(cx).data_bytes().saturating_mul(1 + u64::from(self.joiner_exports))
+        let all =
+            self.dirty_log(cx).data_bytes().saturating_mul(1 + u64::from(self.joiner_exports));
+        let least = (self.joiner_set_aside / RESTAGED_PARTS).min(RESTAGED_MAX);
+        all.saturating_sub(self.joiner_set_aside).max(all.min(least))
     }
 
     fn find_blocker(&mut self, cx: &mut Cx) -> Option<ResyncState> {
@@ -526,7 +538,8 @@ impl Source {
 
     pub(super) fn handle_message(&mut self, cx: &mut Cx, message: ResyncMessage) {
         match (self.phase, message) {
-            (Phase::Handshake, ResyncMessage::Begun { reached, room, gives_up }) => {
+            (Phase::Handshake, ResyncMessage::Begun { reached, room, set_aside, gives_up }) => {
+                self.joiner_set_aside = set_aside;
                 (self.phase, self.last_chunk, self.joiner_exports) =
                     (Phase::Copying, reached, gives_up);
                 let remaining = self.dirty_log(cx).data_bytes();

@@ -4,8 +4,9 @@
 //! the unapplied tail of the joiner's log needs no undoing: it is discarded with the old log at
 //! admission.
 //!
-//! A layer that cannot be resumed is set aside until the admission. It may have the only readable
-//! copy of a sector, which shows only when the source reads that sector again.
+//! A layer that cannot be resumed is set aside. It may have the only readable copy of a sector,
+//! which shows only when the source reads that sector again. So each of its blocks is kept until it
+//! has been staged again, or else until the admission.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -43,8 +44,6 @@ pub enum StagingStep {
     Seal(Seal, Box<ReplicaSnapshot>),
     /// Frees a volume that the members have deleted, in the old image as well as in the layer.
     Delete(VolumeId),
-    /// Frees the layers that were set aside, because the resync needs their space.
-    DiscardSetAside,
 }
 
 /// How many attempts' resume points a layer remembers. A source with an older resume point must
@@ -78,6 +77,10 @@ pub(in crate::node) struct Staging {
     volumes: BTreeSet<VolumeId>,
     /// If layers have been set aside, the attempt that last added to one.
     set_aside: Option<Attempt>,
+    /// The bytes of data that have been added to this layer.
+    bytes: u64,
+    /// The same for the largest layer that was set aside. It estimates the space that staging frees.
+    pub(super) set_aside_bytes: u64,
     /// The parts of other replicas' dirty maps that have arrived.
     inherited: BTreeMap<NodeId, DirtyBlocks>,
     sealed: Option<Box<ReplicaSnapshot>>,
@@ -110,10 +113,6 @@ impl Staging {
         Some((self.resume_points.back().map(|it| it.attempt).or(self.set_aside)?, &self.volumes))
     }
 
-    pub(super) fn has_set_aside(&self) -> bool {
-        self.set_aside.is_some()
-    }
-
     pub(super) fn reached(&self) -> ChunkId {
         self.resume_points.back().map_or(ChunkId(0), |end| end.chunk)
     }
@@ -134,7 +133,7 @@ impl DurableReplica {
             StagingStep::Chunk { pieces, .. } => in_range(pieces.iter().map(Piece::extent))?,
             StagingStep::MapPart(part) => part.validate()?,
             StagingStep::Seal(_, snapshot) => snapshot.validate()?,
-            StagingStep::Delete(_) | StagingStep::DiscardSetAside => {}
+            StagingStep::Delete(_) => {}
         }
         require(self.staging.is_some(), "staging has not begun")
     }
@@ -155,6 +154,8 @@ impl DurableReplica {
                     lost_from: BTreeSet::new(),
                     inherited: BTreeMap::new(),
                     lacking: self.lacking.clone(),
+                    bytes: 0,
+                    set_aside_bytes: old.as_ref().map_or(0, |it| it.bytes.max(it.set_aside_bytes)),
                     volumes: old.map(|it| it.volumes).unwrap_or_default(),
                     set_aside,
                     sealed: None,
@@ -165,6 +166,7 @@ impl DurableReplica {
                 staging.sealed = None;
                 staging.lost_from.extend(pieces.iter().any(Piece::is_lost).then_some(*source));
                 for piece in pieces {
+                    staging.bytes = staging.bytes.saturating_add(piece.payload());
                     match piece.is_lost() {
                         true => staging.lacking.note_unreadable(*volume, piece.extent()),
                         false => staging.lacking.note_readable(*volume, piece.extent()),
@@ -198,10 +200,6 @@ impl DurableReplica {
                     self.log.delete_early(*volume);
                 }
                 changes.push(Change::DropVolume { volume: image(volume) });
-            }
-            (StagingStep::DiscardSetAside, Some(staging)) => {
-                (staging.sealed, staging.set_aside) = (None, None);
-                changes.push(Change::DiscardSetAside { group });
             }
             (_, None) => unreachable!("staging has not begun"),
         }

@@ -76,7 +76,12 @@ fn queued_chunks_are_dropped_when_their_attempt_ends() {
             Extent::of_blocks(0..1),
         );
         let mut source = Source::start(cx, OTHER, view_nonce);
-        let begun = ResyncMessage::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: false };
+        let begun = ResyncMessage::Begun {
+            reached: ChunkId(0),
+            room: u64::MAX,
+            set_aside: 0,
+            gives_up: false,
+        };
         source.handle_message(cx, begun);
         source.take_turn(cx);
         source.handle_answer(cx, SourceQuery::Chunk(ChunkId(1)), the_block());
@@ -94,7 +99,12 @@ fn a_range_that_was_trimmed_block_by_block_is_sent_in_valid_chunks() {
         let dirty = &mut cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty;
         dirty.add(blocks::BlockKind::Zeros, VOLUME, all);
         let mut source = Source::start(cx, OTHER, view_nonce);
-        let begun = ResyncMessage::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: false };
+        let begun = ResyncMessage::Begun {
+            reached: ChunkId(0),
+            room: u64::MAX,
+            set_aside: 0,
+            gives_up: false,
+        };
         source.handle_message(cx, begun);
         let (mut id, mut sent) = (ChunkId(0), 0);
         while sent < all.len {
@@ -210,7 +220,12 @@ fn a_joiner_that_cannot_save_diverged_data_gives_the_window_back() {
         dirty.add(blocks::BlockKind::Data, VOLUME, Extent::of_blocks(0..1 << 20));
         let view_nonce = cx.shared.new_view_nonce();
         let mut source = Source::start(cx, OTHER, view_nonce);
-        let begun = ResyncMessage::Begun { reached: ChunkId(0), room: u64::MAX, gives_up: true };
+        let begun = ResyncMessage::Begun {
+            reached: ChunkId(0),
+            room: u64::MAX,
+            set_aside: 0,
+            gives_up: true,
+        };
         source.handle_message(cx, begun);
         let mut last = ChunkId(0);
         while cx.shared.resync.window.has_room() {
