@@ -39,7 +39,10 @@ A drain does not end while the old copy has a bad sector that it should save. It
 - A copy that a resync is about to overwrite goes on without a sector that it should save and cannot read for two seconds. The sector is listed as `lost`.
   An attempt had the joiner repeat the read before it acknowledged the chunk. In a staged history that saved the sector once it worked again. But until then the group stayed on one site, and the survivor's writes stalled
   again and again, for up to 3.2 s. No wait tells a sector that will work again from one that never will, so one bad sector would do that for good, and the attempt was undone.
-  A fix without a wait may be possible, and has not been tried: the store would keep the old sector beneath the admitted layer, and the copy would go on trying to save it as a member.
+  A second attempt built the store's half of a fix without a wait: checkpoints do not fold the volume's layers, and a query reads the old image beneath the admitted one. The old block could be read after the admission and a restart.
+  But nothing that is replaced is then freed. A volume of 14 blocks took 29 once hosts had rewritten it, 42 after another resync, and still 28 after a trim of all of it. One sector that never works would thus fill the node,
+  and to free the old image for room would lose the sector again. So the attempt was not kept, and the member's retries were not built.
+  A fix may still be possible. The store would have to keep only the unreadable blocks, with their new contents in overlays, and exempt them from every flush and fold. That has not been built.
   `known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it` shows it.
 
 **Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.
