@@ -10,6 +10,11 @@ Each member remembers the blocks that were written in the last 1.5 s (`node/view
 It also refuses a write whose mark is older than what it remembers. A member that forwards a write gives it the end of its log as a new mark, and the sequencer checks again.
 A refusal carries a fresh mark, with which the gateway sends the write again if it has not failed.
 
+Nearly every write to a shared journal is overtaken in that sense, again and again. Such volumes were at first written with no mark, which left the bug open for them. Now a write that has been refused twice
+**reserves its place** (`types/reservations.rs`). Its gateway has an entry logged that names its sectors, and sends the write once that has committed. The write then counts as made at that entry: it leaves out the sectors
+of every write with a later place. The place lies after every write that was answered before this one was issued, and before every write that is issued after its error. So it needs no mark and no clock, it is not overtaken again,
+and no other write waits for it. A reservation counts as a write for the marks of others. The log may drop a reservation at any time, and then refuses its write, which reserves again.
+
 These designs were not built:
 
 | Design | Why not |
@@ -19,22 +24,18 @@ These designs were not built:
 | Notice the pause from the peers, which will have closed their connections | A pause of less than a lease closes none, and is enough for a write that was already late. Peers can also be paused together. |
 | Change the volume's stamp before the error is reported | That needs the log too. A change that is made afterwards races with the write, as the gateway's next write does already. |
 | Give each write its place in the log first, then ask its gateway whether it is still wanted, and void it if not | A write that is issued after the error then always has a later place. But every write takes a round trip more, across the link for half of them, and a silent gateway holds up all the writes behind its own for 1.5 s. |
+| Let a write count as made at its mark, which needs no second round trip | The members' logs end at different entries. A write that is issued after the error can get an earlier mark at the other site than the failed one had at the sequencer. |
 | Judge expiry by the highest bound on the node's time that any gateway has sent | It fails when the second gateway is paused along with the node, or connects afterwards. |
 
-**Test.** `a_write_that_has_failed_does_not_land_at_a_node_whose_clock_stood_still`, `a_block_that_both_sites_keep_rewriting_takes_no_longer_than_any_other`, `a_volume_is_protected_again_once_its_contention_has_ended`, and the unit tests of `recent_writes.rs`.
-The simulator now excuses only writes of a gateway that was sending that volume's writes with no mark. A new script stops every clock but one gateway's, and it catches the planted bug `ExpireByClockAlone`.
+**Test.** `a_write_that_has_failed_does_not_land_at_a_node_whose_clock_stood_still`, `a_failed_write_to_a_contended_volume_does_not_land_at_a_node_whose_clock_stood_still`, `a_write_of_a_block_that_both_sites_keep_rewriting_is_sent_at_most_three_times`,
+and the unit tests of `recent_writes.rs` and `reservations.rs`. The simulator excuses no such write any more. A script stops every clock but one gateway's, and catches the planted bug `ExpireByClockAlone`. It seldom fails a write between its reservation and the log, so the second test does that at every step.
 
 **Cost.** A write is about 8 bytes longer. Each member keeps about 100 bytes for each block written in the last 1.5 s, and at most 131,072 blocks for a shard. Only the rate of writes bounds the sum over a node's shards. A write is sent to its node twice if another gateway wrote one of its blocks in the 0.1 s before, or if a view began then.
 If the other write passed it on the link, it also takes a second round trip. The wire's version is 14.
-Debug builds from before and after the change each ran three times with 20,000 writes a second to a shared journal. Neither gave an error or a wrong read. The median was 2.3 to 2.6 ms before and 2.2 to 2.6 ms after,
-the 99th percentile 5.3 to 8.2 ms before and 3.1 to 7.5 ms after, and the memory the same. Peak load has not been measured.
 
-**What remains.** Nearly every write to a shared journal is overtaken in that sense. So a gateway sends a volume's writes with no mark for 10 s once one has been refused 8 times, or 100 in a second (`gateway/contention.rs`). Those still rest on the nodes' clocks.
-`known_issue_a_failed_write_to_a_contended_volume_lands_at_a_node_whose_clock_stood_still` shows it.
+A write that reserves takes two round trips and two syncs, after its two refusals, each of which may have crossed the link. So **the writes of a block that both sites rewrite within a millisecond or so take about twice as long**, and at worst four times.
+Other blocks of the same volume pay nothing. The wire's version is 15, and the folders' format 11. Peak load has not been measured.
 
-A log that orders writes as they arrive cannot close that in one round trip. In both of these histories the sequencer numbers a near write, and half a millisecond later receives a far write of the same block. In the first they are concurrent, which a shared journal does
-thousands of times a second. In the second every machine but the far gateway's was paused, and that gateway failed its write before the near one was issued. Only that gateway can tell them apart. Asking it makes the far write take two round trips, and the near
-writes of that block must wait meanwhile or overtake it again. That is the lock which a shared journal must not have, and it breaks the promise of one round trip from either site.
-The log could instead order the far write *before* the near one, by leaving those sectors out, once the near write's own gateway has confirmed that it is unanswered. That changes how every write is applied, and we have not tried it.
+**What remains.** Nothing that we know of. A write that is partly overlapped by a concurrent one takes effect sector by sector, so a read may see the other write before any of this one, although this one is ordered first.
 
-**Review.** An independent review read the change, made those measurements and ran 3,000 fresh seeds of `stopped-clocks`. It found no fault, and the simulator's excuse is narrower than before.
+**Review.** An independent review read the marks and ran 3,000 fresh seeds of `stopped-clocks`. It found no fault.

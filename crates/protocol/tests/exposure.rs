@@ -48,6 +48,7 @@ fn part_of_write(request: u64, first: bool) -> Step {
         token: Default::default(),
         piece,
         first,
+        place: None,
     }))
 }
 

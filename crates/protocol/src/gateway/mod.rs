@@ -4,7 +4,8 @@
 //! route. The log drops duplicates, so a resent write is applied once. Every write carries an
 //! expiry time, after which no sequencer accepts it. The gateway reports an error only after that
 //! time, so a write that failed cannot be ordered after a later one. In case a node's clock
-//! has stood still, a write also carries a mark: see `node/view/recent_writes.rs`.
+//! has stood still, a write also carries a mark: see `node/view/recent_writes.rs`. One that keeps
+//! being overtaken [reserves its place](crate::types::reservations) instead.
 //!
 //! A gateway whose process was paused may hold writes of hosts that gave up long ago and have since
 //! written the same blocks through another gateway. So it sends no write for a short time after it
@@ -12,7 +13,6 @@
 //! was cut off may hold such writes too, and their hosts' closes may have been lost. So a write that
 //! has waited through an outage is sent only once the driver has checked its host.
 
-mod contention;
 mod cuts;
 mod job;
 mod shard;
@@ -153,6 +153,9 @@ pub enum Failure {
     /// Only [`SessionChange::StartWriting`] is answered so.
     #[error("another connection holds the volume's stamp")]
     StampHeld(WriterStamp, StampHold),
+    /// A host's write never fails so, because it reserves again.
+    #[error("the log has dropped the write's reservation")]
+    NotReserved,
 }
 
 /// What the driver tells the gateway.

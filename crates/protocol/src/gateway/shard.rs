@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
-use super::contention::Contention;
 use super::job::{Jobs, Part};
 use super::{Command, Failure, Outcome, ShardId};
 use crate::connections::Connections;
@@ -17,7 +16,8 @@ use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
 };
 use crate::types::layout::Placement;
-use crate::types::log::{Fingerprint, Origin, RequestId, SessionUpdate, Write};
+use crate::types::log::{Fingerprint, Index, Origin, RequestId, SessionUpdate, Write};
+use crate::types::reservations::Reservation;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::window::{Window, cost};
 use crate::wire::message::{
@@ -47,6 +47,10 @@ const CLOSED_GRACE: Duration = Duration::from_secs(2);
 
 /// A write whose host was seen at most this long before the end of an outage needs no check.
 const UNCHECKED_WAIT_MAX: Duration = Duration::from_millis(100);
+
+/// A write that has been overtaken so often reserves its place. The first time often means only that
+/// its mark was old.
+const OVERTAKEN_MAX: u8 = 2;
 
 /// How many ids a gateway skips when it finds that it has used some that it does not remember. That
 /// is as many as a year of the heaviest load takes.
@@ -113,6 +117,8 @@ struct Pending {
     fingerprint: Option<Fingerprint>,
     /// How often it has been answered with [`Reply::Overtaken`].
     overtaken: u8,
+    /// The index of its reservation.
+    place: Option<Index>,
 }
 
 impl Pending {
@@ -176,7 +182,6 @@ pub(super) struct Shard {
     rerouted_at: Instant,
     /// The last mark that a node has given on its present connection.
     mark: Option<(NodeId, Instant)>,
-    contention: Contention,
     last_id: RequestId,
     pending: BTreeMap<RequestId, Pending>,
     unsent: [BTreeSet<RequestId>; 2],
@@ -200,7 +205,6 @@ impl Shard {
             was_cut_off: cut.is_some(),
             rerouted_at: now,
             mark: None,
-            contention: Contention::default(),
             last_id: RequestId(0),
             pending: BTreeMap::new(),
             unsent: Default::default(),
@@ -344,6 +348,7 @@ impl Shard {
             failure,
             fingerprint,
             overtaken: 0,
+            place: None,
         };
         self.unsent[pending.class()].insert(self.last_id);
         self.pending.insert(self.last_id, pending);
@@ -485,9 +490,9 @@ impl Shard {
         let (gateway, incarnation) = (context.id, context.incarnation);
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
         let given = self.mark.filter(|(of, _)| *of == to).unwrap_or_default().1;
-        let is_contended = self.contention.is_contended(now, volume);
+        let Pending { place, overtaken, .. } = *pending;
         let mark =
-            (!is_contended).then(|| given.max(context.connections.peer_clock(Peer::Node(to))));
+            place.is_none().then(|| given.max(context.connections.peer_clock(Peer::Node(to))));
         let mut expiry = || {
             // The write must expire by its deadline, or its error would be late.
             let life = REQUEST_LIFE.min((pending.arrived + DEADLINE).since(now));
@@ -498,8 +503,12 @@ impl Shard {
             Command::Read(extent) => Request::Read(volume, extent),
             Command::Describe => Request::Describe(volume),
             Command::Map(extent) => Request::Map(volume, extent),
+            Command::Write(piece, _) if overtaken >= OVERTAKEN_MAX && place.is_none() => {
+                let reservation = Reservation { origin, volume, extent: piece.extent() };
+                Request::Reserve { reservation, expires: expiry() }
+            }
             Command::Write(piece, token) => Request::Write {
-                write: Write { origin, volume, token, piece, first: pending.part.first },
+                write: Write { origin, volume, token, piece, first: pending.part.first, place },
                 expires: expiry(),
                 mark,
             },
@@ -533,7 +542,7 @@ impl Shard {
         let outcome = match &reply {
             Reply::Done(outcome) => Some(outcome),
             Reply::Committed(_) => Some(&Outcome::Written),
-            Reply::Failed(_) | Reply::Retry | Reply::Overtaken(_) => None,
+            Reply::Failed(_) | Reply::Retry | Reply::Overtaken(_) | Reply::Reserved(_) => None,
         };
         if let Some(outcome) = outcome
             && pending.in_flight.is_some_and(|(to, _)| to == from)
@@ -586,14 +595,19 @@ impl Shard {
                 }
                 self.fail(now, jobs, id, Failure::IdReused);
             }
+            Reply::Reserved(index) => {
+                pending.place = Some(index);
+                self.unsent[pending.class()].insert(id);
+            }
+            Reply::Failed(Failure::NotReserved) => {
+                pending.place = None;
+                self.unsent[pending.class()].insert(id);
+            }
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
             Reply::Retry => _ = self.unsent[pending.class()].insert(id),
             Reply::Overtaken(mark) => {
                 self.mark = Some((from, mark));
                 pending.overtaken = pending.overtaken.saturating_add(1);
-                // A new view refuses each write once, because it knows of no earlier ones.
-                let is_settled = now.since(self.rerouted_at) > LEASE;
-                self.contention.note(now, pending.volume, pending.overtaken, is_settled);
                 self.unsent[pending.class()].insert(id);
             }
         }

@@ -182,7 +182,7 @@ impl Fixture {
         self.log.append(entry);
         match self.log.apply_next() {
             Some(Applied::Refused(failure)) => return Reply::Failed(failure),
-            Some(Applied::Write(_, write)) => self.applied.push(write.piece.offset),
+            Some(Applied::Write(_, write, _)) => self.applied.push(write.piece.offset),
             _ => {}
         }
         let promotions = self.promotions.drain(..self.promotions.len().min(1)).sum();

@@ -38,8 +38,8 @@ impl AtRisk {
         let Some(safe) = self.after else { return };
         let name = |Origin { gateway, incarnation, id, .. }| (gateway, incarnation, id);
         match applied {
-            Applied::Write(view, write) if *view > safe => self.count(write),
-            Applied::Write(_, write) if !mutants::active(Mutant::ForgetWritesInDoubt) => {
+            Applied::Write(view, write, _) if *view > safe => self.count(write),
+            Applied::Write(_, write, _) if !mutants::active(Mutant::ForgetWritesInDoubt) => {
                 self.in_doubt.insert(name(write.origin));
             }
             Applied::Repeat(view, write)
@@ -99,7 +99,7 @@ mod tests {
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
         let (volume, token) = Default::default();
         let piece = Piece { offset: 0, content: Content::Zero(4 << 30) };
-        let trim = Write { origin, volume, token, piece, first: true };
+        let trim = Write { origin, volume, token, piece, first: true, place: None };
         let counted = Exposure { writes: (1 << 30) - 1, bytes: (1 << 62) - (4 << 30) };
         let mut at_risk = AtRisk { counted, ..AtRisk::after(Some(View::default())) };
         at_risk.count(&trim);

@@ -23,7 +23,7 @@ use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FencePolicy, WantedFences};
 use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
-use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, TailLimit, View, Write};
+use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, TailLimit, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::util::tables::{Map, SmallVec};
@@ -490,9 +490,11 @@ impl DurableReplica {
             DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied);
             self.at_risk.note_applied(&applied);
             match applied {
-                Applied::Write(_, Write { volume, piece, .. }) | Applied::Grown(volume, piece) => {
-                    self.lacking.note_readable(volume, piece.extent());
-                    changes.push(Change::Write { volume: self.image(volume), piece });
+                Applied::Write(..) | Applied::Grown(..) => {
+                    for (volume, piece) in applied.pieces() {
+                        self.lacking.note_readable(volume, piece.extent());
+                        changes.push(Change::Write { volume: self.image(volume), piece });
+                    }
                 }
                 Applied::Deleted(volume) => {
                     self.lacking.retain_volumes(|it| it != volume);

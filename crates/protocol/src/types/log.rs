@@ -11,6 +11,7 @@ use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionNumber};
 use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
+use crate::types::reservations::{Reservation, Reservations};
 use crate::types::scrub::ScrubState;
 use crate::wire::message::Message;
 use crate::wire::validate::{self, VOLUMES_MAX, Validate, Validity, at_most};
@@ -103,6 +104,8 @@ pub enum Entry {
     Rescrub(NodeId),
     /// Changes how many members a view needs.
     Quorum(Quorum),
+    /// Gives a write that is still to come its place in the order.
+    Reserve(Reservation),
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -122,6 +125,8 @@ pub struct Write {
     pub piece: Piece,
     /// Whether it is the first part of what the host sent, so that the host's write counts once.
     pub first: bool,
+    /// The index of its [`Entry::Reserve`], if it has one.
+    pub place: Option<Index>,
 }
 
 /// A gateway's notice that a connection to an exclusive volume has begun or ended.
@@ -155,6 +160,7 @@ impl Entry {
             | Entry::Session(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
+            | Entry::Reserve(_)
             | Entry::Scrubbed(_) => false,
         }
     }
@@ -167,7 +173,8 @@ impl Entry {
 
 /// The result of applying an entry.
 pub(crate) enum Applied {
-    Write(View, Write),
+    /// If the write had a reservation, it changes only these of its sectors.
+    Write(View, Write, Option<Vec<Extent>>),
     /// A write that was sent again, and that changes nothing.
     Repeat(View, Write),
     Created(VolumeId),
@@ -179,6 +186,22 @@ pub(crate) enum Applied {
     Refused(Failure),
     /// The scrub has been restarted for this member.
     Rescrub(NodeId),
+}
+
+impl Applied {
+    /// What it writes to the store.
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = (VolumeId, Piece)> {
+        let (written, parts) = match self {
+            Applied::Write(_, write, parts) => (Some((write.volume, &write.piece)), parts.as_ref()),
+            Applied::Grown(volume, piece) => (Some((*volume, piece)), None),
+            _ => (None, None),
+        };
+        written.into_iter().flat_map(move |(volume, piece)| {
+            let whole = parts.is_none().then(|| piece.clone());
+            let parts = parts.into_iter().flatten().filter_map(|part| piece.clip(*part));
+            whole.into_iter().chain(parts).map(move |piece| (volume, piece))
+        })
+    }
 }
 
 /// The writes of one gateway that have been applied and might yet be sent again.
@@ -265,6 +288,7 @@ pub struct Log {
     quorum: Quorum,
     /// One for each copy that is absent, or is omitted from the last view.
     tail_limits: Vec<TailLimit>,
+    reservations: Reservations,
 }
 
 impl Log {
@@ -484,6 +508,10 @@ impl Log {
                 self.deleted_early.remove(&volume);
                 self.volumes.remove(&volume).map(|_| Applied::Deleted(volume))
             }
+            Entry::Reserve(reservation) => {
+                self.reservations.add(self.tail.base.index, reservation);
+                None
+            }
             Entry::Compare { .. } => None,
             Entry::Rescrub(node) => {
                 self.scrub.restart_after_damage();
@@ -523,6 +551,10 @@ impl Log {
         {
             return Some(Applied::Refused(Failure::OldStamp(stamp)));
         }
+        let parts = self.reservations.take(&write);
+        if new && write.place.is_some() && parts.is_none() {
+            return Some(Applied::Refused(Failure::NotReserved));
+        }
         history.note(origin);
         if !(new && fits) {
             return fits.then_some(Applied::Repeat(view, write));
@@ -530,7 +562,8 @@ impl Log {
         if let Some(fences) = fences {
             fences.note_write(view, origin, token);
         }
-        Some(Applied::Write(view, write))
+        self.reservations.note_write(self.tail.base.index, &write);
+        Some(Applied::Write(view, write, parts))
     }
 
     fn apply_session(&mut self, update: &SessionUpdate) -> Result<(), Failure> {
@@ -562,7 +595,9 @@ impl Validate for Log {
             fences,
             quorum: _,
             tail_limits,
+            reservations,
         } = self;
+        reservations.validate()?;
         validate::tail_limits(tail_limits)?;
         view.validate().and(tail.validate()).and(scrub.validate())?;
         at_most(volumes.len() + deleted.len().max(deleted_early.len()), VOLUMES_MAX)?;

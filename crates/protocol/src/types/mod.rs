@@ -8,6 +8,7 @@ pub mod fence;
 pub mod ids;
 pub mod layout;
 pub mod log;
+pub mod reservations;
 pub mod scrub;
 pub mod status;
 pub mod store;

@@ -24,6 +24,7 @@ use crate::types::layout::Placement;
 use crate::types::log::{
     Entry, Index, Position, RequestId, SessionUpdate, Tail, TailLimit, View, Write,
 };
+use crate::types::reservations::Reservation;
 use crate::types::scrub::LostSectors;
 use crate::types::status::Exposure;
 use crate::types::store::Digests;
@@ -201,12 +202,17 @@ pub enum Request {
         write: Write,
         expires: Instant,
         /// A time that the receiver has given the gateway. The write must not land on one that was
-        /// logged since. There is none for blocks that are rewritten too fast for that.
+        /// logged since. A write that has reserved its place needs none.
         mark: Option<Instant>,
     },
     /// It expires as a write does.
     Session {
         update: Box<SessionUpdate>,
+        expires: Instant,
+    },
+    /// So does this.
+    Reserve {
+        reservation: Reservation,
         expires: Instant,
     },
 }
@@ -221,6 +227,8 @@ pub enum Reply {
     Retry,
     /// The write may overlap one that was logged since its mark. Send it again, with this mark.
     Overtaken(Instant),
+    /// A reservation has committed at this index.
+    Reserved(Index),
 }
 
 /// How far a shard has got. With it a witness can detect an old disk, and say what was at risk

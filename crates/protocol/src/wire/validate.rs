@@ -29,6 +29,7 @@ use crate::types::fence::{FencePolicy, Takeover};
 use crate::types::ids::{NodeId, Peer, ShardIndex};
 use crate::types::layout::{PLACEMENTS_MAX, Placement, SHARDS_MAX, VolumeSpec};
 use crate::types::log::{Entry, Index, Position, SessionUpdate, Tail, TailLimit, View, Write};
+use crate::types::reservations::Reservation;
 use crate::types::scrub::LostSectors;
 use crate::types::status::{Exposure, VerifyStatus};
 use crate::types::store::Digests;
@@ -156,6 +157,9 @@ impl GroupMessage {
                     matches!(sender, Peer::Gateway(_))
                 }
                 Request::Write { write, .. } => sender == Peer::Gateway(write.origin.gateway),
+                Request::Reserve { reservation, .. } => {
+                    sender == Peer::Gateway(reservation.origin.gateway)
+                }
                 Request::Session { update, .. } => sender == Peer::Gateway(update.origin.gateway),
             },
             GroupMessage::Announcement(it) => sender == Peer::Witness(it.term.witness),
@@ -197,6 +201,7 @@ impl Validate for GroupMessage {
                 | Request::Map(_, _)
                 | Request::Describe(_)
                 | Request::Write { write: _, expires: _, mark: _ }
+                | Request::Reserve { reservation: _, expires: _ }
                 | Request::Session { update: _, expires: _ } => Ok(()),
             },
             GroupMessage::Reply(_, reply, _) => reply.validate(),
@@ -258,6 +263,7 @@ impl Validate for Reply {
             Reply::Done(Outcome::Written)
             | Reply::Failed(_)
             | Reply::Retry
+            | Reply::Reserved(_)
             | Reply::Overtaken(_) => Ok(()),
         }
     }
@@ -321,7 +327,7 @@ impl Validate for ResyncMessage {
 impl Validate for Entry {
     fn validate(&self) -> Validity {
         match self {
-            Entry::Write(Write { origin: _, volume: _, token: _, piece, first: _ }) => {
+            Entry::Write(Write { origin: _, volume: _, token: _, piece, first: _, place: _ }) => {
                 let is_writable = match &piece.content {
                     Content::Data(data) => data.len() as u64 <= PART_MAX,
                     Content::Zero(_) => true,
@@ -329,6 +335,9 @@ impl Validate for Entry {
                 };
                 require(is_writable, "no host can write this")?;
                 extents([piece.extent()], SPAN_MAX)
+            }
+            Entry::Reserve(Reservation { origin: _, volume: _, extent }) => {
+                extents([*extent], SPAN_MAX)
             }
             Entry::Resize { volume: _, size } => volume_size(*size),
             Entry::Compare { volume: _, from } => block_or_end(*from),

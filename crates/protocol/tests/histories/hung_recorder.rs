@@ -48,7 +48,7 @@ fn flood(cluster: &mut Cluster, group: u64) {
             fingerprint: Default::default(),
         };
         let (volume, token, piece) = (VolumeId(group), Default::default(), piece.clone());
-        let write = Write { origin, volume, token, piece, first: true };
+        let write = Write { origin, volume, token, piece, first: true, place: None };
         Request::Write { write, expires: Instant(1 << 50), mark: None }
     };
     cluster.request(A0, GroupId(group.into()), (0..300).map(request).collect());

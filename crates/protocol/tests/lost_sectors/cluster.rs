@@ -20,7 +20,7 @@ use twinsite_protocol::types::scrub::Completeness;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::{Answer, Asker, StoreOp};
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::{GroupMessage, Message};
+use twinsite_protocol::wire::message::{GroupMessage, Message, Request};
 use twinsite_protocol::witness::Promotion;
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -392,10 +392,17 @@ impl Cluster {
         Tag(self.requests)
     }
 
-    /// Stops every clock but that of site a's gateway, until that has failed the request which it is
-    /// about to send. It takes no further part. Returns what it had sent to [`A`], still undelivered.
+    /// Whether a write that has reserved its place is on its way from site a's gateway to [`A`].
+    pub(crate) fn is_sending_a_reserved_write(&self) -> bool {
+        self.in_flight[&(Peer::Gateway(GatewayId(0)), Peer::Node(A))].iter().any(|it| {
+            matches!(it, Message::Group(_, GroupMessage::Request(_, Request::Write { write, .. }))
+                if write.place.is_some())
+        })
+    }
+
+    /// Stops every clock but that of site a's gateway, until that has failed the request which it has
+    /// under way. It takes no further part. Returns what it had sent to [`A`], still undelivered.
     pub(crate) fn pause_until_gateway_gives_up(&mut self) -> VecDeque<Message> {
-        self.step();
         let path = (Peer::Gateway(GatewayId(0)), Peer::Node(A));
         let sent = std::mem::take(self.in_flight.get_mut(&path).expect("they are connected"));
         let idle = Gateway::new(GatewayId(0), Site::A, 0, self.now);

@@ -10,32 +10,39 @@ use twinsite_protocol::witness::{Promotion, WitnessInput};
 
 use crate::cluster::{A, B, Cluster};
 
+/// Site a's gateway fails a write that it has just sent, and the block is rewritten before that arrives.
 fn deliver_a_failed_write_late(mut cluster: Cluster) {
-    cluster.write(Site::A, 0..8, 1);
-    cluster.submit(Site::A, 0..8, 2);
     let held_up = cluster.pause_until_gateway_gives_up();
+    cluster.run_for(200);
     cluster.write(Site::B, 0..8, 3);
     cluster.deliver_from_gateway(held_up);
     cluster.run_for(500);
-    assert!(!cluster.holds(A, 0..8, 2), "the write that failed has landed last");
+    let has_the_later = |node| cluster.holds(node, 0..8, 3);
+    assert!(has_the_later(A) && has_the_later(B), "the write that failed has landed last");
 }
 
 #[test]
 fn a_write_that_has_failed_does_not_land_at_a_node_whose_clock_stood_still() {
-    deliver_a_failed_write_late(Cluster::in_sync());
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    cluster.submit(Site::A, 0..8, 2);
+    cluster.step();
+    deliver_a_failed_write_late(cluster);
 }
 
-/// Has both sites write one block in every step. Returns how many steps the far site's last write took.
+/// Has both sites write one block in every step. Returns how many steps the slowest write took.
 fn contend(cluster: &mut Cluster) -> usize {
-    let mut tags = Vec::new();
-    for _ in 0..100 {
-        tags.extend(Site::BOTH.map(|site| cluster.submit(site, 0..8, 9)));
+    let (mut open, mut slowest) = (Vec::new(), 0);
+    for step in 0..200 {
+        if step < 100 {
+            open.extend(Site::BOTH.map(|site| (step, cluster.submit(site, 0..8, 9))));
+        }
         cluster.step();
+        open.retain(|(_, tag)| cluster.outcome(*tag) != Some(true));
+        slowest = open.first().map_or(slowest, |(since, _)| slowest.max(step + 2 - since));
     }
-    let steps = steps_until_answered(cluster, tags[tags.len() - 1]);
-    cluster.run_for(100);
-    assert!(tags.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
-    1 + steps
+    assert!(open.is_empty());
+    slowest
 }
 
 fn steps_until_answered(cluster: &mut Cluster, tag: Tag) -> usize {
@@ -48,30 +55,45 @@ fn steps_until_answered(cluster: &mut Cluster, tag: Tag) -> usize {
     (0..1000).find(is_answered).expect("it is answered")
 }
 
-#[test]
-fn a_block_that_both_sites_keep_rewriting_takes_no_longer_than_any_other() {
-    let mut cluster = Cluster::in_sync();
-    cluster.write(Site::B, 0..8, 1);
+fn steps_of_a_lone_write(cluster: &mut Cluster) -> usize {
     cluster.run_for(200);
     let tag = cluster.submit(Site::B, 0..8, 1);
-    let alone = steps_until_answered(&mut cluster, tag);
-    assert_eq!(contend(&mut cluster), alone);
+    steps_until_answered(cluster, tag)
 }
 
+/// At worst it is refused twice by the sequencer, reserves its place, and is then logged.
 #[test]
-fn a_volume_is_protected_again_once_its_contention_has_ended() {
+fn a_write_of_a_block_that_both_sites_keep_rewriting_is_sent_at_most_three_times() {
     let mut cluster = Cluster::in_sync();
-    contend(&mut cluster);
-    cluster.run_for(10_000);
-    deliver_a_failed_write_late(cluster);
+    cluster.write(Site::B, 0..8, 1);
+    let alone = steps_of_a_lone_write(&mut cluster);
+    assert!(contend(&mut cluster) <= 4 * alone);
+    assert_eq!(steps_of_a_lone_write(&mut cluster), alone);
 }
 
+/// The gateway gives up at each stage of the write in turn.
 #[test]
-#[should_panic(expected = "the write that failed has landed last")]
-fn known_issue_a_failed_write_to_a_contended_volume_lands_at_a_node_whose_clock_stood_still() {
-    let mut cluster = Cluster::in_sync();
-    contend(&mut cluster);
-    deliver_a_failed_write_late(cluster);
+fn a_failed_write_to_a_contended_volume_does_not_land_at_a_node_whose_clock_stood_still() {
+    let mut reserved = 0;
+    for steps in 1.. {
+        let mut cluster = Cluster::in_sync();
+        contend(&mut cluster);
+        for _ in 0..10 {
+            cluster.submit(Site::B, 0..8, 9);
+            cluster.step();
+        }
+        let tag = cluster.submit(Site::A, 0..8, 2);
+        (0..steps).for_each(|_| {
+            cluster.submit(Site::B, 0..8, 9);
+            cluster.step();
+        });
+        if cluster.outcome(tag).is_some() {
+            break;
+        }
+        reserved += usize::from(cluster.is_sending_a_reserved_write());
+        deliver_a_failed_write_late(cluster);
+    }
+    assert_eq!(reserved, 1);
 }
 
 /// [`A`] is removed while its clock stands still. [`B`] acknowledges a write, `A` logs a later one,
@@ -92,7 +114,14 @@ fn log_a_write_at(cluster: &mut Cluster, clock: Instant) {
     let (gateway, incarnation) = (GatewayId(0), Incarnation(1));
     let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
     let piece = Piece { offset: 4096, content: Content::Data(vec![3; 4096].into()) };
-    let write = Write { origin, volume: VolumeId(1), token: <_>::default(), piece, first: true };
+    let write = Write {
+        origin,
+        volume: VolumeId(1),
+        token: <_>::default(),
+        piece,
+        first: true,
+        place: None,
+    };
     let (request, before) = (
         Request::Write { write, expires: clock + REQUEST_LIFE, mark: None },
         cluster.journal_len(A),

@@ -297,10 +297,6 @@ impl Simulation {
                 evidence.replies.on_success(group, gateway, is_current, world.now);
             }
             Notice::Served(..) => {}
-            Notice::Unmarked(gateway, volume) => {
-                world.coverage.count(Mark::new("write", "Unmarked"));
-                evidence.history.on_unmarked_write(gateway, volume, world.now)
-            }
             Notice::Saved(node, diverged) => referee.diverged.on_saved(node, &diverged),
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,

@@ -98,7 +98,7 @@ impl Survivor {
             fingerprint: Fingerprint(0),
         };
         let (piece, token) = (Piece { offset: block * BLOCK, content }, Default::default());
-        self.commit(Entry::Write(Write { origin, volume, token, piece, first: true }));
+        self.commit(Entry::Write(Write { origin, volume, token, piece, first: true, place: None }));
     }
 
     fn write_at_random(&mut self, count: u64) {

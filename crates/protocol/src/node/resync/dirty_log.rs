@@ -18,7 +18,7 @@ use crate::mutants::{self, Mutant};
 use crate::node::record_check::in_range;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::log::{Applied, Log, Write};
+use crate::types::log::{Applied, Log};
 use crate::types::store::Digests;
 use crate::util::extent_set::ExtentSet;
 use crate::util::tables::SmallVec;
@@ -154,10 +154,12 @@ impl DirtyLog {
     /// Updates the dirty blocks for an entry that has been applied.
     fn note_applied(&mut self, applied: &Applied) {
         match applied {
-            Applied::Write(_, Write { volume, piece, .. }) | Applied::Grown(volume, piece) => {
-                self.track_unwritten(*volume, piece.extent());
-                self.dirty.note_written(*volume, piece);
-                self.bad_sectors.note_written(*volume, piece.extent());
+            Applied::Write(..) | Applied::Grown(..) => {
+                for (volume, piece) in applied.pieces() {
+                    self.track_unwritten(volume, piece.extent());
+                    self.dirty.note_written(volume, &piece);
+                    self.bad_sectors.note_written(volume, piece.extent());
+                }
             }
             // A replica from another timeline may already have this volume, with other contents.
             Applied::Created(volume) => {
@@ -182,7 +184,7 @@ impl DirtyLog {
         let mut earlier: SmallVec<&DirtyLog> = SmallVec::new();
         for dirty_log in dirty_logs.values_mut() {
             dirty_log.note_applied(applied);
-            if let Applied::Write(_, write) = applied {
+            if let Applied::Write(_, write, _) = applied {
                 for other in &earlier {
                     dirty_log.dirty.share_with(&other.dirty, write.volume, write.piece.extent());
                 }

@@ -280,8 +280,8 @@ impl DivergedExport {
 fn unapplied_writes(log: &Log, volume: VolumeId, read: &[Piece]) -> Vec<Piece> {
     let (mut log, mut writes) = (log.clone(), Vec::new());
     while log.committed().index < log.end().index {
-        if let Some(Applied::Write(_, write)) = log.apply_next() {
-            writes.extend((write.volume == volume).then_some(write.piece));
+        if let Some(applied @ Applied::Write(..)) = log.apply_next() {
+            writes.extend(applied.pieces().filter(|it| it.0 == volume).map(|(_, piece)| piece));
         }
     }
     let (mut wanted, mut newest) = (ExtentSet::default(), Vec::new());

@@ -227,8 +227,8 @@ impl OpenView {
         let index = cx.durable.log.end().index.next();
         if let Entry::Write(write) = &entry {
             note_foreground_write(cx, write);
-            self.recent_writes.note(write, cx.shared.writes.log_time(cx.now), index);
         }
+        self.recent_writes.note(&entry, cx.shared.writes.log_time(cx.now), index);
         for node in &self.downstream {
             let message = match author == Some(*node) {
                 true => ViewMessage::Numbered(index),
@@ -257,7 +257,7 @@ impl OpenView {
         }
         match message {
             ViewMessage::Forward {
-                entry: entry @ (Entry::Write(_) | Entry::Session(_)),
+                entry: entry @ (Entry::Write(_) | Entry::Session(_) | Entry::Reserve(_)),
                 expires,
                 mark,
             } if self.downstream.contains(&from) => {

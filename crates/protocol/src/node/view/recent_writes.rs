@@ -4,6 +4,7 @@
 //! carries a [`Mark`]: a point in the history of the node that receives it, which lay before the write
 //! was last sent. A write that was issued after its error is logged after that point. The node refuses
 //! a write that overlaps any such, and its gateway sends it again with a later mark if it still wants it.
+//! A write that keeps being refused [reserves its place](crate::types::reservations) instead.
 //!
 //! See `journal/bugs/L13-failed-write-lands-late.md`.
 
@@ -11,8 +12,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::mutants::{self, Mutant};
+use crate::types::extent::Extent;
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
-use crate::types::log::{Index, Origin, RequestId, Write};
+use crate::types::log::{Entry, Index, Origin, RequestId, Write};
+use crate::types::reservations::Reservation;
 use crate::types::time::{Instant, REQUEST_LIFE};
 use crate::util::tables::Map;
 
@@ -76,8 +79,8 @@ pub(super) struct RecentWrites {
     forgotten: Logged,
 }
 
-fn blocks_of(write: &Write) -> (Range<u64>, bool) {
-    let blocks = write.piece.extent().blocks();
+fn blocks_of(extent: Extent) -> (Range<u64>, bool) {
+    let blocks = extent.blocks();
     let is_long = blocks.end - blocks.start > WRITE_BLOCKS_MAX;
     (blocks, is_long)
 }
@@ -89,10 +92,16 @@ impl RecentWrites {
         RecentWrites { blocks, order, forgotten: Logged { at, index } }
     }
 
-    pub(super) fn note(&mut self, write: &Write, at: Instant, index: Index) {
+    /// A reservation counts too, since its write would give way to one that is logged after it.
+    pub(super) fn note(&mut self, entry: &Entry, at: Instant, index: Index) {
+        let write = match entry {
+            Entry::Write(write) => Reservation::of(write),
+            Entry::Reserve(reservation) => *reservation,
+            _ => return,
+        };
         let (origin, last) = (write.origin, Logged { at, index });
         let gateway = (origin.gateway, origin.incarnation);
-        let (blocks, is_long) = blocks_of(write);
+        let (blocks, is_long) = blocks_of(write.extent);
         for block in blocks.take_while(|_| !is_long).chain(is_long.then_some(WHOLE_VOLUME)) {
             let new = |before| Writers { gateway, highest_id: origin.id, last, before };
             let writers = self.blocks.entry((write.volume, block)).or_insert_with(|| new(None));
@@ -115,7 +124,7 @@ impl RecentWrites {
                 self.blocks.get(&(write.volume, block)).and_then(|it| it.last_rival(write.origin));
             rival.is_some_and(|it| it.may_follow(mark))
         };
-        let (mut blocks, is_long) = blocks_of(write);
+        let (mut blocks, is_long) = blocks_of(write.piece.extent());
         let mut since = self.order.iter().rev().take_while(|(it, _)| it.may_follow(mark));
         self.forgotten.may_follow(mark)
             || is_overtaken(WHOLE_VOLUME)
@@ -158,13 +167,22 @@ mod tests {
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
         let content = Content::Zero((blocks.end - blocks.start) * BLOCK);
         let piece = Piece { offset: blocks.start * BLOCK, content };
-        Write { origin, volume: VolumeId(0), token: Default::default(), piece, first: true }
+        Write {
+            origin,
+            volume: VolumeId(0),
+            token: Default::default(),
+            piece,
+            first: true,
+            place: None,
+        }
     }
 
     /// The clock stands at 5 from the mark on.
     fn is_overtaken_by(later: &[Write], late: Write) -> bool {
         let mut recent = RecentWrites::new(Instant(1), Index(0));
-        (1..).zip(later).for_each(|(index, it)| recent.note(it, Instant(5), Index(index)));
+        (1..).zip(later).for_each(|(index, it)| {
+            recent.note(&Entry::Write(it.clone()), Instant(5), Index(index))
+        });
         let verdict = recent.has_overtaken(&late, Mark::Time(Instant(5)));
         assert_eq!(recent.has_overtaken(&late, Mark::Index(Index(0))), verdict);
         assert!(!recent.has_overtaken(&late, Mark::Time(Instant(6))));
@@ -186,6 +204,13 @@ mod tests {
     }
 
     #[test]
+    fn a_write_is_overtaken_by_a_reservation() {
+        let mut recent = RecentWrites::new(Instant(1), Index(0));
+        recent.note(&Entry::Reserve(Reservation::of(&write(1, 1, 0..1))), Instant(5), Index(1));
+        assert!(recent.has_overtaken(&write(0, 7, 0..1), Mark::Time(Instant(5))));
+    }
+
+    #[test]
     fn what_has_been_forgotten_may_have_overtaken_any_write() {
         let flood = Vec::from_iter((0..=BLOCKS_MAX as u64).map(|it| write(1, it, it + 9..it + 10)));
         assert!(!is_overtaken_by(&flood[1..], write(0, 7, 0..1)));
@@ -195,7 +220,7 @@ mod tests {
     #[test]
     fn an_idle_view_keeps_no_memory() {
         let mut recent = RecentWrites::new(Instant(0), Index(0));
-        recent.note(&write(0, 1, 0..64), Instant(1), Index(1));
+        recent.note(&Entry::Write(write(0, 1, 0..64)), Instant(1), Index(1));
         let due = recent.forget_old(Instant(2)).unwrap();
         assert_eq!(recent.forget_old(due), None);
         assert_eq!(recent.order.capacity() + recent.blocks.capacity(), 0);

@@ -225,7 +225,8 @@ mod tests {
             fingerprint: Default::default(),
         };
         let piece = Piece { offset: SECTOR, content: Content::Zero(SECTOR) };
-        let write = Write { origin, volume, token: Default::default(), piece, first: true };
+        let write =
+            Write { origin, volume, token: Default::default(), piece, first: true, place: None };
         repairer.exclude_written(&Entry::Write(write));
 
         let before = Extent { offset: 0, len: SECTOR };

@@ -58,6 +58,7 @@ pub(super) struct Admitted {
     durable_at: Option<Instant>,
     /// Set when its entry is applied, if the log refuses it.
     refusal: Option<Failure>,
+    is_reservation: bool,
 }
 
 /// A gateway's entry that waits to be admitted.
@@ -235,6 +236,7 @@ impl Service {
             let reply = match done.refusal {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
                 Some(failure) => Reply::Failed(failure),
+                None if done.is_reservation => Reply::Reserved(index),
                 None => Reply::Committed(LogPoint { timeline: cx.durable.timeline, index }),
             };
             cx.reply(done.caller, reply);
@@ -277,7 +279,7 @@ impl OpenView {
             Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
                 !mutants::active(Mutant::ReadOnLease)
             }
-            Request::Write { .. } | Request::Session { .. } => {
+            Request::Write { .. } | Request::Session { .. } | Request::Reserve { .. } => {
                 cx.durable.at_risk.is_exposed()
                     && cx.membership().is_some_and(|config| config.is_crossed())
                     && !mutants::active(Mutant::WriteCrossedOnLease)
@@ -322,6 +324,9 @@ impl OpenView {
             }
             Request::Session { update, expires } => {
                 enqueue(update.volume, Entry::Session(update), expires, None);
+            }
+            Request::Reserve { reservation, expires } => {
+                enqueue(reservation.volume, Entry::Reserve(reservation), expires, None);
             }
             Request::Read(volume, extent) if extent.len <= PART_MAX => {
                 new_reads.push(Read::Data(caller, volume, extent));
@@ -458,6 +463,7 @@ impl OpenView {
                     at: cx.now,
                     durable_at: None,
                     refusal: None,
+                    is_reservation: matches!(entry, Entry::Reserve(_)),
                 };
                 self.submit(cx, admitted, entry, expires, mark.map(|_| cx.durable.log.end().index));
             }

@@ -116,7 +116,14 @@ impl Scene {
 
     fn write_entry(&mut self, host: Host) -> Entry {
         let (origin, piece) = (self.origin(host), Piece { offset: 0, content: Content::Zero(512) });
-        Entry::Write(Write { origin, volume: VOLUME, token: host.token, piece, first: true })
+        Entry::Write(Write {
+            origin,
+            volume: VOLUME,
+            token: host.token,
+            piece,
+            first: true,
+            place: None,
+        })
     }
 
     fn write(&mut self, host: Host) -> Result<(), Failure> {

@@ -72,6 +72,7 @@ pub(super) fn reason(failure: Failure) -> &'static str {
             "another connection has begun to write, and this host could not be shown to be waiting"
         }
         Failure::StampHeld(..) => "other connections' writes keep this one from beginning to write",
+        Failure::NotReserved => "the write has lost its place in the log",
         Failure::IdReused => "the gateway has been restored from a snapshot; try again",
         Failure::TooManySessions => {
             "this exclusive volume has too many connections; close some, or drop the dead ones \

@@ -115,7 +115,8 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         Failure::TooManySessions
         | Failure::IdReused
         | Failure::OldStamp(_)
-        | Failure::StampHeld(..) => false,
+        | Failure::StampHeld(..)
+        | Failure::NotReserved => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),
         Failure::Lost => meets_a_lost_sector(evidence, request),
         // A promotion may have lost a volume's creation or growth, until the manager repeats it.

@@ -1,22 +1,16 @@
 //! Every request that a client made, and what came of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
-use std::ops::Range;
-use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{BLOCK, Extent};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
-use twinsite_protocol::types::layout::Placement;
 
 use super::register::Register;
 use super::sector::{Value, sectors};
-use crate::agenda::{Time, ms};
+use crate::agenda::Time;
 use crate::topology::{Name, site_of_gateway};
-
-/// How long a write that has been sent may be accepted, on a clock that runs.
-const WRITE_LIFE: Duration = ms(1550);
 
 #[derive(Clone, Default)]
 pub(crate) struct History {
@@ -26,24 +20,8 @@ pub(crate) struct History {
     pub(crate) volumes: Vec<Volume>,
     /// The requests that a living gateway has yet to answer, oldest first.
     pub(crate) open: Vec<Tag>,
-    /// Until when a write may be accepted, if its gateway has died or its expiry has been put off.
-    unexpired: BTreeMap<Tag, Time>,
-    unmarked: BTreeSet<Tag>,
-    clock_stops: Vec<ClockStop>,
-}
-
-/// A time in which the clock of a copy's node stands still.
-#[derive(Clone)]
-pub(crate) struct ClockStop {
-    pub(crate) group: GroupId,
-    pub(crate) placement: Placement,
-    pub(crate) during: Range<Time>,
-}
-
-impl ClockStop {
-    fn concerns(&self, request: &Request) -> bool {
-        (request.address.group, request.address.shard) == (self.group, self.placement.shard)
-    }
+    /// The nodes whose clocks have stood still.
+    stopped_clocks: BTreeSet<NodeId>,
 }
 
 #[derive(Clone)]
@@ -153,45 +131,12 @@ impl History {
         }
     }
 
-    /// A gateway has sent a write of this volume with no mark, so that only its expiry protects others.
-    pub(crate) fn on_unmarked_write(&mut self, gateway: GatewayId, volume: VolumeId, now: Time) {
-        for tag in self.open.clone() {
-            let request = *self.request(tag);
-            if (request.gateway, request.address.volume) == (gateway, volume) {
-                self.unmarked.insert(tag);
-                let stops = self.clock_stops.iter().filter(|it| it.concerns(&request));
-                if let Some(until) = stops.map(|it| it.during.end).filter(|end| now < *end).max() {
-                    self.prolong(request, until);
-                }
-            }
-        }
-    }
-
-    /// Such a write does not expire in time at a node whose clock stands still, which is the known
-    /// issue L13.
-    pub(crate) fn on_clock_stop(&mut self, stop: ClockStop) {
-        let now = stop.during.start;
-        let unanswered = self.open.iter().copied();
-        let unexpired = self.unexpired.iter().filter(|(_, until)| now < **until).map(|it| *it.0);
-        for tag in Vec::from_iter(unanswered.chain(unexpired)) {
-            let request = *self.request(tag);
-            if stop.concerns(&request) && self.unmarked.contains(&tag) {
-                self.prolong(request, stop.during.end);
-            }
-        }
-        self.clock_stops.push(stop);
+    pub(crate) fn on_clock_stop(&mut self, node: NodeId) {
+        self.stopped_clocks.insert(node);
     }
 
     pub(crate) fn has_stopped_clock(&self, node: NodeId) -> bool {
-        self.clock_stops.iter().any(|it| it.placement.node == node)
-    }
-
-    fn prolong(&mut self, request: Request, clock_resumes: Time) {
-        let until = self.unexpired.entry(request.tag).or_default();
-        *until = (clock_resumes + WRITE_LIFE).max(*until);
-        for register in self.written_by(request) {
-            register.prolong(request.tag, clock_resumes + WRITE_LIFE);
-        }
+        self.stopped_clocks.contains(&node)
     }
 
     /// Notes an answer. The acknowledgement of a write that spans a promotion proves nothing.
@@ -226,8 +171,6 @@ impl History {
             let request = *self.request(tag);
             if request.gateway == gateway {
                 self.written_by(request).iter_mut().for_each(|register| register.orphan(tag, now));
-                let until = self.unexpired.entry(tag).or_default();
-                *until = (now + WRITE_LIFE).max(*until);
             } else {
                 self.open.push(tag);
             }

@@ -23,7 +23,7 @@ use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus}
 pub(crate) use self::connections::{Cause, Connection, Connections, Fence};
 use self::departures::Departures;
 use self::fullness::Fullness;
-pub(crate) use self::history::{ClockStop, History, Request, Verb, Volume};
+pub(crate) use self::history::{History, Request, Verb, Volume};
 pub(crate) use self::image::Image;
 pub(crate) use self::inquest::Inquest;
 pub(crate) use self::membership::{Membership, Reign, may_be_set_aside};

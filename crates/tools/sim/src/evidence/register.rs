@@ -33,8 +33,6 @@ struct Version {
     revoked: Time,
     /// The same, but only for writes through its own gateway.
     orphaned: Time,
-    /// Its expiry does not keep it from landing on a write that is issued before this.
-    lives_until: Time,
     /// If it takes effect at all, it has done so by this time.
     deadline: Time,
 }
@@ -60,7 +58,6 @@ impl Version {
             fenced,
             revoked,
             orphaned,
-            lives_until: Time::ZERO,
             deadline,
         }
     }
@@ -70,7 +67,7 @@ impl Version {
         let orphaned = if self.gateway == other.gateway { self.orphaned } else { NEVER };
         self.write != other.write
             && (self.known < other.current
-                || self.fenced.min(orphaned).max(self.lives_until).min(self.revoked) < other.issued)
+                || self.fenced.min(orphaned).min(self.revoked) < other.issued)
     }
 
     fn seen(mut self, from: Time, until: Time) -> Version {
@@ -94,15 +91,6 @@ impl Register {
         let version = self.version(write);
         version.known = version.known.min(now);
         version.deadline = now;
-        version.lives_until = Time::ZERO;
-    }
-
-    /// The clock by which the write expires stands still, so it may be accepted until `until`.
-    pub(crate) fn prolong(&mut self, write: Tag, until: Time) {
-        let version = self.version(write);
-        if version.deadline == NEVER {
-            version.lives_until = version.lives_until.max(until);
-        }
     }
 
     /// The write failed: it may yet take effect, but not on top of one issued from now on.

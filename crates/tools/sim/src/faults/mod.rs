@@ -21,7 +21,7 @@ use self::promotion::Promotions;
 use self::siege::Siege;
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::coverage::Mark;
-use crate::evidence::{ClockStop, Evidence};
+use crate::evidence::Evidence;
 use crate::scenario::{Fault, Scenario, Weather};
 use crate::script::{Action, Outage};
 use crate::topology::{Name, site_of};
@@ -326,7 +326,7 @@ impl Nemesis {
             false => vec![victim],
         };
         for peer in victims {
-            freeze(world, evidence, peer, blow.until);
+            freeze(world, evidence, peer);
             self.agenda.add(blow.until, Step::Resume(peer));
         }
     }
@@ -375,18 +375,15 @@ impl Nemesis {
     }
 }
 
-/// Pauses a process and its clock. The caller resumes it by `until`.
-fn freeze(world: &mut World, evidence: &mut Evidence, peer: Peer, until: Time) {
+/// Pauses a process and its clock.
+fn freeze(world: &mut World, evidence: &mut Evidence, peer: Peer) {
     let before_poll = world.rng.chance(0.5);
     trace!(world, "fault", "{} and its clock stop, before a poll: {before_poll}", Name(peer));
     world.freeze(peer, before_poll);
     if let Peer::Node(node) = peer
         && !evidence.is_strict
     {
-        for group in evidence.groups() {
-            let (placement, during) = (evidence.placement(group, node), world.now..until);
-            evidence.history.on_clock_stop(ClockStop { group, placement, during });
-        }
+        evidence.history.on_clock_stop(node);
     }
 }
 

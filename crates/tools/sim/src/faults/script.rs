@@ -71,7 +71,7 @@ impl Nemesis {
                 let before_poll = world.rng.chance(0.5);
                 world.pause(peer, before_poll);
             }
-            Outage::ClockStopped(peer, length) => freeze(world, evidence, peer, world.now + length),
+            Outage::ClockStopped(peer) => freeze(world, evidence, peer),
             Outage::BadDisk(peer, health) => world.set_disk_health(peer, health),
             _ => network::obstruct(world, &routes_cut_by(world.topology, outage), obstacle(outage)),
         }
@@ -83,7 +83,7 @@ impl Nemesis {
         match outage {
             Outage::Stopped(peer, _) => self.agenda.add(world.now, Step::Start(peer)),
             Outage::Departed(node) => self.agenda.add(world.now, Step::Start(Peer::Node(node))),
-            Outage::Paused(peer) | Outage::ClockStopped(peer, _) => world.resume(peer),
+            Outage::Paused(peer) | Outage::ClockStopped(peer) => world.resume(peer),
             Outage::BadDisk(peer, _) => world.set_disk_health(peer, DiskHealth::Good),
             _ => network::clear(world, &routes_cut_by(world.topology, outage), obstacle(outage)),
         }

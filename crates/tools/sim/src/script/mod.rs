@@ -74,8 +74,8 @@ pub(crate) enum Outage {
     /// The node was shut down cleanly.
     Departed(NodeId),
     Paused(Peer),
-    /// It is paused for this long, and its clock does not count that.
-    ClockStopped(Peer, Duration),
+    /// It is paused, and its clock does not count that.
+    ClockStopped(Peer),
     /// The process reaches no other.
     Isolated(Peer),
     PairCut(Peer, Peer),

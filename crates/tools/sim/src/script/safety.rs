@@ -377,7 +377,7 @@ pub(crate) fn stopped_clock(rng: &mut Rng) -> Scenario {
         script.lose(WITNESS);
     }
     let length = script.rng.within(ms(2000)..=ms(5000));
-    let outage = script.begin(Outage::ClockStopped(node, length));
+    let outage = script.begin(Outage::ClockStopped(node));
     if is_removed {
         script.begin(Outage::LinkCut);
         script.begin(Outage::WitnessCut(site));
@@ -399,7 +399,7 @@ pub(crate) fn stopped_site_is_promoted(rng: &mut Rng) -> Scenario {
     let nodes = Vec::from_iter((0..shards as u16).flat_map(|it| script.nodes_of(it, site)));
     let witness_cut = script.begin(Outage::WitnessCut(site));
     script.begin(Outage::LinkCut);
-    let stop = |node: &NodeId| Outage::ClockStopped(Peer::Node(*node), length);
+    let stop = |node: &NodeId| Outage::ClockStopped(Peer::Node(*node));
     let stops = nodes.iter().map(|node| script.begin(stop(node))).collect();
     script.now += length;
     script.end_each(stops);
@@ -437,7 +437,7 @@ pub(crate) fn writes_outlive_their_errors(rng: &mut Rng) -> Scenario {
         script.wait(100..=1000);
         let length = script.rng.within(ms(2000)..=ms(3000));
         let stopped = peers.iter().filter(|it| !is_running(it));
-        let stops = stopped.map(|it| script.begin(Outage::ClockStopped(*it, length))).collect();
+        let stops = stopped.map(|it| script.begin(Outage::ClockStopped(*it))).collect();
         script.now += length;
         script.end_each(stops);
         script.wait(0..=20);

@@ -20,7 +20,7 @@ use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::fence::WriterStamp;
-use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::log::TailLimit;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::time::WallTime;
@@ -84,8 +84,6 @@ pub(crate) enum Notice {
     Granted(GroupId, Config),
     /// A node told a gateway that a request, or a part of one, has succeeded.
     Served(NodeId, GatewayId, GroupId),
-    /// A gateway sent a write with no mark.
-    Unmarked(GatewayId, VolumeId),
     /// A node has made this diverged data durable.
     Saved(NodeId, Diverged),
     Copies(NodeId, Vec<ReplicaStatus>),

@@ -292,9 +292,9 @@ impl World {
                     peer_status.tail_limits.iter().for_each(|it| self.note_tail_limit(*group, *it));
                 }
                 if let Message::Group(_, GroupMessage::Request(_, request)) = &message
-                    && let Request::Write { write, mark: None, .. } = request
+                    && let Request::Reserve { .. } = request
                 {
-                    self.notices.push_back(Notice::Unmarked(write.origin.gateway, write.volume));
+                    self.coverage.count(Mark::new("write", "Reserved"));
                 }
                 self.send(Route { from, to }, message);
             }

@@ -81,6 +81,10 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
     let limit = TailLimit { node, timeline: Default::default(), view, index };
     match message {
         GroupMessage::Watch { cut_off_in, .. } => *cut_off_in = Some(CutOffIn::Unknown),
+        GroupMessage::Request(_, Request::Write { write, .. }) if rng.random() => {
+            write.place = Some(index)
+        }
+        GroupMessage::Reply(_, reply, _) if rng.random() => *reply = Reply::Reserved(index),
         GroupMessage::Request(_, Request::Write { mark, .. }) => *mark = Some(Instant(number)),
         GroupMessage::Reply(_, reply, _) => *reply = Reply::Overtaken(Instant(number)),
         GroupMessage::InView(_, ViewMessage::Forward { mark, .. }) => *mark = Some(index),

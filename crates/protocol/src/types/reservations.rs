@@ -1,0 +1,203 @@
+//! The places that writes have reserved in a log's order.
+//!
+//! A write whose blocks others keep rewriting has a [`Reservation`] logged first, and is sent once that
+//! has committed. It then counts as made at the reservation: it leaves out the sectors of every write
+//! with a later place (Thomas's write rule). So it is never overtaken, and holds no other write up.
+//!
+//! The place lies after every write that was answered before this one was issued, and before every
+//! write that is issued after this one has failed. Neither depends on a clock.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::extent::Extent;
+use crate::types::ids::VolumeId;
+use crate::types::log::{Index, Origin, Write};
+use crate::wire::validate::{self, SPAN_MAX, Validate, Validity, at_most};
+
+/// The most reservations and runs of sectors that a log keeps. It can always drop a reservation,
+/// because the write is then refused and reserves again.
+const ITEMS_MAX: usize = 1 << 15;
+
+/// After so many entries, the write of a reservation is presumed to have failed.
+const AGE_MAX: u64 = 1 << 18;
+
+/// Announces a write.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reservation {
+    pub origin: Origin,
+    pub volume: VolumeId,
+    pub extent: Extent,
+}
+
+impl Reservation {
+    pub(crate) fn of(write: &Write) -> Reservation {
+        Reservation { origin: write.origin, volume: write.volume, extent: write.piece.extent() }
+    }
+
+    fn is_for(&self, write: &Write) -> bool {
+        let name = |it: &Reservation| {
+            (it.origin.gateway, it.origin.incarnation, it.origin.id, it.volume, it.extent)
+        };
+        name(self) == name(&Reservation::of(write))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Place {
+    index: Index,
+    reservation: Reservation,
+    /// The sectors that no write with a later place has written.
+    left: Vec<Extent>,
+}
+
+/// The reservations whose writes have not been applied, the oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reservations(VecDeque<Place>);
+
+impl Reservations {
+    pub(crate) fn add(&mut self, index: Index, reservation: Reservation) {
+        self.0.push_back(Place { index, reservation, left: vec![reservation.extent] });
+        self.drop_oldest(index);
+    }
+
+    /// Ends the reservation that `write` names, and returns the sectors that are left to it.
+    pub(crate) fn take(&mut self, write: &Write) -> Option<Vec<Extent>> {
+        let at = self.0.binary_search_by_key(&write.place?, |it| it.index).ok();
+        let place = self.0.remove(at.filter(|at| self.0[*at].reservation.is_for(write))?)?;
+        Some(place.left)
+    }
+
+    /// Takes the sectors of a write that is applied at `index` from all that have an earlier place.
+    pub(crate) fn note_write(&mut self, index: Index, write: &Write) {
+        let (place, written) = (write.place.unwrap_or(index), write.piece.extent());
+        for earlier in self.0.iter_mut().take_while(|it| it.index < place) {
+            let Reservation { volume, extent, .. } = earlier.reservation;
+            if volume == write.volume && extent.overlaps(written) && !earlier.left.is_empty() {
+                earlier.left = earlier.left.iter().flat_map(|it| it.without(written)).collect();
+            }
+        }
+        self.drop_oldest(index);
+    }
+
+    fn items(&self) -> usize {
+        self.0.iter().map(|it| 1 + it.left.len()).sum()
+    }
+
+    fn drop_oldest(&mut self, now: Index) {
+        let mut items = self.items();
+        while let Some(oldest) =
+            self.0.pop_front_if(|it| items > ITEMS_MAX || now.0.abs_diff(it.index.0) > AGE_MAX)
+        {
+            items -= 1 + oldest.left.len();
+        }
+        if self.0.capacity() > 8 * self.0.len() {
+            self.0.shrink_to(2 * self.0.len());
+        }
+    }
+}
+
+impl Validate for Reservations {
+    fn validate(&self) -> Validity {
+        at_most(self.items(), ITEMS_MAX)?;
+        self.0.iter().try_for_each(|it| validate::extents(it.left.iter().copied(), SPAN_MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::Failure;
+    use crate::types::extent::{Content, Piece, SECTOR};
+    use crate::types::ids::GatewayId;
+    use crate::types::log::{Applied, Entry, Log, RequestId};
+
+    /// A log with a volume, and the request that has last written each of its first sectors.
+    struct Shard(Log, [u64; 4]);
+
+    fn write(id: u64, sectors: std::ops::Range<u64>) -> Write {
+        let (incarnation, low_water, fingerprint, volume, token) = Default::default();
+        let (gateway, id) = (GatewayId(0), RequestId(id));
+        let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
+        let content = Content::Zero((sectors.end - sectors.start) * SECTOR);
+        let piece = Piece { offset: sectors.start * SECTOR, content };
+        Write { origin, volume, token, piece, first: true, place: None }
+    }
+
+    impl Shard {
+        fn new() -> Shard {
+            let mut shard = Shard(Log::default(), [0; 4]);
+            shard.log(Entry::Resize { volume: VolumeId(0), size: 1 << 30 });
+            shard
+        }
+
+        fn log(&mut self, entry: Entry) -> Option<Applied> {
+            self.0.append(entry);
+            self.0.apply_next()
+        }
+
+        fn reserve(&mut self, write: Write) -> Write {
+            self.log(Entry::Reserve(Reservation::of(&write)));
+            Write { place: Some(self.0.end().index), ..write }
+        }
+
+        fn apply(&mut self, write: &Write) -> Result<[u64; 4], Failure> {
+            let applied = self.log(Entry::Write(write.clone())).unwrap();
+            for (_, piece) in applied.pieces() {
+                let sectors = piece.offset / SECTOR..(piece.extent().end() / SECTOR).min(4);
+                sectors.for_each(|it| self.1[it as usize] = write.origin.id.0);
+            }
+            if let Applied::Refused(failure) = applied { Err(failure) } else { Ok(self.1) }
+        }
+    }
+
+    #[test]
+    fn writes_take_effect_in_the_order_of_their_places_however_they_arrive() {
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let mut shard = Shard::new();
+            let writes = [shard.reserve(write(1, 0..4)), shard.reserve(write(2, 1..3))];
+            let writes = [&writes[0], &writes[1], &write(3, 2..3)];
+            assert_eq!(order.map(|it| shard.apply(writes[it]))[2], Ok([1, 2, 3, 1]));
+        }
+    }
+
+    #[test]
+    fn a_write_gives_way_only_to_those_that_took_effect_after_its_reservation() {
+        let mut shard = Shard::new();
+        let earlier = write(1, 0..4);
+        shard.apply(&earlier).unwrap();
+        let reserved = shard.reserve(write(2, 0..4));
+        shard.apply(&earlier).unwrap();
+        shard.apply(&Write { place: Some(Index(1)), ..write(3, 0..4) }).unwrap_err();
+        shard.reserve(write(4, 0..4));
+        assert_eq!(shard.apply(&reserved), Ok([2; 4]));
+        shard.apply(&write(5, 0..1)).unwrap();
+        assert_eq!(shard.apply(&reserved), Ok([5, 2, 2, 2]));
+    }
+
+    #[test]
+    fn a_write_without_its_own_reservation_is_refused_until_it_has_made_another() {
+        let mut shard = Shard::new();
+        let dropped = shard.reserve(write(1, 0..4));
+        let other = Write { place: dropped.place, ..write(2, 0..4) };
+        assert_eq!(shard.apply(&other), Err(Failure::NotReserved));
+        let mut elsewhere = write(0, 9..10);
+        for id in 3..=3 + AGE_MAX {
+            (elsewhere.origin.id, elsewhere.origin.low_water) = (RequestId(id), RequestId(id));
+            elsewhere.origin.gateway = GatewayId(1);
+            shard.apply(&elsewhere).unwrap();
+        }
+        let renewed = shard.reserve(dropped.clone());
+        assert_eq!(shard.apply(&dropped), Err(Failure::NotReserved));
+        assert_eq!(shard.apply(&renewed), Ok([1; 4]));
+    }
+
+    #[test]
+    fn the_table_is_bounded() {
+        let mut table = Reservations::default();
+        (0..600).for_each(|id| table.add(Index(id), Reservation::of(&write(id, 0..1000))));
+        (0..100).for_each(|id| table.note_write(Index(600 + id), &write(id, 2 * id..2 * id + 1)));
+        assert!(table.validate().is_ok() && (1..600).contains(&table.0.len()));
+    }
+}
