@@ -68,8 +68,17 @@ Reviews found four more ways by reading.
 
 **Cost.** A write gets `EIO` if five answers in a row are late. A host that reads no replies has its further writes wait for the kernel's next probe of its window. After a promotion each connection is checked once.
 
+## Writes on their way to the log
+A write that the gateway had rightly taken could be overtaken between there and the log. The [marks and reservations](L13-failed-write-lands-late.md) now order every write before any that is logged after it was sent, or refuse it.
+A gateway that has seen the close does not send it again. One that has not, and has not seen the host for 0.1 s, checks the host first.
+
+**Test.** `nor_does_the_write_of_a_closed_connection_that_was_on_its_way_to_the_log` holds a write up at each of its stages, on a block that the other site keeps rewriting.
+`a_write_that_was_overtaken_while_it_was_held_up_is_sent_again_only_if_its_host_is_still_there` covers the check.
+
+**Cost.** A write that is overtaken after 0.1 s may wait for a probe. That happens only until it has had two checks, so that a slow, large write keeps the rest for changes of the stamp.
+
 ## The attempt at a complete fix
-What is left is a write that the gateway has rightly taken, and that is overtaken between there and the log. A complete fix has to probe the client for every write that follows another connection's to the same block, because of these two histories.
+What is left is a write that the gateway sends after the close, which has not reached it. A complete fix has to probe the client for every write that follows another connection's to the same block, because of these two histories.
 In both, host A acknowledges a reply, B then writes block X and is answered, and a write of X by A reaches the gateway. In the first, A issued it after B's answer, so it must land. In the second, A issued it earlier and closed, the close
 is still on its way, and B wrote because of the close, so it must not. Only an answer from A's machine tells them apart.
 
@@ -84,8 +93,10 @@ take that long, and cross the link twice. The journal could then not be written 
 writer, and issues that write at that moment. The gateway receives the same bytes at the same times, A's kernel acknowledges probes in both, and the second write must succeed. Only the operator knows which it is, and says so by `volume detach`
 or exclusive access. A proxy that keeps its own connection open looks the same.
 
-A closed connection's write can still land on that of a connection which had written before the close, if its gateway took it before the close or within 0.1 s of last seeing the client. Such a write is dead 10 s after the close, and 1.5 s after the gateway
-has seen the close. `known_issue_a_write_on_its_way_to_the_log_lands_on_that_of_a_running_connection` shows the first, and `known_issue_a_write_that_a_very_short_cut_has_held_up_is_taken` the second. Once a first answer has been late, the 0.1 s are 0.25 s, or as long as a queue on the path holds the next answer while other packets keep arriving.
+A closed connection's write can still land on that of a connection which had written before the close, if the newer write is logged before the gateway sends the old one, and the close has not reached the gateway by then.
+The gateway may have taken it within 0.1 s of last seeing the client, which `known_issue_a_write_that_a_very_short_cut_has_held_up_is_taken` shows. Or it has waited in the gateway, with no outage, for a window or because it expired in a node's queue,
+which `known_issue_a_write_that_has_waited_in_its_gateway_is_sent_without_a_check` shows. A check before each such sending would fail every large write that takes more than about half a second, since NBD allows five checks before a reply.
+Such a write is dead 10 s after the close. Once a first answer has been late, the 0.1 s are 0.25 s, or as long as a queue on the path holds the next answer while other packets keep arriving.
 
 **Review.** An independent review ran `nbdcopy`, `qemu-img` and `fio` beside a stream of new writers, and the early bytes confused none of them. It found the errors above, and that [a fenced client could cause them](new-fenced-client-changes-stamp.md).
 It agrees that a client which never closes cannot be refused. The write of a closed connection that lands on an established writer's is not impossible to prevent, only costly, so it is an open bug.

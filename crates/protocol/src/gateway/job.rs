@@ -21,6 +21,10 @@ pub(super) struct Part {
     pub(super) first: bool,
 }
 
+/// A write is checked because of other writes only until it has had so many checks. A client can
+/// answer only a few before its next reply, and a change of the stamp or an outage may need the rest.
+const RIVAL_CHECKS_MAX: u8 = 2;
+
 /// The progress of one request of a host.
 struct Job {
     parts_left: usize,
@@ -31,6 +35,9 @@ struct Job {
     stamp: Option<WriterStamp>,
     /// When the request arrived, or the driver last checked its host.
     host_seen: Instant,
+    host_checks: u8,
+    /// When a part was last placed after other writes of its blocks.
+    overtaken_at: Instant,
     /// The parts that wait for the driver to confirm the write or to check its host.
     unconfirmed: Vec<RequestId>,
     /// The longest that a part has waited at its node for a lease check or a recorder.
@@ -62,6 +69,8 @@ impl Jobs {
             shard,
             stamp: None,
             host_seen: arrived,
+            host_checks: 0,
+            overtaken_at: arrived,
             unconfirmed: Vec::new(),
             peer_wait: Duration::ZERO,
             timeline: None,
@@ -93,12 +102,22 @@ impl Jobs {
         job.unconfirmed.push(part);
     }
 
-    pub(super) fn host_seen(&self, tag: Tag) -> Instant {
-        self.open.get(&tag).expect("a part without a job").host_seen
+    /// How long the host had been unseen when the write was `rerouted` or overtaken, whichever is longer.
+    pub(super) fn host_unseen_for(&self, tag: Tag, rerouted: Instant) -> Duration {
+        let job = self.open.get(&tag).expect("a part without a job");
+        rerouted.max(job.overtaken_at).since(job.host_seen)
     }
 
     pub(super) fn note_host_seen(&mut self, tag: Tag, now: Instant) {
-        self.open.entry(tag).and_modify(|job| job.host_seen = now);
+        self.open.entry(tag).and_modify(|job| {
+            (job.host_seen, job.host_checks) = (now, job.host_checks.saturating_add(1))
+        });
+    }
+
+    pub(super) fn note_overtaken(&mut self, tag: Tag, now: Instant) {
+        if let Some(job) = self.open.get_mut(&tag).filter(|it| it.host_checks < RIVAL_CHECKS_MAX) {
+            job.overtaken_at = now;
+        }
     }
 
     pub(super) fn confirm(&mut self, tag: Tag, stamp: WriterStamp) {

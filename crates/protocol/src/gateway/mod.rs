@@ -11,7 +11,8 @@
 //! written the same blocks through another gateway. So it sends no write for a short time after it
 //! resumes, in which its driver finds out which hosts have disconnected. A gateway that
 //! was cut off may hold such writes too, and their hosts' closes may have been lost. So a write that
-//! has waited through an outage is sent only once the driver has checked its host.
+//! has waited through an outage, or was overtaken while it was held up, is sent only once the driver
+//! has checked its host.
 
 mod cuts;
 mod job;
@@ -188,8 +189,9 @@ pub enum GatewayOutput {
     /// The log has refused a part of this write because the volume has this stamp. The write waits
     /// for [`GatewayInput::Confirmed`] or [`GatewayInput::Abandon`], or else fails in time.
     Confirm(Tag, WriterStamp),
-    /// This write has waited through an outage. It waits for [`GatewayInput::HostChecked`] or
-    /// [`GatewayInput::Abandon`], or else fails in time. See [`Gateway::with_host_checks`].
+    /// This write has waited through an outage, or while its blocks were rewritten. It waits for
+    /// [`GatewayInput::HostChecked`] or [`GatewayInput::Abandon`], or else fails in time.
+    /// See [`Gateway::with_host_checks`].
     CheckHost(Tag),
     /// Save these in place of the last, for [`Gateway::with_cuts`]. Nothing waits for that.
     SaveCuts(Cuts),

@@ -45,7 +45,8 @@ const SILENCE_TIMEOUT: Duration = REQUEST_LIFE;
 /// brief silence between two nodes can remove a replica, which then returns at once.
 const CLOSED_GRACE: Duration = Duration::from_secs(2);
 
-/// A write whose host was seen at most this long before the end of an outage needs no check.
+/// A write whose host was seen at most this long before the end of an outage, or before another
+/// write was found to have overtaken it, needs no check.
 const UNCHECKED_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// A write that has been overtaken so often reserves its place. The first time often means only that
@@ -453,7 +454,7 @@ impl Shard {
 
     fn needs_host_check(&self, part: &Part, jobs: &Jobs) -> bool {
         matches!(part.command, Command::Write(..))
-            && self.rerouted_at.since(jobs.host_seen(part.tag)) > UNCHECKED_WAIT_MAX
+            && jobs.host_unseen_for(part.tag, self.rerouted_at) > UNCHECKED_WAIT_MAX
     }
 
     fn next_to_send(
@@ -597,6 +598,7 @@ impl Shard {
             }
             Reply::Reserved(index) => {
                 pending.place = Some(index);
+                jobs.note_overtaken(pending.part.tag, now);
                 self.unsent[pending.class()].insert(id);
             }
             Reply::Failed(Failure::NotReserved) => {
@@ -607,6 +609,7 @@ impl Shard {
             Reply::Retry => _ = self.unsent[pending.class()].insert(id),
             Reply::Overtaken(mark) => {
                 self.mark = Some((from, mark));
+                jobs.note_overtaken(pending.part.tag, now);
                 pending.overtaken = pending.overtaken.saturating_add(1);
                 self.unsent[pending.class()].insert(id);
             }

@@ -3,7 +3,7 @@
 use super::*;
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Content;
-use crate::types::log::{Applied, Entry, Log, Origin, RequestId, SessionUpdate, Write};
+use crate::types::log::{Applied, Entry, Index, Log, Origin, RequestId, SessionUpdate};
 use crate::types::time::TICK;
 use crate::wire::message::{Preference, Request, Route};
 
@@ -350,21 +350,36 @@ fn a_gateway_that_knows_of_a_promotion_acknowledges_no_write_of_an_older_timelin
     }
 }
 
-/// See `journal/bugs/L7-closed-connection.md`. The write is held up, by the network or
-/// in a queue, while the host leaves and another connection rewrites the block.
+/// Its host may have closed unnoticed, and have made the other write by another connection.
 #[test]
-#[should_panic(expected = "the abandoned write has landed last")]
-fn known_issue_a_write_on_its_way_to_the_log_lands_on_that_of_a_running_connection() {
+fn a_write_that_was_overtaken_while_it_was_held_up_is_sent_again_only_if_its_host_is_still_there() {
+    for reply in [Reply::Overtaken(Instant(0)), Reply::Reserved(Index(0))] {
+        for (held_up, host_checks) in [(25, 0), (300, 1)] {
+            let mut fixture = writable();
+            fixture.replies = false;
+            fixture.write(1, 512);
+            fixture.run(IN_SYNC, held_up);
+            let Some(Request::Write { write, .. }) = fixture.unanswered.take() else { panic!() };
+            let reply = GroupMessage::Reply(write.origin.id, reply.clone(), Duration::ZERO);
+            fixture.nodes[0].send(GATEWAY, GROUP, reply);
+            fixture.run(IN_SYNC, 200);
+            assert_eq!(fixture.host_checks, host_checks);
+            assert_eq!(fixture.unanswered.is_some(), host_checks == 0);
+            fixture.tell(GatewayInput::HostChecked(Tag(0)));
+            fixture.run(IN_SYNC, 25);
+            assert!(fixture.unanswered.is_some());
+        }
+    }
+}
+
+/// See `journal/bugs/L7-closed-connection.md`. No close has reached the gateway, and the node has
+/// logged another connection's write of the block before it gave the mark.
+#[test]
+#[should_panic(expected = "its host has not been checked")]
+fn known_issue_a_write_that_has_waited_in_its_gateway_is_sent_without_a_check() {
     let mut fixture = writable();
-    fixture.replies = false;
-    fixture.write(1, 512);
-    fixture.run(IN_SYNC, 25);
-    let Some(Request::Write { write: old, .. }) = fixture.unanswered.take() else { panic!() };
-    fixture.tell(GatewayInput::Abandon(Tag(0)));
-    fixture.run(IN_SYNC, 25);
-    let origin = Origin { gateway: GatewayId(1), ..old.origin };
-    fixture.apply(Entry::Write(Write { origin, ..old.clone() }));
-    assert_eq!(fixture.applied, [0]);
-    fixture.apply(Entry::Write(old));
-    assert!(fixture.applied.len() == 1, "the abandoned write has landed last");
+    let piece = Piece { offset: 0, content: Content::Zero(512) };
+    fixture.request(Command::Write(piece, FencingToken::default()), Duration::from_millis(500));
+    fixture.run(IN_SYNC, 100);
+    assert!(fixture.applied.is_empty(), "its host has not been checked");
 }

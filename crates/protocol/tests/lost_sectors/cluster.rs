@@ -77,6 +77,8 @@ pub(crate) struct Cluster {
     /// What is on its way over each open connection, by sender and receiver.
     in_flight: BTreeMap<(Peer, Peer), VecDeque<Message>>,
     is_split: bool,
+    /// If this is set, the requests of site a's gateway to [`A`] wait here.
+    stalled: Option<VecDeque<Message>>,
     /// The paths that drop large messages, each with whether one has blocked its data lane.
     narrow: BTreeMap<(Peer, Peer), bool>,
     answers: BTreeMap<Tag, Result<Outcome, Failure>>,
@@ -136,6 +138,7 @@ impl Cluster {
             gateways: [0, 1].map(gateway),
             in_flight: BTreeMap::new(),
             is_split: false,
+            stalled: None,
             narrow: BTreeMap::new(),
             answers: BTreeMap::new(),
             requests: 0,
@@ -392,6 +395,16 @@ impl Cluster {
         Tag(self.requests)
     }
 
+    pub(crate) fn abandon(&mut self, site: Site, tag: Tag) {
+        self.gateways[site.index()].handle(self.now, Event::Local(GatewayInput::Abandon(tag)));
+    }
+
+    /// Holds up what site a's gateway sends to [`A`], except for heartbeats, or else delivers that.
+    pub(crate) fn stall_data_lane_of_gateway(&mut self, stalls: bool) {
+        let held = std::mem::replace(&mut self.stalled, stalls.then(VecDeque::new));
+        self.deliver_from_gateway(held.unwrap_or_default());
+    }
+
     /// Whether a write that has reserved its place is on its way from site a's gateway to [`A`].
     pub(crate) fn is_sending_a_reserved_write(&self) -> bool {
         self.in_flight[&(Peer::Gateway(GatewayId(0)), Peer::Node(A))].iter().any(|it| {
@@ -538,6 +551,12 @@ impl Cluster {
     fn deliver(&mut self, (from, to): (Peer, Peer), message: Option<Message>) {
         fn event<I>(from: Peer, message: Option<Message>) -> Event<I> {
             message.map_or(Event::Connected(from), |message| Event::Message(from, message))
+        }
+        if let Some(stalled) = &mut self.stalled
+            && (from, to) == (Peer::Gateway(GatewayId(0)), Peer::Node(A))
+            && matches!(message, Some(Message::Group(..)))
+        {
+            return stalled.extend(message);
         }
         if let Some(Message::Group(_, GroupMessage::Report(_, report, ..))) = &message {
             self.has_claimed_clean_exit |= report.clean_exit;

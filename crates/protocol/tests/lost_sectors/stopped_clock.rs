@@ -71,27 +71,51 @@ fn a_write_of_a_block_that_both_sites_keep_rewriting_is_sent_at_most_three_times
     assert_eq!(steps_of_a_lone_write(&mut cluster), alone);
 }
 
+/// Runs a write of site a for so many steps, in each of which site b rewrites its block. Returns it if
+/// it is still unanswered.
+fn begin_a_contended_write(cluster: &mut Cluster, steps: usize) -> Option<Tag> {
+    let run = |cluster: &mut Cluster, steps| {
+        for _ in 0..steps {
+            cluster.submit(Site::B, 0..8, 9);
+            cluster.step();
+        }
+    };
+    contend(cluster);
+    run(cluster, 10);
+    let tag = cluster.submit(Site::A, 0..8, 2);
+    run(cluster, steps);
+    cluster.outcome(tag).is_none().then_some(tag)
+}
+
 /// The gateway gives up at each stage of the write in turn.
 #[test]
 fn a_failed_write_to_a_contended_volume_does_not_land_at_a_node_whose_clock_stood_still() {
     let mut reserved = 0;
     for steps in 1.. {
         let mut cluster = Cluster::in_sync();
-        contend(&mut cluster);
-        for _ in 0..10 {
-            cluster.submit(Site::B, 0..8, 9);
-            cluster.step();
-        }
-        let tag = cluster.submit(Site::A, 0..8, 2);
-        (0..steps).for_each(|_| {
-            cluster.submit(Site::B, 0..8, 9);
-            cluster.step();
-        });
-        if cluster.outcome(tag).is_some() {
-            break;
-        }
+        let Some(_) = begin_a_contended_write(&mut cluster, steps) else { break };
         reserved += usize::from(cluster.is_sending_a_reserved_write());
         deliver_a_failed_write_late(cluster);
+    }
+    assert_eq!(reserved, 1);
+}
+
+/// See `journal/bugs/L7-closed-connection.md`. Here no clock stops. The write is held up at each of its
+/// stages in turn, while its host closes and the block is rewritten.
+#[test]
+fn nor_does_the_write_of_a_closed_connection_that_was_on_its_way_to_the_log() {
+    let mut reserved = 0;
+    for steps in 1.. {
+        let mut cluster = Cluster::in_sync();
+        let Some(tag) = begin_a_contended_write(&mut cluster, steps) else { break };
+        reserved += usize::from(cluster.is_sending_a_reserved_write());
+        cluster.abandon(Site::A, tag);
+        cluster.stall_data_lane_of_gateway(true);
+        cluster.run_for(100);
+        cluster.write(Site::B, 0..8, 3);
+        cluster.stall_data_lane_of_gateway(false);
+        cluster.run_for(2000);
+        assert!(cluster.holds(A, 0..8, 3), "the abandoned write has landed last");
     }
     assert_eq!(reserved, 1);
 }
