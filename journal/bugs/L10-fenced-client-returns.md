@@ -13,15 +13,16 @@
 | `qemu-img info` ran after a gateway's restart | The probe took the lost session's place, and closed it. | A new session only copies the rank. The lost one stays until the new one writes. |
 | The volume became exclusive while a gateway was down | Connections to a shared volume had no session. | A connection registers a session when it begins to write, on a shared volume too. |
 | The same, before the connection had written | The same. | It registers when it opens, too. The handshake does not wait for that. |
+| The same, on a volume with over 16 connections through that gateway or 64 in all | Readers had no room in the table. | They share one session without a name, listed as host `*`. If one of them is lost, every client of that gateway counts as that one. |
 | A guest was started on a survivor, which was then lost | A new session of the same writer made no takeover, so the manager saved nothing. | A session that the last takeover does not list makes another. |
 | A host tried a second gateway, closed that connection and went back | Nothing, but the abandoned connection was the newer. | Its write has [an old stamp](L7-closed-connection.md). |
 
-**Test.** In `crates/protocol/src/types/fence/tests.rs`: `a_connection_that_only_reads_does_not_hide_a_client_that_was_lost`, `a_promoted_log_recognises_a_later_session_of_the_same_writer` and
+**Test.** In `crates/protocol/src/types/fence/tests.rs`: `a_connection_that_only_reads_does_not_hide_a_client_that_was_lost`, `a_promoted_log_recognises_a_later_session_of_the_same_writer`, `a_reader_that_the_log_had_no_room_for_is_fenced_if_it_is_lost` and
 `a_writer_of_a_shared_volume_that_was_lost_is_fenced_unless_it_has_come_back`. In `crates/twinsite/tests/end_to_end/fences.rs`: `so_is_one_that_closes_its_connection_after_a_refusal`,
 `so_is_one_whose_connection_ended_without_a_goodbye`, `so_is_one_that_lost_a_connection_to_the_shared_volume_before_it_had_written` and `so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive`.
 
 **Cost.** `volume unfence` is needed more often: before a guest returns to a host where it was killed, or where it got an error as a fenced writer. So it is after a volume has become exclusive, for a client that had
-lost a connection to it without writing. A connection to a shared volume costs two more log entries, or three if it writes.
+lost a connection to it without writing, and for every client of a gateway that had lost a reader with no name in the table. A connection to a shared volume costs two more log entries, or three if it writes.
 Each connection that writes to an exclusive volume costs a change of the catalog.
 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
@@ -39,8 +40,9 @@ Two more stay, because a complete fix would break a promise.
   that has lost the manager with the other site, which breaks P6. We tried the other way: after a promotion and until `volume unfence`, the log fenced each new client once another had written.
   That passed the test below. But with real processes, a guest that was restarted after a later loss of its site got `EIO`, although the group had been in sync again. Every exclusive volume would have needed the command, so we undid it. The witness could save takeovers as it saves a survivor's position,
   which would close the case unless the witness is lost too. That has not been built: it needs a list of sessions for each volume in the witness's record, and a way from there to the promoted log. The test is `known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back`.
-- A connection to a shared volume that has never written has no session if its gateway dies before the log has recorded it, as during an outage. Nor has it one if the table already has 16 sessions of its gateway or 64 in all, since writers need the room.
-  The handshake would have to fail in both cases. Then no host could connect while its group takes no log entries, and a shared volume would serve only so many readers. The test is `known_issue_a_reader_that_the_log_had_no_room_for_takes_the_volume_back`.
+- A connection to a shared volume that has never written has no session if its gateway dies before the log has recorded it, as during an outage. The log then sees the same entries as if that client had never connected, and now migrates to that gateway.
+  The handshake would have to fail, or wait for the gateway's disk, which may be lost with it. The test is `known_issue_a_reader_that_the_log_never_heard_of_takes_the_volume_back`.
+  The same holds for any connection beyond the 64 sessions of a gateway or the 256 of a volume, once writers have filled those.
 
 **Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. A second read the registration of readers,
 reran four of the cases, and moved QEMU between the sites on a volume that `nbdcopy`, `fio` and QEMU had used while it was shared. No rightful host was fenced. `fio` closes without `NBD_CMD_DISC`, so it counts as lost on an exclusive volume.

@@ -18,7 +18,7 @@ When a lost session is dropped as redundant, the one that stands for it counts a
 **Cost.** One more number for each session, in checkpoints and in the state that a joiner is sent. It is part of wire version 14 and folder format 10.
 A client that loses one of several connections, and goes on with the others alone, needs `volume unfence` before it returns to that gateway after a takeover. That was already so in most cases.
 
-**What remains.** The log cannot tell a reconnection from another new connection of the same client, as L10 says. The handshake on a shared volume does not wait for the log, so there the order is that in which the log heard of each connection.
+**What remains.** The log cannot tell a reconnection from another new connection of the same client, as L10 says. A connection to a shared volume that had no session until it began to write takes the place of none, since it may be the older (`nor_does_one_that_the_log_first_hears_of_when_it_begins_to_write`).
 
 **Review.** An independent review saw both tests fail without the fix, and read it against restarts of a gateway, promotions and changes of access. It found no way to fence the volume's writer.
 By reading, the cost also falls on a client whose reconnection reaches the log before the loss of its old connection does.

@@ -214,6 +214,8 @@ impl Fences {
                 if may_crowd || self.sessions.has_ample_room_for(id.gateway) {
                     let fenced = self.check_sessionless(writer, *since).err();
                     self.sessions.register(id, host, fenced, *writes);
+                } else {
+                    self.sessions.register_unlisted(id);
                 }
             }
             SessionChange::StartWriting { token, stamp, waited, .. } => {

@@ -24,6 +24,14 @@ const LOST_SESSIONS_MAX: usize = 16;
 
 const HOST_NAME_MAX: usize = 255;
 
+/// Name the session that stands for those readers of a shared volume, through one run of a gateway,
+/// which have no room for their own. Once one of them is lost, any client there may be that one.
+const ANY_HOST: &str = "*";
+const UNLISTED: SessionNumber = SessionNumber(u64::MAX);
+
+/// With more such readers at once, one counts as lost.
+pub(super) const UNLISTED_MAX: usize = 1024;
+
 newtype! {
     /// Counts the sessions of one run of a gateway.
     SessionNumber(u64)
@@ -139,6 +147,8 @@ struct Session {
     /// The newest rank when it was opened or, once it is lost, when that happened.
     since: Rank,
     fenced: Option<Fenced>,
+    /// The connections that an [`UNLISTED`] session stands for, until it is lost.
+    unlisted: Vec<SessionNumber>,
 }
 
 impl Session {
@@ -152,12 +162,13 @@ impl Session {
             lost: false,
             since: Rank::OLDEST,
             fenced: None,
+            unlisted: Vec::new(),
         }
     }
 
     fn lose(&mut self, newest: Rank) {
         if !self.lost {
-            (self.lost, self.since) = (true, newest);
+            (self.lost, self.since, self.unlisted) = (true, newest, Vec::new());
         }
     }
 
@@ -169,10 +180,8 @@ impl Session {
     fn may_have_been_lost_by(&self, gateway: GatewayId, host: &Option<String>) -> bool {
         let is_unnamed =
             |host: &Option<String>| host.as_ref().is_none_or(|it| it.parse::<IpAddr>().is_ok());
-        self.was_lost_by(
-            gateway,
-            if is_unnamed(host) && is_unnamed(&self.host) { &self.host } else { host },
-        )
+        let may_be_same = self.id.number == UNLISTED || is_unnamed(host) && is_unnamed(&self.host);
+        self.was_lost_by(gateway, if may_be_same { &self.host } else { host })
     }
 
     fn writer(&self) -> Writer {
@@ -299,11 +308,41 @@ impl SessionTable {
         self.note_run(id);
         if !self.contains(id) {
             self.newest.0 += 1;
-            let resumed = fenced.is_none();
+            // One that was not registered when it opened may be older than any that was lost.
+            let resumed = fenced.is_none() && !writes;
             self.insert(Session { fenced, resumed, ..Session::new(id, host, Rank::OLDEST) });
+        }
+        if self.contains(id) {
+            self.drop_unlisted(id, false);
         }
         if writes {
             self.note_write(id);
+        }
+    }
+
+    /// Registers a reader without its name, which takes less room.
+    pub(super) fn register_unlisted(&mut self, id: SessionId) {
+        self.note_run(id);
+        let shared = SessionId { number: UNLISTED, ..id };
+        if !self.contains(shared) {
+            self.insert(Session::new(shared, &Some(ANY_HOST.into()), Rank::OLDEST));
+        }
+        match self.sessions.iter_mut().find(|it| it.id == shared && !it.lost) {
+            Some(full) if full.unlisted.len() >= UNLISTED_MAX => full.lose(self.newest),
+            Some(session) => session.unlisted.push(id.number),
+            None => {}
+        }
+    }
+
+    fn drop_unlisted(&mut self, id: SessionId, is_lost: bool) {
+        let shared = SessionId { number: UNLISTED, ..id };
+        let stands_for_it = |it: &Session| it.id == shared && it.unlisted.contains(&id.number);
+        let Some(at) = self.sessions.iter().position(stands_for_it) else { return };
+        self.sessions[at].unlisted.retain(|it| *it != id.number);
+        if is_lost {
+            self.close(shared, Ending::Lost);
+        } else if self.sessions[at].unlisted.is_empty() {
+            self.sessions.remove(at);
         }
     }
 
@@ -328,7 +367,10 @@ impl SessionTable {
     }
 
     pub(super) fn close(&mut self, id: SessionId, ending: Ending) {
-        let Some(at) = self.sessions.iter().position(|session| session.id == id) else { return };
+        let Some(at) = self.sessions.iter().position(|session| session.id == id) else {
+            return self
+                .drop_unlisted(id, matches!(ending, Ending::Lost | Ending::WithoutDisconnect));
+        };
         let is_lost = match ending {
             Ending::Lost => true,
             Ending::WithoutDisconnect => !self.has_destination(&self.sessions[at]),
@@ -465,6 +507,7 @@ pub(crate) fn validate_hosts<'a>(
 impl Validate for SessionTable {
     fn validate(&self) -> Validity {
         let SessionTable { sessions, newest } = self;
+        sessions.iter().try_for_each(|it| at_most(it.unlisted.len(), UNLISTED_MAX))?;
         counters([newest.0]).and(validate_hosts(sessions.iter().map(|session| &session.host)))
     }
 }

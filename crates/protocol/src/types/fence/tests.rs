@@ -1,6 +1,6 @@
 //! The verdicts of one log, in the cases that the documents describe.
 
-use super::sessions::GATEWAY_SESSIONS_MAX;
+use super::sessions::{GATEWAY_SESSIONS_MAX, UNLISTED_MAX};
 use super::*;
 use crate::types::extent::{Content, Piece};
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
@@ -565,6 +565,20 @@ fn nor_does_a_connection_to_a_shared_volume() {
 }
 
 #[test]
+fn nor_does_one_that_the_log_first_hears_of_when_it_begins_to_write() {
+    let mut scene = Scene::new(Access::Shared);
+    let register = SessionChange::Register { host: None, since: AccessEpoch(0), writes: true };
+    let [first, second] = [0, 1].map(|it| scene.host(A, Connection::Session(SessionNumber(it))));
+    scene.change(first, register.clone()).unwrap();
+    scene.close(first, Ending::Lost);
+    scene.change(second, register).unwrap();
+    scene.close(second, Ending::ByClient);
+    scene.set(Access::Exclusive);
+    scene.writer(B);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
 fn a_client_that_has_replaced_each_lost_connection_may_migrate_back() {
     let mut scene = Scene::new(Access::Exclusive);
     let earlier = scene.writer(A);
@@ -631,9 +645,9 @@ fn a_writer_of_a_shared_volume_that_was_lost_is_fenced_unless_it_has_come_back()
         let register = |scene: &mut Scene| {
             let host = scene.host(A, Connection::Session(SessionNumber(0)));
             let since = AccessEpoch(0);
-            scene
-                .change(host, SessionChange::Register { host: None, since, writes: true })
-                .unwrap();
+            for writes in [false, true] {
+                scene.change(host, SessionChange::Register { host: None, since, writes }).unwrap();
+            }
             host
         };
         register(&mut scene);
@@ -698,20 +712,64 @@ fn known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back()
     assert!(promoted.write(again).is_err(), "it has taken the volume back");
 }
 
-/// See `journal/bugs/L10-fenced-client-returns.md`.
-#[test]
-#[should_panic(expected = "it has taken the volume back")]
-fn known_issue_a_reader_that_the_log_had_no_room_for_takes_the_volume_back() {
-    let mut scene = Scene::new(Access::Shared);
-    for number in 0..GATEWAY_SESSIONS_MAX / 2 {
+/// Registers so many readers of a shared volume through gateway A, each with a name of its own.
+fn readers(scene: &mut Scene, count: usize) -> Vec<Host> {
+    let register = |number| {
         let reader = scene.host(A, Connection::Session(SessionNumber(number as u64)));
         let (host, since) = (Some(format!("vm{number}")), AccessEpoch(0));
         _ = scene.change(reader, SessionChange::Register { host, since, writes: false });
+        reader
+    };
+    (0..count).map(register).collect()
+}
+
+#[test]
+fn a_reader_that_the_log_had_no_room_for_is_fenced_if_it_is_lost() {
+    for count in [GATEWAY_SESSIONS_MAX, 2 * UNLISTED_MAX] {
+        for ending in [None, Some(Ending::Lost), Some(Ending::WithoutDisconnect)] {
+            let mut scene = Scene::new(Access::Shared);
+            let mut others = readers(&mut scene, count);
+            let last = others.pop().unwrap();
+            others.into_iter().for_each(|it| scene.close(it, Ending::ByClient));
+            match ending {
+                Some(ending) => scene.close(last, ending),
+                None => scene.boots[A] += 1,
+            }
+            scene.set(Access::Exclusive);
+            scene.writer(B);
+            let name = format!("vm{}", count - 1);
+            assert_eq!(scene.try_open(A, Some(&name)).1, RECONNECTED);
+            scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+            assert_eq!(scene.try_open(A, Some(&name)).1, Ok(()));
+        }
     }
+}
+
+#[test]
+fn such_readers_leave_no_trace_if_they_close_or_get_sessions_of_their_own() {
+    let mut scene = Scene::new(Access::Shared);
+    let mut others = readers(&mut scene, GATEWAY_SESSIONS_MAX);
+    let last = others.pop().unwrap();
+    others.into_iter().for_each(|it| scene.close(it, Ending::ByClient));
+    scene.set(Access::Exclusive);
+    let (host, since) = (Some("last".into()), AccessEpoch(0));
+    scene.change(last, SessionChange::Register { host, since, writes: false }).unwrap();
+    scene.boots[A] += 1;
+    scene.writer(B);
+    assert_eq!(scene.try_open(A, Some("last")).1, RECONNECTED);
+    assert_eq!(scene.try_open(A, Some("vm20")).1, Ok(()));
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`. Its gateway died during an outage.
+#[test]
+#[should_panic(expected = "it has taken the volume back")]
+fn known_issue_a_reader_that_the_log_never_heard_of_takes_the_volume_back() {
+    let mut scene = Scene::new(Access::Shared);
+    let _unregistered = scene.sessionless(A);
     scene.boots[A] += 1;
     scene.set(Access::Exclusive);
     scene.writer(B);
-    let (again, _) = scene.try_open(A, Some("vm20"));
+    let (again, _) = scene.try_open(A, None);
     assert!(scene.write(again).is_err(), "it has taken the volume back");
 }
 
