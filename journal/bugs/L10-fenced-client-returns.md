@@ -15,14 +15,15 @@
 | The same, before the connection had written | The same. | It registers when it opens, too. The handshake does not wait for that. |
 | The same, on a volume with over 16 connections through that gateway or 64 in all | Readers had no room in the table. | They share one session without a name, listed as host `*`. If one of them is lost, every client of that gateway counts as that one. |
 | A guest was started on a survivor, which was then lost | A new session of the same writer made no takeover, so the manager saved nothing. | A session that the last takeover does not list makes another. |
+| A proxy closed an idle connection while the volume was shared | Any close counted as the client's. | One without `NBD_CMD_DISC` counts as a loss if the last request is 5 s old. |
 | A host tried a second gateway, closed that connection and went back | Nothing, but the abandoned connection was the newer. | Its write has [an old stamp](L7-closed-connection.md). |
 
 **Test.** In `crates/protocol/src/types/fence/tests.rs`: `a_connection_that_only_reads_does_not_hide_a_client_that_was_lost`, `a_promoted_log_recognises_a_later_session_of_the_same_writer`, `a_reader_that_the_log_had_no_room_for_is_fenced_if_it_is_lost` and
 `a_writer_of_a_shared_volume_that_was_lost_is_fenced_unless_it_has_come_back`. In `crates/twinsite/tests/end_to_end/fences.rs`: `so_is_one_that_closes_its_connection_after_a_refusal`,
-`so_is_one_whose_connection_ended_without_a_goodbye`, `so_is_one_that_lost_a_connection_to_the_shared_volume_before_it_had_written` and `so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive`.
+`so_is_one_whose_connection_ended_without_a_goodbye`, `so_is_one_whose_proxy_closed_its_idle_connection_to_the_shared_volume`, `so_is_one_that_lost_a_connection_to_the_shared_volume_before_it_had_written` and `so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive`.
 
 **Cost.** `volume unfence` is needed more often: before a guest returns to a host where it was killed, or where it got an error as a fenced writer. So it is after a volume has become exclusive, for a client that had
-lost a connection to it without writing, and for every client of a gateway that had lost a reader with no name in the table. A connection to a shared volume costs two more log entries, or three if it writes.
+lost a connection to it without writing, and for every client of a gateway that had lost a reader with no name in the table. A guest that was killed while it was idle counts as lost too. A connection to a shared volume costs two more log entries, or three if it writes.
 Each connection that writes to an exclusive volume costs a change of the catalog.
 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
@@ -31,7 +32,7 @@ Each connection that writes to an exclusive volume costs a change of the catalog
 - A proxy closes the connection of a guest that had written while another client's newer connection was open, and the guest connects again. A migration whose source is killed, and that then goes back, does the same.
 - Another host without a certificate writes and closes at the gateway where a client was lost. The lost client itself might have done that.
 
-A proxy may also close an idle connection while the volume is still shared. Its session is then dropped, so its client is not recognised once the volume is exclusive. We tried counting every such close as a loss. But many programs close without
+A proxy may also close a connection within 5 s of its last request, while the volume is still shared. Its session is then dropped, so its client is not recognised once the volume is exclusive. We tried counting every such close as a loss. But many programs close without
 `NBD_CMD_DISC`, and the gateway receives the same from them. A guest could then not move to a gateway that one had used, and the audit's `fenced_writers` failed, so we undid it.
 The test is `known_issue_a_client_whose_proxy_closed_while_the_volume_was_shared_takes_it_back`.
 

@@ -234,12 +234,28 @@ fn so_is_one_that_lost_a_connection_to_the_shared_volume_before_it_had_written()
     write(&mut new, 3).unwrap();
 }
 
+#[test]
+fn so_is_one_whose_proxy_closed_its_idle_connection_to_the_shared_volume() {
+    let lab = Lab::with_volume("8MiB");
+    let old = writer(&lab, "a", 0);
+    // The gateway takes an earlier close for that of a program that has finished.
+    std::thread::sleep(Duration::from_secs(5));
+    old.socket.shutdown(Shutdown::Write).unwrap();
+    old.expect_hang_up();
+    lab.admin("volume set v --access exclusive").succeeds();
+    let mut new = writer(&lab, "b", 1);
+    eventually("the takeover is listed", || volume(&lab)["writer"] == "b-gateway-0");
+    assert_eq!(write(&mut connect(&lab, "a"), 2), REFUSED);
+    write(&mut new, 3).unwrap();
+}
+
 /// See `journal/bugs/L10-fenced-client-returns.md`.
 #[test]
 #[should_panic(expected = "it has taken the volume back")]
 fn known_issue_a_client_whose_proxy_closed_while_the_volume_was_shared_takes_it_back() {
     let lab = Lab::with_volume("8MiB");
-    let old = writer(&lab, "a", 0);
+    let mut old = writer(&lab, "a", 0);
+    old.read(0, BLOCK).unwrap();
     old.socket.shutdown(Shutdown::Write).unwrap();
     old.expect_hang_up();
     lab.admin("volume set v --access exclusive").succeeds();

@@ -54,6 +54,9 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// may throw away those that it has not read.
 const STOP_DELAY: Duration = Duration::from_millis(100);
 
+/// A proxy is presumed to leave a connection open for at least this long after its last request.
+const PROXY_IDLE_MIN: Duration = Duration::from_secs(5);
+
 /// The state that the NBD connections and the gateway's event loop share.
 pub(super) struct NbdBackend {
     volumes: Volumes,
@@ -269,7 +272,7 @@ impl NbdBackend {
         }
     }
 
-    /// Has a write that has waited through an outage sent, if its client still waits.
+    /// Has a write that has been held up sent, if its client still waits.
     fn check_host(&self, tag: Tag) {
         let Some(handle) = self.running.borrow().get(&tag).and_then(|it| it.handle.upgrade())
         else {
@@ -353,9 +356,11 @@ impl Backend for NbdBackend {
 
     fn closed(&self, handle: &Rc<ExportHandle>, by_client: bool) {
         // Many programs close without `NBD_CMD_DISC`. On a shared volume that is not held against
-        // them, or it would fence their gateway whenever the volume is made exclusive.
+        // them, or it would fence their gateway whenever the volume is made exclusive. But they close
+        // when they have finished, and a proxy closes a connection that has been idle.
         let is_shared = handle.access.get().access() == Access::Shared;
-        handle.end(if by_client || is_shared {
+        let is_idle = handle.last_admitted.get().is_none_or(|at| at.elapsed() >= PROXY_IDLE_MIN);
+        handle.end(if by_client || is_shared && !is_idle {
             Ending::ByClient
         } else {
             Ending::WithoutDisconnect
