@@ -6,7 +6,7 @@
 
 **Cause.** A restore took nothing but the name for a volume that the catalog already listed. It dropped a group's last known state if the group was listed or in service.
 
-**Fix.** The backup's fences are merged into every listed volume. Where a serving copy agrees with the catalog, the merge neither makes an exclusive volume shared nor repeats an `unfence`. Its keepers of diverged data are added, except those that have since reported none.
+**Fix.** The backup's fences are merged into every listed volume. The merge neither makes an exclusive volume shared nor repeats an `unfence`. A change of access takes its epoch from the clock, so it outranks those that a promotion has given up. Its keepers of diverged data are added, except those that have since reported none.
 
 Four relatives were fixed with it. A listed group with no copy in service now takes the backup's members and writes at risk if those are newer; `status` had shown nothing at risk.
 A keeper that had reported before the restore or adoption is now recorded. `group diverged --discard` succeeded without discarding anything if the manager had not heard the keeper since it started, and is now refused.
@@ -15,10 +15,10 @@ And a node stayed on record as a keeper after its data was gone, until its copy 
 **Test.** `a_backup_s_detachments_are_added_to_those_of_an_old_catalog`, `a_backup_tells_an_old_catalog_of_a_split_that_nobody_else_remembers`, `a_keeper_of_diverged_data_that_reported_before_a_restore_is_recorded`, `a_restore_brings_back_which_nodes_keep_diverged_data` and `a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard`.
 
 **Cost.** An old backup can name a keeper whose data has been discarded since. Until that node is heard or removed, `node check` and `--discard` are refused.
+A volume that the catalog has as exclusive stays so, even if the backup knows that it was shared later, unless the manager has heard that from a member. Share it again. Once a volume's access has changed, a write's token is up to five bytes longer.
 
 **What remains.** A fence that neither the backup nor any remaining node knows of is lost, as [the limits of fencing](../../docs/promises.md#the-limits-of-fencing) say.
-While the manager has heard no serving copy, a backup can still lift a fence that was made after a promotion with an old catalog. The counters do not say which change was the later one.
-`known_issue_a_restore_lifts_a_later_fence_while_no_serving_copy_is_heard` shows it.
 
 **Review.** An independent review saw the first, fourth and fifth of those tests fail without the fix. It found that the merge was not always safe: a backup from a timeline that had been given up made a volume shared that the operator had since made exclusive.
-`a_restore_lifts_no_fence_of_a_volume_in_service` tests the remedy, which nobody else has reviewed, and which was not run with real nodes.
+The first remedy held only for a listed volume with a serving copy in the manager's hearing. A second review found two more holes, both because epochs were counted from the catalog's: a restore to an empty catalog
+lifted the later fence, and a gateway that knew the given-up epoch went on treating the volume as shared after `volume set --access exclusive` had succeeded. The last five tests of `crates/roles/manager/tests/manager/fences.rs` cover these.

@@ -8,7 +8,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::fence::{
-    Access, AttachmentEpoch, FencePolicy, NameHash, Revocations,
+    Access, AccessEpoch, AttachmentEpoch, FencePolicy, NameHash, Revocations,
 };
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
@@ -156,7 +156,11 @@ impl Group {
     /// gets the lowest revision, and its volumes stay unconfirmed until the nodes report them.
     pub(crate) fn into_restored(mut self) -> Group {
         self.revision = RESTORED;
-        self.volumes.iter_mut().for_each(Volume::mark_unconfirmed);
+        for volume in &mut self.volumes {
+            volume.mark_unconfirmed();
+            // An `unfence` that a promotion has given up would lift the fences made since.
+            volume.fence.unfence_requests = 0;
+        }
         self
     }
 
@@ -313,8 +317,13 @@ impl Volume {
         self.detaching.contains(host)
     }
 
+    /// A new epoch is at least the wall-clock time in milliseconds, so that it also exceeds those
+    /// that a promotion has given up, which gateways and backups may still have.
     pub(crate) fn set_access(&mut self, access: Access) {
-        self.fence_pending |= self.fence.access.access() != access;
-        self.fence.access = self.fence.access.with(access);
+        if self.fence.access.access() != access {
+            let now = AccessEpoch(clock::wall_time().0);
+            self.fence.access = self.fence.access.with(access).max(now).with(access);
+            self.fence_pending = true;
+        }
     }
 }

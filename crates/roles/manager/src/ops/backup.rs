@@ -19,7 +19,7 @@ use super::resync::CAP_MIN;
 use crate::catalog::{Edit, Group, LastKnown, Node, Record, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::unlisted;
+use crate::rules::{fences, unlisted};
 use crate::state::{REPORT_TTL, State};
 
 const FORMAT: u32 = 4;
@@ -200,8 +200,10 @@ fn plan(
                     // Neither names nor unconfirmed volumes are part of the layout, and nodes take
                     // fences under the revision that they have. So this needs no new one.
                     Some(current) => {
-                        let mut group = with_names_of(state, current, &saved);
-                        add_fences_of(state, &mut group, &saved);
+                        let followed = fences::follow(state, current);
+                        let mut group =
+                            with_names_of(state, followed.as_ref().unwrap_or(current), &saved);
+                        add_fences_of(&mut group, &saved);
                         group.volumes.extend(volumes);
                         edits.extend((group != *current).then(|| group.into()));
                     }
@@ -262,23 +264,17 @@ fn with_names_of(state: &State, current: &Group, saved: &Group) -> Group {
 
 /// The backup may be all that knows of a fence, if the copies that committed it are lost.
 ///
-/// It lifts no fence that is in force. A serving copy lacks one of the backup's changes only if a
-/// promotion gave that change up, and the fences that it has now may be later ones.
-fn add_fences_of(state: &State, group: &mut Group, saved: &Group) {
-    let serving = state.reports.serving_copies(group.id).flat_map(|copy| &copy.fences);
-    let in_force: HashSet<_> =
-        serving.map(|(id, it)| (*id, it.policy.access.0, it.policy.unfence_requests)).collect();
+/// It lifts no fence. A promotion may have given up the backup's changes, and an exclusive volume
+/// may have been used as such since. That volume's epoch passes the backup's, which gateways may have.
+fn add_fences_of(group: &mut Group, saved: &Group) {
     let saved: HashMap<_, _> = saved.volumes.iter().map(|it| (it.spec.id, &it.fence)).collect();
     for Volume { spec, fence, hosts, .. } in &mut group.volumes {
         let Some(saved) = saved.get(&spec.id) else { continue };
-        let (access, unfence_requests) = (fence.access, fence.unfence_requests);
+        let was_exclusive = fence.access.access() == Access::Exclusive;
         fence.merge(saved);
         hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
-        if in_force.contains(&(spec.id, access.0, unfence_requests)) {
-            fence.unfence_requests = unfence_requests;
-            if access.access() == Access::Exclusive {
-                fence.access = fence.access.with(Access::Exclusive);
-            }
+        if was_exclusive {
+            fence.access = fence.access.with(Access::Exclusive);
         }
     }
 }

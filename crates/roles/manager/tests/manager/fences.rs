@@ -132,24 +132,24 @@ fn a_backup_s_detachments_are_added_to_those_of_an_old_catalog() {
     assert_eq!(lab.client.volume(&volume).unwrap().hosts, []);
 }
 
-/// Only the backup knows that the volume was exclusive, unfenced and then shared, as after a
-/// promotion with an old catalog. The operator has made it exclusive since.
-fn restore_changes_that_were_given_up(is_heard: bool) {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    let volume = name("v");
-    let set = |lab: &Deployment, access| {
-        lab.client.set_volume(&volume, &SetVolume { access }).unwrap();
-    };
+fn set(lab: &Deployment, access: Access) {
+    lab.client.set_volume(&name("v"), &SetVolume { access }).unwrap();
+}
+
+/// Makes the volume exclusive, unfences it and shares it. Then the catalog and the nodes forget
+/// that, as in a promotion with an old catalog. Returns a backup that knows of it.
+fn give_up_changes(lab: &mut Deployment) -> Vec<u8> {
     lab.manager = None;
-    let old = std::fs::read(lab.catalog_file()).unwrap();
+    let (old, fences) =
+        (std::fs::read(lab.catalog_file()).unwrap(), lab.world().only_group().fences.clone());
     lab.restart_manager(COMMAND_TIMEOUT);
-    set(&lab, Access::Exclusive);
-    lab.client.unfence(&volume).unwrap();
-    set(&lab, Access::Shared);
+    set(lab, Access::Exclusive);
+    lab.client.unfence(&name("v")).unwrap();
+    set(lab, Access::Shared);
     eventually(true, || {
         let world = lab.world();
         let mut fences = world.layouts.values().flat_map(|it| it.values()).map(|it| &it.fences);
-        fences.all(|it| it.iter().any(|(_, policy)| policy.access.0 == 2))
+        fences.all(|it| it.iter().any(|(_, policy)| policy.access.access() == Access::Shared))
     });
     let backup = lab.client.back_up_catalog().unwrap();
 
@@ -161,30 +161,74 @@ fn restore_changes_that_were_given_up(is_heard: bool) {
         .values_mut()
         .flat_map(|it| it.values_mut())
         .for_each(|it| it.fences.clear());
-    lab.world().only_group().fences.clear();
+    lab.world().only_group().fences = fences;
     [A0, B0].into_iter().for_each(|node| lab.start_node(node));
     lab.restart_manager(COMMAND_TIMEOUT);
-    set(&lab, Access::Exclusive);
-    if !is_heard {
-        lab.nodes.clear();
-        lab.restart_manager(COMMAND_TIMEOUT);
-    }
+    backup
+}
 
+/// Restores the backup while no node is heard, and then starts the nodes.
+fn restore_unheard(lab: &mut Deployment, backup: Vec<u8>) {
+    lab.nodes.clear();
+    lab.restart_manager(COMMAND_TIMEOUT);
     lab.client.restore_catalog(backup).unwrap();
-    let access = lab.client.volume(&volume).unwrap().access;
-    assert!(access == Access::Exclusive, "the restore has made the volume shared");
-    eventually(3, || committed(&lab).access.0);
-    assert_eq!(committed(&lab).unfence_requests, 0);
+    [A0, B0].into_iter().for_each(|node| lab.start_node(node));
+    lab.await_roles();
+}
+
+#[track_caller]
+fn assert_still_fenced(lab: &Deployment) {
+    // Growth commits the layout that the restore has left, and waits for the gateway.
+    eventually(false, || lab.client.volume(&name("v")).unwrap().pending);
+    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
+    let at_gateway = lab.world().directory.volumes["v"].access;
+    let policy = committed(lab);
+    assert_eq!(lab.client.volume(&name("v")).unwrap().access, Access::Exclusive);
+    assert_eq!((policy.access.access(), policy.unfence_requests), (Access::Exclusive, 0));
+    assert_eq!(at_gateway, policy.access);
+}
+
+#[test]
+fn a_change_of_access_reaches_a_gateway_that_knows_of_changes_that_were_given_up() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    give_up_changes(&mut lab);
+    set(&lab, Access::Exclusive);
+    assert_still_fenced(&lab);
 }
 
 #[test]
 fn a_restore_lifts_no_fence_of_a_volume_in_service() {
-    restore_changes_that_were_given_up(true);
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = give_up_changes(&mut lab);
+    set(&lab, Access::Exclusive);
+    lab.client.restore_catalog(backup).unwrap();
+    assert_still_fenced(&lab);
 }
 
-/// See `journal/bugs/new-restore-drops-what-the-backup-knew.md`.
 #[test]
-#[should_panic(expected = "the restore has made the volume shared")]
-fn known_issue_a_restore_lifts_a_later_fence_while_no_serving_copy_is_heard() {
-    restore_changes_that_were_given_up(false);
+fn a_restore_lifts_no_later_fence_while_no_serving_copy_is_heard() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = give_up_changes(&mut lab);
+    set(&lab, Access::Exclusive);
+    restore_unheard(&mut lab, backup);
+    assert_still_fenced(&lab);
+}
+
+#[test]
+fn a_restore_to_an_empty_catalog_lifts_no_later_fence() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = give_up_changes(&mut lab);
+    set(&lab, Access::Exclusive);
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    lab.client.restore_catalog(backup).unwrap();
+    assert_still_fenced(&lab);
+}
+
+#[test]
+fn a_restore_does_not_share_a_volume_that_a_promotion_has_left_exclusive() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    set(&lab, Access::Exclusive);
+    let backup = give_up_changes(&mut lab);
+    restore_unheard(&mut lab, backup);
+    assert_still_fenced(&lab);
 }
