@@ -239,6 +239,11 @@ pub(crate) enum Error {
     )]
     NoWitness(Name),
     #[error(
+        "no witness answered the promotion of group {0} in time, but one may have had the order, and \
+         may still carry it out; keep the last survivor off, and see `twinsite status`"
+    )]
+    PromotionUnanswered(Name),
+    #[error(
         "group {group} has been promoted, but does not serve at site {site} yet ({reason}); \
          see `twinsite group show {group}`"
     )]

@@ -13,7 +13,7 @@ use super::tracker::{Tracker, Update};
 use super::wire::{
     self, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, WitnessOrder, WitnessReport,
 };
-use super::{Directory, DiskUse, DivergedStatus};
+use super::{Directory, DiskUse, DivergedStatus, OrderId};
 
 /// The most notices that a witness queues while the manager is unreachable. It is enough for a few
 /// stampedes.
@@ -91,8 +91,8 @@ impl WitnessSync {
         self.outbox.push(Notice::Arbitration(arbitration));
     }
 
-    pub fn promotion(&self, group: GroupId, result: Result<(), PromotionRefused>) {
-        self.outbox.push(Notice::Promotion(group, result));
+    pub fn promotion(&self, group: GroupId, order: OrderId, result: Result<(), PromotionRefused>) {
+        self.outbox.push(Notice::Promotion(group, order, result));
     }
 }
 

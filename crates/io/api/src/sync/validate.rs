@@ -119,6 +119,6 @@ pub fn validate_group(status: &GroupStatus) -> Validity {
 pub fn validate_notice(notice: &Notice) -> Validity {
     match notice {
         Notice::Arbitration(Arbitration { group: _, at: _, config, rule: _ }) => config.validate(),
-        Notice::Promotion(_, _) => Ok(()),
+        Notice::Promotion(..) => Ok(()),
     }
 }

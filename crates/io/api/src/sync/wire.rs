@@ -24,7 +24,7 @@ use crate::Name;
 pub const NODE_PATH: &str = "/sync/11/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/11/gateway";
-pub const WITNESS_PATH: &str = "/sync/7/witness";
+pub const WITNESS_PATH: &str = "/sync/8/witness";
 
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
@@ -125,7 +125,8 @@ pub struct WitnessReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
     Arbitration(Arbitration),
-    Promotion(GroupId, Result<(), PromotionRefused>),
+    /// The answer to the [`WitnessOrder::Promote`] with this id.
+    Promotion(GroupId, OrderId, Result<(), PromotionRefused>),
 }
 
 /// An instruction from the manager to a node.
@@ -156,7 +157,7 @@ pub enum GatewayOrder {
 /// An instruction from the manager to a witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WitnessOrder {
-    Promote(GroupId, Promotion),
+    Promote(GroupId, OrderId, Promotion),
     DeleteGroup(GroupId),
     /// The last known state of each group that has had a change. It is the first order that a
     /// witness gets from a manager.

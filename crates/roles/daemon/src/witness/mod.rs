@@ -5,10 +5,11 @@ mod saver;
 
 use std::convert::Infallible;
 use std::mem::ManuallyDrop;
+use std::sync::mpsc;
 use std::task::{Context, Poll};
 
 use anyhow::Context as _;
-use twinsite_api::sync::{self, Contact, Update, WitnessOrder, WitnessSync};
+use twinsite_api::sync::{self, Contact, OrderId, Update, WitnessOrder, WitnessSync};
 use twinsite_identity::{Credential, Role};
 use twinsite_net::{Compression, Environment, Network, Options, clock, drive};
 use twinsite_protocol::types::ids::WitnessId;
@@ -53,8 +54,9 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
 
     let (sender, mailbox) = mailbox();
     let saver = Saver::start(move |batch| group_records.save(batch))?;
-    let manager = follow_manager(&manager, settings.id, sender);
-    let environment = WitnessEnvironment { saver, mailbox, manager, monitor };
+    let (asked, promotions) = mpsc::channel();
+    let manager = follow_manager(&manager, settings.id, sender, asked);
+    let environment = WitnessEnvironment { saver, mailbox, manager, promotions, monitor };
     drive(
         Witness::new(settings.id, rand::random(), known, clock::now())
             .awaiting_recall(clock::now()),
@@ -68,12 +70,17 @@ fn follow_manager(
     manager: &Contact,
     id: WitnessId,
     sender: MailboxSender<WitnessInput, Update<GroupStatus>>,
+    asked: mpsc::Sender<OrderId>,
 ) -> WitnessSync {
     let asker = sender.clone();
     let apply = move |orders: Vec<WitnessOrder>| {
         for order in orders {
             sender.order(match order {
-                WitnessOrder::Promote(group, promotion) => WitnessInput::Promote(group, promotion),
+                WitnessOrder::Promote(group, order_id, promotion) => {
+                    // It fails only while the process is exiting.
+                    let _ = asked.send(order_id);
+                    WitnessInput::Promote(group, promotion)
+                }
                 WitnessOrder::Recall(configs) => WitnessInput::Recall(configs),
                 WitnessOrder::DeleteGroup(group) => WitnessInput::DeleteGroup(group),
             });
@@ -86,6 +93,8 @@ struct WitnessEnvironment {
     saver: Saver<GroupRecord>,
     mailbox: Mailbox<WitnessInput, Update<GroupStatus>>,
     manager: WitnessSync,
+    /// The ids of the promotions in the mailbox, which bounds them. The witness answers each once, in order.
+    promotions: mpsc::Receiver<OrderId>,
     monitor: Monitor,
 }
 
@@ -124,7 +133,8 @@ impl Environment<Witness> for WitnessEnvironment {
             }
             WitnessOutput::Promotion(group, result) => {
                 tracing::info!(?group, ?result, "a promotion was asked for");
-                self.manager.promotion(group, result);
+                let order_id = self.promotions.try_recv().expect("each answer follows its order");
+                self.manager.promotion(group, order_id, result);
             }
         }
     }

@@ -136,6 +136,7 @@ fn status_of(error: &Error) -> StatusCode {
         | CatalogDown
         | CommitHangs
         | NoWitness(_)
+        | PromotionUnanswered(_)
         | EmptyCopyUnheard(_)
         | GroupsUnheard(_)
         | DivergedNodeSilent(_)

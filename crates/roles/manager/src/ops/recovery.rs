@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AtRisk, EventKind, GroupView, Loss, Promote, PromotionPlan, ResumeMode};
+use twinsite_api::sync::OrderId;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
@@ -241,8 +242,9 @@ async fn ask_witness(
     group: GroupId,
     promotion: Promotion,
 ) -> Result<Result<(), PromotionRefused>, Error> {
-    let mut begun = false;
-    manager.update(|state| begun = state.orders.begin_promotion(witness, group, promotion));
+    let (mut begun, order_id) = (false, OrderId(rand::random()));
+    manager
+        .update(|state| begun = state.orders.begin_promotion(witness, group, order_id, promotion));
     if !begun {
         return Err(Error::PromotionUnderWay(name.clone()));
     }
@@ -250,7 +252,7 @@ async fn ask_witness(
         manager.wait_until(manager.command_timeout(), |state| state.orders.promotion_answer(group));
     let answer = answer.await;
     manager.update(|state| state.orders.end_promotion(group));
-    answer.ok_or_else(|| Error::NoWitness(name.clone()))
+    answer.ok_or_else(|| Error::PromotionUnanswered(name.clone()))
 }
 
 /// Lets a held site's hosts use the group again. This acknowledges the site's losses so far, so the

@@ -352,7 +352,9 @@ impl State {
             self.reports.notices_taken.insert(witness, (run, number));
             match notice {
                 Notice::Arbitration(arbitration) => self.record_arbitration(&arbitration),
-                Notice::Promotion(group, answer) => self.orders.answer_promotion(group, answer),
+                Notice::Promotion(group, order_id, answer) => {
+                    self.orders.answer_promotion(group, order_id, answer)
+                }
             }
         }
     }

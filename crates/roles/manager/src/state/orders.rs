@@ -33,8 +33,8 @@ pub(crate) struct Orders {
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
     /// The deleted groups, each with the volumes that were deleted from it.
     deleted: HashMap<GroupId, Vec<VolumeId>>,
-    /// The promotions under way, each with the witness's answer once there is one.
-    promotions: HashMap<GroupId, Option<Result<(), PromotionRefused>>>,
+    /// The promotions under way, each with its id, and the witness's answer once there is one.
+    promotions: HashMap<GroupId, (OrderId, Option<Result<(), PromotionRefused>>)>,
     /// The transient orders under way, each with the chunk that it has fetched, if any.
     transient_orders: HashMap<OrderId, Option<Result<ExportChunk, String>>>,
 }
@@ -116,28 +116,32 @@ impl Orders {
         &mut self,
         witness: WitnessId,
         group: GroupId,
+        order_id: OrderId,
         promotion: Promotion,
     ) -> bool {
         if self.witnesses.get(&group).is_some() {
             return false;
         }
-        self.promotions.insert(group, None);
-        self.witnesses.set(group, (Some(witness), WitnessOrder::Promote(group, promotion)));
+        self.promotions.insert(group, (order_id, None));
+        self.witnesses
+            .set(group, (Some(witness), WitnessOrder::Promote(group, order_id, promotion)));
         true
     }
 
+    /// The answer to an earlier order is dropped: it may be about another site, or other images.
     pub(super) fn answer_promotion(
         &mut self,
         group: GroupId,
+        order_id: OrderId,
         answer: Result<(), PromotionRefused>,
     ) {
-        if let Some(slot) = self.promotions.get_mut(&group) {
+        if let Some((_, slot)) = self.promotions.get_mut(&group).filter(|it| it.0 == order_id) {
             *slot = Some(answer);
         }
     }
 
     pub(crate) fn promotion_answer(&self, group: GroupId) -> Option<Result<(), PromotionRefused>> {
-        self.promotions.get(&group)?.clone()
+        self.promotions.get(&group)?.1.clone()
     }
 
     /// Withdraws the promotion order. The operator's assurance that the survivor is off holds only

@@ -154,8 +154,10 @@ impl Deployment {
                     continue;
                 }
                 world.witness_orders.push(order.clone());
-                if let WitnessOrder::Promote(group, promotion) = order {
-                    witness.promotion(group, world.promote(promotion.site));
+                if let WitnessOrder::Promote(group, id, promotion) = order
+                    && !world.withholds_answers
+                {
+                    witness.promotion(group, id, world.promote(promotion.site));
                 }
             }
         });

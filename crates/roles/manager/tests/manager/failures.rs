@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
+use twinsite_api::sync::WitnessOrder;
 use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::ids::Site::{self, A, B};
 use twinsite_protocol::types::layout::Resume;
@@ -264,4 +265,33 @@ fn an_absent_copy_is_kept_while_the_members_have_lost_blocks() {
     lab.world().scrub = None;
     lab.restart_manager(LONG);
     lab.client.check_node(&name("b-node-0")).unwrap();
+}
+
+#[test]
+fn a_late_answer_to_a_promotion_is_not_taken_for_that_to_the_next() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.restart_manager(SHORT);
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.nodes.remove(&A0);
+    lab.await_roles();
+    lab.world().withholds_answers = true;
+    let order = |index: usize| {
+        eventually(true, || lab.world().witness_orders.len() > index);
+        match lab.world().witness_orders[index] {
+            WitnessOrder::Promote(group, id, _) => (group, id),
+            ref other => panic!("{other:?}"),
+        }
+    };
+    let witness = lab.witness.as_ref().unwrap();
+    std::thread::scope(|scope| {
+        let promote = |site| lab.client.promote(&name("g"), Promote { site, ..PROMOTE_B });
+        assert_refused(promote(A), "may still carry it out");
+        let (group, first) = order(0);
+        let retry = scope.spawn(move || promote(B));
+        order(1);
+        witness.promotion(group, first, Ok(()));
+        assert_refused(retry.join().unwrap(), "may still carry it out");
+    });
+    let events = lab.client.events(None).unwrap();
+    assert!(!format!("{events:?}").contains("promoted at site"), "{events:?}");
 }

@@ -1,0 +1,18 @@
+# New: a late answer to one promotion was taken for the answer to the next
+
+**How it showed.** An independent review suspected it, and the test staged it. A witness answered `group promote` only after the command had timed out and been given again for the other site.
+The second command took that grant for its own, and recorded a promotion that had not happened. The first had not said that it might still take effect.
+
+**Cause.** The answer named only the group.
+
+**Fix.** Each order has a random id, which the answer repeats. Other answers are dropped, so no other witness can answer either. A command that gets none says that the witness may still carry the order out.
+
+The manager's other requests were read for the same flaw, and none has it. An export has a random id, and `group verify` a rising number. The rest wait for a revision, a committed fence or size, or a version of one run's orders, which no earlier request reaches.
+
+**Test.** `a_late_answer_to_a_promotion_is_not_taken_for_that_to_the_next`.
+
+**Cost.** A new version of the witnesses' sync route.
+
+**What remains.** Nothing is known.
+
+**Review.** None yet.
