@@ -31,4 +31,5 @@ A record in the catalog by which the operator dismisses one volume of one group 
 The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change.
 The removal was also run against a serving node under load: no write failed, and its copy was rebuilt.
 At first `--accept-data-loss` alone skipped every check. A second review found that this brought [L17](L17-only-current-copy-removed.md) back: errors advise that flag for a disk that is gone, and it then removed, without a word,
-a node that was serving a group's only current copy. So a running node needs `--stolen` too, which nobody else has reviewed. See `accepting_the_loss_of_a_disk_does_not_remove_a_node_that_serves_the_only_current_copy`.
+a node that was serving a group's only current copy. So a running node needs `--stolen` too, which a third review has read. See `accepting_the_loss_of_a_disk_does_not_remove_a_node_that_serves_the_only_current_copy`.
+The third found that a removed thief's last report still blocked new volumes until the manager restarted, if it named members that do not exist. A removal now drops the node's report: `the_members_that_a_removed_thief_has_invented_block_nothing`.

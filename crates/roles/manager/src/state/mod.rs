@@ -32,7 +32,7 @@ pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;
 use twinsite_api::Name;
-use twinsite_api::admin::{Event, EventKind, ProcessFault, ResyncControl};
+use twinsite_api::admin::{AdminState, Event, EventKind, ProcessFault, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
@@ -140,6 +140,9 @@ impl State {
             Edit::Put(Record::ResyncControl(control)) => self.set_resync_control(control),
             Edit::Put(Record::Node(node)) => {
                 node.removal().into_iter().for_each(|it| self.removals.insert(node.id, it));
+                if node.duty == AdminState::Removed {
+                    self.reports.forget_node(node.id);
+                }
                 self.fleet.put(node);
                 self.share_resync_cap();
             }

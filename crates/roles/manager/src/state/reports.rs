@@ -123,6 +123,13 @@ impl Reports {
         self.reporters.swap_remove(&group).unwrap_or_default().into_vec()
     }
 
+    /// Drops what a removed node has reported. It may have been a thief, and can correct nothing.
+    pub(super) fn forget_node(&mut self, node: NodeId) {
+        self.nodes.swap_remove(&node);
+        self.diverged.swap_remove(&node);
+        self.applied.swap_remove(&node);
+    }
+
     fn reporters(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
         self.reporters.get(&group).into_iter().flatten().copied()
     }

@@ -518,6 +518,21 @@ fn a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing() {
     lab.create_volume("w", MIB).unwrap();
 }
 
+#[test]
+fn the_members_that_a_removed_thief_has_invented_block_nothing() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&A0);
+    let (copy, key) = (lab.world().node_status(A0).remove(0), GroupKey([7; 16]));
+    let config = Some(largest_config(key));
+    let copy = ReplicaStatus { group: group_id_of(key), key, config, ..copy };
+    let call = report(&lab, NODE, A0, node_report(vec![copy], Vec::new()));
+    assert_eq!(post(&lab, NODE, &call).0, 200);
+    assert!(lab.client.status().unwrap().catalog_is_incomplete);
+
+    lab.client.remove_stolen_node(&name("a-node-0")).unwrap();
+    lab.create_volume("w", MIB).unwrap();
+}
+
 /// See `journal/bugs/new-invented-group-blocks-commands.md`.
 #[test]
 #[should_panic(expected = "an invented group keeps another from getting a volume")]
