@@ -10,10 +10,13 @@ that group's nodes.
 
 A thief could also prevent its own removal, since every check of `node remove` rests on what the node reports. `--accept-data-loss --stolen` skips them all, and what a removed node has reported blocks nothing.
 
-**Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. Beside it are `a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing`, and two `known_issue_` tests of what remains.
+A volume that the thief has put into honest members' logs outlasts its removal, and must be adopted and deleted. That fails if another group claims the same id, since hosts could be sent to the wrong data.
+`catalog adopt --ignore-contested` records in the group that it stays unlisted. Nothing is ordered, so nothing can be erased. If it was genuine, a gateway that knows its name still protects that, and a later adoption or restore takes it in.
+
+**Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. Beside it are `a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing`, `a_volume_that_a_thief_has_put_into_a_second_group_can_be_ignored`, `a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted`, and a `known_issue_` test of what remains.
 
 **Cost.** A node with copies of more than 64 groups of 1,024 copies, or 16,384 groups of 64, is not heard by a manager that has lost them until a backup is restored. Neither is a witness of that many.
-`node remove` has one more flag. If it is given for the wrong node, `node add` brings that back with its disk untouched.
+`catalog adopt` and `node remove` have one more flag each. If the latter is given for the wrong node, `node add` brings that back with its disk untouched.
 
 **What remains.** The commands stay blocked until the operator removes the thief. The manager hears the same in these two histories:
 1. A thief invents a key and a group with one volume, and reports its own copy.
@@ -23,9 +26,8 @@ In the second, a new volume could take the name of one that holds data, and a ba
 with a volume that it invents in a genuine group, and can put that volume into the honest members' logs. Each volume would need a signature, renewed with each new authority, and a genuine volume whose signature had lapsed would lose its name to a new one.
 That would risk a wrong answer to end a refusal, so it has not been built. The refusal names the group, and `group show` names its nodes. I/O and failover go on.
 
-A volume that the thief has put into honest members' logs outlasts its removal, and must be adopted and deleted. That fails if another group has a volume with the same id, which a member of both groups can arrange.
-The commands then stay blocked until all the nodes of the second group have been removed. Ignoring such a volume is not enough, because the thief can give a new id to both groups, and to adopt one of two claims could send hosts to the wrong data.
-A record in the catalog by which the operator dismisses one volume of one group would mend it, and has not been built.
+If the thief has also told a witness of its group, with members that do not exist, that looks like a group whose nodes the catalog has forgotten too. No volume is created until that witness is started on an empty folder.
+An ignored volume keeps its space, and its group cannot be deleted.
 
 **Review.** An independent review did the same with a witness's credential, which the bound did not cover. With one node unheard, 3,000 invented groups kept `status` from answering for 15 s.
 The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change.

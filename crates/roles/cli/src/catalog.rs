@@ -31,6 +31,10 @@ pub enum Command {
     /// Volumes get the names and attachments that the running gateways know. Groups, and volumes
     /// that no gateway knows, are named by their ids.
     Adopt {
+        /// Leave unlisted the volumes that another group claims too, so that they block no command.
+        /// They keep their data, and a later `restore` or `adopt` can still take them in.
+        #[arg(long)]
+        ignore_contested: bool,
         #[command(flatten)]
         format: Format,
     },
@@ -58,8 +62,13 @@ pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
             format
                 .print(&client.restore_catalog(backup)?, |restored| describe("Restored", restored))
         }
-        Command::Adopt { format } => {
-            format.print(&client.adopt_unlisted()?, |adopted| describe("Adopted", adopted))
+        Command::Adopt { ignore_contested, format } => {
+            let adopted = if ignore_contested {
+                client.adopt_uncontested()?
+            } else {
+                client.adopt_unlisted()?
+            };
+            format.print(&adopted, |adopted| describe("Adopted", adopted))
         }
     }
 }

@@ -72,7 +72,8 @@ pub(crate) enum Error {
     #[error(
         "{groups} group(s) and {volumes} volume(s) were adopted, but group {group} could not be; \
          start its nodes, or `twinsite node add` those that the catalog has forgotten, and repeat \
-         the command"
+         the command. If they and the gateways run, another group may claim one of its volumes: add \
+         `--ignore-contested`, which erases nothing"
     )]
     NotAdopted { groups: usize, volumes: usize, group: Name },
     #[error(

@@ -94,6 +94,14 @@ pub struct Restored {
     pub volumes: usize,
 }
 
+/// The options of an adoption.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct Adopt {
+    /// Leaves unlisted the volumes that another group claims too, so that they block no command.
+    #[serde(default)]
+    pub ignore_contested: bool,
+}
+
 /// One node, gateway or witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RoleView {

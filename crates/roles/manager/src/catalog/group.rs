@@ -49,6 +49,10 @@ pub(crate) struct Group {
     /// image. A copy that turns up with one does not erase it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub given_up: BTreeSet<VolumeId>,
+    /// Volumes that the copies hold and another group claims too, which the operator has chosen to
+    /// leave unlisted. No node or gateway is told of this.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub ignored: BTreeSet<VolumeId>,
     /// For each site, how many of its lost arbitrations the operator has acknowledged with `group
     /// resume`.
     pub acknowledged: [u32; 2],
@@ -144,6 +148,7 @@ impl Group {
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
             given_up: BTreeSet::new(),
+            ignored: BTreeSet::new(),
             acknowledged: [0; 2],
             verify: 0,
             scrub_period_seconds: None,

@@ -288,8 +288,11 @@ async fn restore(Acting(manager): Acting, file: Bytes) -> Answer<Restored> {
     run_detached(backup::restore(manager, file.into())).await
 }
 
-async fn adopt(Acting(manager): Acting) -> Answer<Restored> {
-    run_detached(adoption::adopt(manager)).await
+async fn adopt(
+    Acting(manager): Acting,
+    options: Result<Query<Adopt>, QueryRejection>,
+) -> Answer<Restored> {
+    run_detached(adoption::adopt(manager, options?.0)).await
 }
 
 impl From<JsonRejection> for Error {

@@ -4,10 +4,10 @@
 //! The records then enter the catalog as restored ones do, so they order nothing until the nodes
 //! have confirmed them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use twinsite_api::Name;
-use twinsite_api::admin::Restored;
+use twinsite_api::admin::{Adopt, Restored};
 use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
 
 use super::{backup, record};
@@ -17,10 +17,10 @@ use crate::manager::Manager;
 use crate::rules::unlisted;
 use crate::state::{REPORT_TTL, Recollections, State};
 
-pub(crate) async fn adopt(manager: Manager) -> Result<Restored, Error> {
+pub(crate) async fn adopt(manager: Manager, options: Adopt) -> Result<Restored, Error> {
     let _fast_reports = manager.request_fast_reports();
     ask_gateways(&manager).await;
-    let (adopted, groups) = manager.edit(|state| Ok(plan(state))).await?;
+    let (adopted, groups) = manager.edit(move |state| Ok(plan(state, options))).await?;
     manager.update(|state| groups.into_iter().for_each(|id| state.restore_last_known(id, None)));
     let Restored { groups, volumes } = adopted;
     record(&manager, None, format!("adopted {groups} group(s) and {volumes} volume(s)"));
@@ -46,7 +46,7 @@ async fn ask_gateways(manager: &Manager) {
 /// Each group that is unlisted or has unlisted volumes, without those volumes and beside them.
 fn unlisted_records(state: &State) -> Vec<(Group, Vec<Volume>)> {
     let of_listed = state.wanted.groups().filter_map(|group| {
-        let volumes = unlisted::volumes(state, group);
+        let volumes = unlisted::volumes_even_if_ignored(state, group);
         (!volumes.is_empty()).then(|| (group.clone(), volumes))
     });
     let of_unlisted = unlisted::groups(state).into_iter().map(|mut it| {
@@ -56,18 +56,25 @@ fn unlisted_records(state: &State) -> Vec<(Group, Vec<Volume>)> {
     of_listed.chain(of_unlisted).collect()
 }
 
-fn plan(state: &State) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
+fn plan(state: &State, options: Adopt) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
     let (records, directories) = (unlisted_records(state), state.directories.by_volume());
     let name_of = |volume: &Volume| directories.name(volume.spec.id, &volume.name);
     let mut claims = HashMap::<&Name, usize>::new();
-    for name in records.iter().flat_map(|(_, volumes)| volumes).filter_map(name_of) {
-        *claims.entry(name).or_default() += 1;
+    let contested = contested_volumes(state, &records, &directories);
+    for (group, volumes) in &records {
+        let uncontested = volumes.iter().filter(|it| !contested.contains(&(group.id, it.spec.id)));
+        uncontested.filter_map(name_of).for_each(|name| *claims.entry(name).or_default() += 1);
     }
     let is_free = |name: &&Name| claims[name] == 1 && state.wanted.volume(name).is_err();
-    let contested = with_contested_volumes(state, &records, &directories);
 
     let (mut edits, mut adopted, mut new_groups) = (Vec::new(), Restored::default(), Vec::new());
-    for (mut group, volumes) in records {
+    for (mut group, mut volumes) in records {
+        let disputed = volumes.extract_if(.., |it| contested.contains(&(group.id, it.spec.id)));
+        let disputed = BTreeSet::from_iter(disputed.map(|volume| volume.spec.id));
+        if !options.ignore_contested && !disputed.is_subset(&group.ignored) {
+            continue;
+        }
+        group.ignored.extend(disputed);
         let count = volumes.len();
         for mut volume in volumes {
             volume.name = name_of(&volume).filter(is_free).cloned().unwrap_or(volume.name);
@@ -75,13 +82,14 @@ fn plan(state: &State) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
             volume.spec.shard = volume.spec.shard.min(ShardIndex(group.options.shards - 1));
             volume.mark_unconfirmed();
             merge_reported_fences(state, group.id, &mut volume);
+            group.ignored.remove(&volume.spec.id);
             group.volumes.push(volume);
         }
         let is_new = state.wanted.get(group.id).is_none();
         let added = &group.volumes[group.volumes.len() - count..];
         let has_taken_name = is_new && state.wanted.find(&group.name).is_some()
             || added.iter().any(|volume| state.wanted.volume(&volume.name).is_ok());
-        if group.check().is_ok() && !has_taken_name && !contested.contains(&group.id) {
+        if group.check().is_ok() && !has_taken_name {
             new_groups.extend(is_new.then_some(group.id));
             adopted.groups += usize::from(is_new);
             adopted.volumes += count;
@@ -91,13 +99,13 @@ fn plan(state: &State) -> (Vec<Edit>, (Restored, Vec<GroupId>)) {
     (edits, (adopted, new_groups))
 }
 
-/// The groups that claim a volume which may be another group's. Gateways know a volume by its id, so
+/// The groups' claims to volumes which may be another group's. Gateways know a volume by its id, so
 /// they would send its hosts to the group that was adopted.
-fn with_contested_volumes(
+fn contested_volumes(
     state: &State,
     records: &[(Group, Vec<Volume>)],
     directories: &Recollections,
-) -> HashSet<GroupId> {
+) -> HashSet<(GroupId, VolumeId)> {
     let listed = state.wanted.groups().flat_map(|group| &group.volumes);
     let listed: HashSet<_> = listed.map(|volume| volume.spec.id).collect();
     let mut claims = HashMap::<VolumeId, usize>::new();
@@ -110,10 +118,9 @@ fn with_contested_volumes(
             || owners.iter().any(|owner| *owner != group)
             || owners.is_empty() && claims[&volume] > 1
     };
-    let contested = records
-        .iter()
-        .filter(|(group, volumes)| volumes.iter().any(|it| is_contested(group.id, it.spec.id)));
-    contested.map(|(group, _)| group.id).collect()
+    let all =
+        records.iter().flat_map(|(group, volumes)| volumes.iter().map(|it| (group.id, it.spec.id)));
+    all.filter(|(group, volume)| is_contested(*group, *volume)).collect()
 }
 
 /// Drops the attachments that the nodes know to be revoked, which a gateway may have missed.

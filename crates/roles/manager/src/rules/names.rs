@@ -86,7 +86,10 @@ pub(crate) fn needs_a_gateway(state: &State) -> bool {
 /// gone if the catalog records that, or if every node has reported and none has revealed it.
 fn may_exist(state: &State, listing: &Listing) -> bool {
     let (group, id) = (state.wanted.get(listing.address.group), listing.address.volume);
-    if group.is_some_and(|group| group.volumes.iter().any(|volume| volume.spec.id == id)) {
+    let is_kept = |group: &Group| {
+        group.ignored.contains(&id) || group.volumes.iter().any(|volume| volume.spec.id == id)
+    };
+    if group.is_some_and(is_kept) {
         return true;
     }
     let is_deleted = state.is_deleted(listing.address.group)

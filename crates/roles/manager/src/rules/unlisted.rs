@@ -89,8 +89,14 @@ fn from_config(id: GroupId, config: &Config) -> Group {
     Group { id, key: GroupKey::default(), founded: true, ..group }
 }
 
-/// The volumes that the copies of a listed group hold and that its record lacks.
+/// The volumes that the copies of a listed group hold and that its record neither lists nor ignores.
 pub(crate) fn volumes(state: &State, group: &Group) -> Vec<Volume> {
+    let mut volumes = volumes_even_if_ignored(state, group);
+    volumes.retain(|volume| !group.ignored.contains(&volume.spec.id));
+    volumes
+}
+
+pub(crate) fn volumes_even_if_ignored(state: &State, group: &Group) -> Vec<Volume> {
     state.config(group.id).map_or(Vec::new(), |config| volumes_under(state, group, config))
 }
 

@@ -545,10 +545,8 @@ fn known_issue_a_group_that_one_node_invents_blocks_new_volumes() {
     assert!(created.is_ok(), "an invented group keeps another from getting a volume");
 }
 
-/// A member of both groups has put the volume into the honest copies of the second, and has gone.
-#[test]
-#[should_panic(expected = "the thief's volume blocks new ones for good")]
-fn known_issue_a_volume_that_a_thief_has_put_into_a_second_group_cannot_be_adopted() {
+/// A member of both groups has put volume `v` into the honest copies of a second one, and has gone.
+fn with_planted_volume() -> Deployment {
     let lab = Deployment::with_volume(GroupOptions::default());
     let genuine = lab.world().directory.volumes[&name("v")].address;
     lab.create_group("h", GroupOptions::default()).unwrap();
@@ -556,6 +554,41 @@ fn known_issue_a_volume_that_a_thief_has_put_into_a_second_group_cannot_be_adopt
         group.volumes.insert(genuine.volume, MIB);
     }
     eventually(true, || lab.client.status().unwrap().catalog_is_incomplete);
-    let created = lab.client.adopt_unlisted().and_then(|_| lab.create_volume("w", MIB));
-    assert!(created.is_ok(), "the thief's volume blocks new ones for good");
+    lab
+}
+
+#[test]
+fn a_volume_that_a_thief_has_put_into_a_second_group_can_be_ignored() {
+    let mut lab = with_planted_volume();
+    let genuine = lab.world().directory.volumes[&name("v")].address;
+    assert_refused(lab.client.adopt_unlisted(), "--ignore-contested");
+    assert_eq!(lab.client.adopt_uncontested().unwrap().volumes, 0);
+    lab.restart_manager(LONG);
+    lab.create_volume("w", MIB).unwrap();
+    assert_backup_can_be_restored(&lab);
+    assert_eq!(lab.world().directory.volumes[&name("v")].address, genuine);
+    assert!(lab.world().groups.values().all(|it| it.volumes.contains_key(&genuine.volume)));
+}
+
+#[test]
+fn a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted() {
+    let mut lab = with_planted_volume();
+    let genuine = lab.world().directory.volumes[&name("v")].address;
+    lab.gateway = None;
+    lab.lose_catalog(SHORT);
+    let adopted = lab.client.adopt_uncontested().unwrap();
+    assert_eq!((adopted.groups, adopted.volumes), (2, 0));
+
+    lab.start_gateway();
+    lab.await_roles();
+    let group = name(&format!("group-{}", genuine.group));
+    let request = twinsite_api::admin::CreateVolume {
+        name: name("v"),
+        group: group.clone(),
+        size_bytes: MIB,
+        access: Default::default(),
+    };
+    assert_refused(lab.client.create_volume(&request), "gateway");
+    assert_eq!(lab.client.adopt_unlisted().unwrap().volumes, 1);
+    assert_eq!(lab.client.volume(&name("v")).unwrap().group, group);
 }

@@ -207,6 +207,11 @@ impl Client {
         self.post("catalog/adopt", &(), Some(CHANGE_TIMEOUT))
     }
 
+    /// The same, but a volume that another group claims too is left unlisted, and blocks no command.
+    pub fn adopt_uncontested(&self) -> Result<Restored, Error> {
+        self.post("catalog/adopt?ignore_contested=true", &(), Some(CHANGE_TIMEOUT))
+    }
+
     /// Returns the console's overview as the JSON that the manager sent.
     pub fn overview(&self, query: &str) -> Result<Vec<u8>, Error> {
         self.exchange_at(Method::GET, &format!("{OVERVIEW_PATH}?{query}"), (), Some(READ_TIMEOUT))
