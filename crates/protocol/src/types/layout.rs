@@ -49,7 +49,8 @@ pub struct Layout {
     pub volumes: Vec<VolumeSpec>,
     pub deleted_volumes: Vec<VolumeId>,
     /// Volumes of which no image could be found. A log that lacks one records it as deleted, so that
-    /// no older layout creates it again. A log that has one keeps it, for it may be the last image.
+    /// no older layout creates it again. A log that has one keeps it, for it may be the last image,
+    /// and grows it if `volumes` lists it too.
     pub given_up_volumes: Vec<VolumeId>,
     /// For the volumes whose policy is not the default. Absence from this list lifts nothing.
     pub fences: Vec<(VolumeId, FencePolicy)>,
@@ -163,8 +164,7 @@ impl Layout {
         {
             return Err(InvalidLayout::RepeatedNode(placement.node));
         }
-        let mut ids =
-            BTreeSet::from_iter(self.deleted_volumes.iter().chain(&self.given_up_volumes));
+        let mut ids = BTreeSet::from_iter(&self.deleted_volumes);
         for volume in &self.volumes {
             if !ids.insert(&volume.id) {
                 return Err(InvalidLayout::RepeatedVolume(volume.id));

@@ -26,3 +26,16 @@ fn copies_that_lack_a_volume_that_was_given_up_never_create_it() {
     cluster.run_for(2000);
     assert_eq!(cluster.status(A).unwrap().volumes.len(), 1);
 }
+
+#[test]
+fn a_volume_that_was_given_up_grows_where_it_is_and_is_created_nowhere() {
+    let (mut cluster, lost) = (Cluster::in_sync(), VolumeId(99));
+    let (kept, size) = cluster.status(A).unwrap().volumes[0];
+    cluster.change_layout(|layout| {
+        layout.volumes[0].size = 2 * size;
+        layout.volumes.push(VolumeSpec { id: lost, ..layout.volumes[0] });
+        layout.given_up_volumes.extend([kept, lost]);
+    });
+    cluster.run_for(2000);
+    assert_eq!(cluster.status(A).unwrap().volumes[..], [(kept, 2 * size)]);
+}

@@ -22,7 +22,7 @@ mod repair;
 mod service;
 mod verify;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use self::recent_writes::{Mark, RecentWrites};
 pub(super) use self::repair::Damage;
@@ -414,7 +414,11 @@ impl OpenView {
             self.schedule_scrub(cx);
         }
         let (layout, log) = (&cx.durable.layout, &cx.durable.log);
-        let ours = layout.volumes.iter().filter(|spec| spec.shard == cx.durable.placement.shard);
+        let given_up = layout.given_up_volumes.iter().filter(|it| !log.volumes().contains_key(*it));
+        let given_up = BTreeSet::from_iter(given_up);
+        let ours = layout.volumes.iter().filter(|spec| {
+            spec.shard == cx.durable.placement.shard && !given_up.contains(&spec.id)
+        });
         let fences = cx.durable.wanted_fences.iter().filter(|(volume, wanted)| {
             let is_new = || !log.is_deleted(*volume) && ours.clone().any(|it| it.id == *volume);
             log.fences().get(volume).is_none_or(|it| !it.policy().includes(wanted))
@@ -434,11 +438,10 @@ impl OpenView {
                 !log.is_deleted(spec.id) && log.volumes().get(&spec.id) < Some(&spec.size)
             })
             .map(|spec| Entry::Resize { volume: spec.id, size: spec.size });
-        let given_up = layout.given_up_volumes.iter().filter(|it| !log.volumes().contains_key(*it));
         let to_delete = layout
             .deleted_volumes
             .iter()
-            .chain(given_up)
+            .chain(given_up.iter().copied())
             .filter(|volume| !log.is_deleted(**volume));
         let deletions = to_delete.map(|volume| Entry::Delete { volume: *volume });
         // Fences come first, so that a volume that is created exclusive is never shared.

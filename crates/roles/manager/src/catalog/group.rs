@@ -77,6 +77,10 @@ pub(crate) struct Volume {
     pub committed: Option<u64>,
     /// The group's revision in which the volume's deletion was ordered, if it has been.
     pub deleted_in: Option<u64>,
+    /// Whether it was given up, and has been seen in service since. It then counts as any other
+    /// volume, but stays given up in the layout, because the promotion may still be on its way.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_returned: bool,
     /// True if this record may predate the volume's last change, so that `spec` cannot be trusted.
     /// Until a serving copy reports the volume, only its fences are sent out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -225,15 +229,15 @@ impl Group {
 
     pub(crate) fn layout(&self) -> Layout {
         let confirmed = self.volumes.iter().filter(|volume| !volume.unconfirmed);
-        let (deleting, kept): (Vec<_>, Vec<_>) =
-            confirmed.partition(|volume| volume.deleted_in.is_some());
+        let deleting = confirmed.clone().filter(|volume| volume.deleted_in.is_some());
+        let kept = confirmed.filter(|volume| !volume.is_being_deleted());
         let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
-        let deleted = deleted.chain(deleting.iter().map(|volume| volume.spec.id));
+        let deleted = deleted.chain(deleting.map(|volume| volume.spec.id));
         let (given_up_volumes, deleted_volumes) =
             deleted.partition(|id| self.given_up.contains(id));
         // Unconfirmed volumes keep their fences. An old fence policy is harmless, and a promoted
         // copy needs the fences before it serves, which is before it can confirm a volume.
-        let fenced = self.volumes.iter().filter(|it| it.deleted_in.is_none());
+        let fenced = self.volumes.iter().filter(|it| !it.is_being_deleted());
         let fenced = fenced.filter(|volume| !volume.fence.is_default());
         Layout {
             group: self.id,
@@ -244,7 +248,7 @@ impl Group {
             resume: self.resume(),
             placements: self.placements.clone(),
             founded: self.founded,
-            volumes: kept.iter().map(|volume| volume.spec).collect(),
+            volumes: kept.map(|volume| volume.spec).collect(),
             deleted_volumes,
             given_up_volumes,
             fences: fenced.map(|volume| (volume.spec.id, volume.fence.clone())).collect(),
@@ -274,6 +278,7 @@ impl Volume {
             spec,
             committed: None,
             deleted_in: None,
+            has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),
             fence: FencePolicy::default(),
@@ -286,11 +291,16 @@ impl Volume {
     /// nodes have either carried that out already or never will.
     pub(crate) fn mark_unconfirmed(&mut self) {
         (self.unconfirmed, self.committed, self.deleted_in) = (true, None, None);
+        self.has_returned = false;
+    }
+
+    pub(crate) fn is_being_deleted(&self) -> bool {
+        self.deleted_in.is_some() && !self.has_returned
     }
 
     /// Whether a change to the volume has been ordered and is not known to be committed.
     pub(crate) fn is_pending(&self) -> bool {
-        self.deleted_in.is_some() || self.committed != Some(self.spec.size) || self.fence_pending
+        self.is_being_deleted() || self.committed != Some(self.spec.size) || self.fence_pending
     }
 
     /// Returns an epoch higher than any in this record. It is at least the wall-clock time in

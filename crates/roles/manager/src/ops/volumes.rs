@@ -43,7 +43,7 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
     let plan = move |state: &State| {
         check_size(&planned, size)?;
         revise(state, &planned, |volume, _| {
-            if volume.deleted_in.is_some() {
+            if volume.is_being_deleted() {
                 return Err(Error::BeingDeleted(planned.clone()));
             }
             if size < volume.spec.size {
@@ -62,6 +62,7 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     let plan = move |state: &State| {
         let mut group = revise(state, &planned, |volume, revision| {
             volume.deleted_in.get_or_insert(revision);
+            volume.has_returned = false;
             Ok(())
         })?;
         // A volume that was given up stays if its copies return before the group is promoted.
@@ -87,7 +88,7 @@ pub(super) async fn await_directories(manager: &Manager) {
 pub(super) fn check_new(state: &State, name: &Name, size: u64) -> Result<(), Error> {
     check_size(name, size)?;
     match state.wanted.volume(name) {
-        Ok((_, volume)) if volume.deleted_in.is_some() => Err(Error::BeingDeleted(name.clone())),
+        Ok((_, volume)) if volume.is_being_deleted() => Err(Error::BeingDeleted(name.clone())),
         Ok((group, _)) => {
             Err(Error::VolumeExists { volume: name.clone(), group: group.name.clone() })
         }

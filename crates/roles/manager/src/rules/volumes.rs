@@ -12,7 +12,8 @@ use crate::state::State;
 /// Records the creations, growths and deletions that a serving copy reports as committed, and
 /// confirms or drops the unconfirmed volumes. Returns `None` if nothing changes.
 pub(super) fn confirm_pending(state: &State, group: &Group) -> Option<Group> {
-    if group.is_restored() || !group.volumes.iter().any(Volume::is_pending) {
+    let may_change = |volume: &Volume| volume.is_pending() || volume.has_returned;
+    if group.is_restored() || !group.volumes.iter().any(may_change) {
         return None;
     }
     let (mut confirmed, mut shards_seen) = (group.clone(), HashSet::new());
@@ -33,6 +34,8 @@ pub(super) fn confirm_pending(state: &State, group: &Group) -> Option<Group> {
                 (volume.spec.shard, volume.spec.size, volume.unconfirmed) = (shard, size, false);
             }
             if volume.spec.shard == shard && !volume.unconfirmed {
+                volume.has_returned |= group.given_up.contains(&volume.spec.id)
+                    && volume.deleted_in.is_some_and(|revision| copy.layout_revision >= revision);
                 volume.committed = volume.committed.max(Some(size));
                 volume.spec.size = volume.spec.size.max(size);
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
 use twinsite_api::sync::WitnessOrder;
+use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::ids::Site::{self, A, B};
 use twinsite_protocol::types::layout::Resume;
@@ -145,8 +146,7 @@ fn promotion_is_the_witness_s_to_grant_or_refuse() {
 }
 
 #[test]
-#[should_panic(expected = "the volume can grow")]
-fn known_issue_a_volume_that_was_given_up_cannot_grow_after_its_copies_have_returned() {
+fn a_volume_that_was_given_up_can_grow_after_its_copies_have_returned() {
     let lab = Deployment::with_volume(GroupOptions { shards: 2, ..GroupOptions::default() });
     let members = lab.world().only_group().config.members.clone();
     let (lost, kept): (Vec<_>, Vec<_>) = members.into_iter().partition(|it| it.shard.0 == 0);
@@ -164,7 +164,18 @@ fn known_issue_a_volume_that_was_given_up_cannot_grow_after_its_copies_have_retu
     lab.world().emptied.clear();
     lab.world().members_are_apart = false;
     eventually(InSync, || lab.group().state);
-    assert!(lab.client.grow_volume(&name("v"), 2 * MIB).is_ok(), "the volume can grow");
+    eventually(false, || lab.client.volume(&name("v")).unwrap().pending);
+    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
+    lab.client.set_volume(&name("v"), &SetVolume { access: Access::Exclusive }).unwrap();
+    let is_given_up = |lab: &Deployment| {
+        lab.world().layouts[&lost[0].node].values().all(|it| it.given_up_volumes.len() == 1)
+    };
+    assert!(is_given_up(&lab));
+
+    // The promotion arrives after all, and starts the shard on an empty copy.
+    lab.world().emptied.extend(lost.iter().map(|it| it.node));
+    eventually(true, || lab.client.volume(&name("v")).is_err());
+    assert!(is_given_up(&lab));
 }
 
 #[test]
