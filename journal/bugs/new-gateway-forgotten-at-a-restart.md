@@ -5,13 +5,13 @@ so health was OK and `doctor` passed, although the loss of the other site would 
 
 **Cause.** A manager knew only the gateways that had called it. It took any other name for a host with a certificate.
 
-**Fix.** The catalog keeps the name and site of each gateway that has called and that some volume is attached to. One that this manager has not heard is listed as silent, and counts for its own site only.
-It is forgotten once nothing is attached to it, which is how a gateway is retired.
+**Fix.** The catalog keeps the name and site of each gateway that has called. One that this manager has not heard is listed as silent, and counts for its own site only.
+At first it kept only those with attachments, but a gateway may serve unattached volumes that the site's others do not. Only `catalog forget-gateway` now retires one, once it is silent and has no attachments.
 
-**Test.** `a_gateway_with_attachments_is_remembered_until_they_are_gone`.
+**Test.** `a_gateway_with_attachments_is_remembered_until_it_is_retired` and `a_gateway_without_attachments_is_remembered_until_it_is_retired`.
 
-**Cost.** The catalog and its backups have one more record. Each reconciliation looks at every attachment.
+**Cost.** The catalog and its backups have one more record. There is one more command, which must be repeated if an older backup is restored.
 
-**What remains.** A gateway with no attachments is still forgotten at a restart, even if it serves unattached volumes; the site's other gateways need not serve those. Nor is [one that was never heard](new-status-ok-where-doctor-failed.md) known.
+**What remains.** A gateway [that was never heard](new-status-ok-where-doctor-failed.md) is not known.
 
-**Review.** An independent review only read this. A retired gateway stops failing `doctor` once its volumes are detached or deleted, and the manager that last heard it has restarted.
+**Review.** An independent review only read the first fix. Nobody has reviewed the second.

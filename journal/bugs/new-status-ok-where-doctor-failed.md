@@ -11,7 +11,7 @@ and with a volume that was attached at one site only.
 
 **Cost.** The status has one more field. A deployment without a gateway at each site is never OK once it has a group.
 
-**What remains.** A gateway that this catalog has not seen both calling and attached is not missed if another of its site reports, and its attachments count for both sites (`known_issue_a_gateway_that_was_never_heard_counts_for_both_sites`).
+**What remains.** A gateway that this catalog has never heard is not missed if another of its site reports, and its attachments count for both sites (`known_issue_a_gateway_that_was_never_heard_counts_for_both_sites`).
 An attachment is only a name. So two histories look the same to the manager: the name is that of a gateway that is down, or of a sound host with a certificate, which never talks to a manager.
 To warn of both would keep every deployment with such hosts from being OK. A gateway that an earlier manager has heard [is remembered](new-gateway-forgotten-at-a-restart.md).
 

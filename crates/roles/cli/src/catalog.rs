@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde_json::{Value, json};
+use twinsite_api::Name;
 use twinsite_api::admin::{Client, Restored};
 
 use crate::output::{Format, count};
@@ -35,6 +36,12 @@ pub enum Command {
         /// They keep their data, and a later `restore` or `adopt` can still take them in.
         #[arg(long)]
         ignore_contested: bool,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Stop missing a gateway that has been retired. It is listed again if it ever calls.
+    ForgetGateway {
+        name: Name,
         #[command(flatten)]
         format: Format,
     },
@@ -69,6 +76,10 @@ pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
                 client.adopt_unlisted()?
             };
             format.print(&adopted, |adopted| describe("Adopted", adopted))
+        }
+        Command::ForgetGateway { name, format } => {
+            client.forget_gateway(&name)?;
+            format.print(&json!({"forgotten": name}), |_| format!("Forgot gateway {name}."))
         }
     }
 }

@@ -49,6 +49,10 @@ pub(crate) enum Error {
     NoSuchVolume(Name),
     #[error("there is no node {0}; `twinsite node list` shows those there are")]
     NoSuchNode(Name),
+    #[error("there is no gateway {0}; `twinsite status` names those that are silent")]
+    NoSuchGateway(Name),
+    #[error("gateway {0} is still in use; stop it, and detach its volumes")]
+    GatewayInUse(Name),
 
     #[error("group {0} already exists; choose another name")]
     GroupExists(Name),

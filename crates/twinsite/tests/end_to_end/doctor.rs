@@ -188,6 +188,8 @@ fn status_misses_a_gateway_that_was_down_before_the_manager_started() {
     for step in ["kill b-gateway-0", "kill manager", "start manager"] {
         lab.control(step).succeeds();
     }
+    lab.expect_status_says(&["b-gateway-0"]);
+    lab.admin("catalog forget-gateway b-gateway-0").succeeds();
     lab.expect_status_says(&["Start a gateway at site b"]);
 }
 

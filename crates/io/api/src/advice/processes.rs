@@ -145,7 +145,7 @@ pub(super) fn silent_processes(status: &Status) -> Vec<Advice> {
             advice.push(silent_site(site, &status.groups));
         } else {
             silent.extend(roles.nodes.iter().chain(&roles.gateways).filter(is_missed));
-            // A gateway that was down when the manager started is listed only if a volume is attached to it.
+            // A gateway that no manager has heard is not listed.
             if !status.groups.is_empty() && roles.gateways.iter().all(|it| it.site != Some(site)) {
                 let text = format!("Start a gateway at site {site}: none has reported from there.");
                 advice.push(Advice::non_urgent(format!("No gateway at site {site}"), text));

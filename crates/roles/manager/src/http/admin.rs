@@ -72,6 +72,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/volumes/{volume}/unfence" unfence: "Let clients that lost a fenced connection connect afresh",
         post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
         delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
+        delete_with "/gateways/{gateway}" forget_gateway: "Stop missing a gateway that has been retired",
         get_with "/catalog" back_up: "Take a backup of the catalog",
         post_with "/catalog" restore: "Bring back what a backup has and the catalog lacks",
         post_with "/catalog/adopt" adopt: "Take in what the nodes hold and the catalog lacks",
@@ -286,6 +287,10 @@ async fn back_up(State(manager): State<Manager>) -> Answer<Backup> {
 
 async fn restore(Acting(manager): Acting, file: Bytes) -> Answer<Restored> {
     run_detached(backup::restore(manager, file.into())).await
+}
+
+async fn forget_gateway(Acting(manager): Acting, name: NamePath) -> Answer<()> {
+    run_detached(hosts::forget_gateway(manager, name?.0)).await
 }
 
 async fn adopt(

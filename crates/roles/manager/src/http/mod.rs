@@ -87,15 +87,18 @@ fn status_of(error: &Error) -> StatusCode {
         | CapTooLow
         | BadScrubPeriod
         | LossNotAccepted => StatusCode::BAD_REQUEST,
-        NoSuchGroup(_) | NoSuchVolume(_) | NoSuchNode(_) | NotAttached { .. } => {
-            StatusCode::NOT_FOUND
-        }
+        NoSuchGroup(_)
+        | NoSuchVolume(_)
+        | NoSuchNode(_)
+        | NoSuchGateway(_)
+        | NotAttached { .. } => StatusCode::NOT_FOUND,
         GroupExists(_)
         | VolumeExists { .. }
         | NameTaken { .. }
         | StillBeingCreated(_)
         | BeingDeleted(_)
         | GroupNotEmpty { .. }
+        | GatewayInUse(_)
         | UnlistedVolumes(_)
         | NotAdopted { .. }
         | NameAtGateway(_)

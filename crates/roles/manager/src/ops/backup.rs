@@ -220,6 +220,10 @@ fn plan(
                 drop(last_known_states.insert(group, last_known))
             }
             Record::Event(..) => {}
+            Record::Gateways(mut gateways) => {
+                gateways.extend(state.saved_gateways.clone());
+                edits.push(Edit::Put(Record::Gateways(gateways)));
+            }
             other if present.contains(&other.key().to_string()) => {}
             Record::Tombstone(tombstone) => {
                 if state.reports.has_live_volume(tombstone.id, &tombstone.volume_ids()) {
@@ -236,7 +240,6 @@ fn plan(
                 let control = ResyncControl { paused: false, ..control };
                 edits.push(Edit::Put(Record::ResyncControl(control)));
             }
-            Record::Gateways(gateways) => edits.push(Edit::Put(Record::Gateways(gateways))),
             Record::Node(saved) => edits.push(Edit::Put(Record::Node(node(state, saved)?))),
         }
     }

@@ -1,4 +1,5 @@
-//! The commands that control which hosts may use a volume: attach, detach, set and unfence.
+//! The commands that control which hosts may use a volume: attach, detach, set and unfence. Also
+//! the one that retires a gateway.
 //!
 //! An attachment concerns only gateways, so it works even while the group is unavailable. The other
 //! commands change the volume's fence policy, and return once its shard has committed the change.
@@ -65,6 +66,14 @@ pub(crate) async fn unfence(manager: Manager, name: Name) -> Result<VolumeView, 
     commit(&manager, &name, unfence, format!("volume {name} unfenced")).await
 }
 
+/// Stops missing a gateway that has been retired.
+pub(crate) async fn forget_gateway(manager: Manager, name: Name) -> Result<(), Error> {
+    let event = format!("gateway {name} forgotten");
+    manager.edit(move |state| Ok((vec![gateways::forget(state, &name)?], ()))).await?;
+    record(&manager, None, event);
+    Ok(())
+}
+
 async fn commit(
     manager: &Manager,
     name: &Name,
@@ -92,7 +101,7 @@ async fn change(
         let volume = group.volumes.iter_mut().find(|volume| volume.name == edited);
         edit(volume.expect("it was found in this group"))?;
         let group = fences::revised(state, before, group);
-        let edits = gateways::edit(state, Some(&group)).into_iter().chain([group.clone().into()]);
+        let edits = gateways::edit(state).into_iter().chain([group.clone().into()]);
         Ok((edits.collect(), group))
     };
     let group = manager.edit(plan).await?;

@@ -1,13 +1,14 @@
-//! Remembers which attached hosts are gateways. An attachment is only a name, so a manager that has
-//! restarted could not otherwise tell a gateway that is down from a host with a certificate.
+//! Remembers the gateways. A manager that has restarted could not otherwise miss one that is down,
+//! nor tell its attachments from those of a host with a certificate.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::RoleView;
 use twinsite_protocol::types::ids::{Peer, Site};
 
-use crate::catalog::{Edit, Group, Record};
+use crate::catalog::{Edit, Record};
+use crate::error::Error;
 use crate::state::State;
 
 /// The site of each gateway that has called this manager, by name.
@@ -33,15 +34,23 @@ pub(crate) fn missing(state: &State) -> impl Iterator<Item = RoleView> {
     })
 }
 
-/// Brings the catalog's record up to date, for the groups as they will be with the `changed` one.
-/// A gateway is forgotten once nothing is attached to it.
-pub(crate) fn edit(state: &State, changed: Option<&Group>) -> Option<Edit> {
-    let (sites, id) = (sites(state), changed.map(|group| group.id));
-    let groups = state.wanted.groups().filter(|group| Some(group.id) != id).chain(changed);
-    let mut gateways = BTreeMap::<&Name, Site>::new();
-    for host in groups.flat_map(|group| &group.volumes).flat_map(|volume| volume.hosts.keys()) {
-        gateways.extend(sites.get(host.as_str()).map(|site| (host, *site)));
-    }
-    let gateways = gateways.into_iter().map(|(name, site)| (name.clone(), site)).collect();
+/// Adds to the catalog's record the gateways that it lacks.
+pub(crate) fn edit(state: &State) -> Option<Edit> {
+    let mut gateways = state.saved_gateways.clone();
+    gateways.extend(heard(state).filter_map(|(name, site)| Some((name.parse().ok()?, site))));
     (gateways != state.saved_gateways).then_some(Edit::Put(Record::Gateways(gateways)))
+}
+
+/// Takes a gateway out of the record, until it calls again.
+pub(crate) fn forget(state: &State, name: &Name) -> Result<Edit, Error> {
+    let mut gateways = state.saved_gateways.clone();
+    gateways.remove(name).ok_or_else(|| Error::NoSuchGateway(name.clone()))?;
+    let mut calls = state.reports.gateways(state.now);
+    let mut volumes = state.wanted.groups().flat_map(|group| &group.volumes);
+    if calls.any(|(id, is_heard)| is_heard && state.name_of(Peer::Gateway(id)) == name.as_str())
+        || volumes.any(|volume| volume.hosts.contains_key(name))
+    {
+        return Err(Error::GatewayInUse(name.clone()));
+    }
+    Ok(Edit::Put(Record::Gateways(gateways)))
 }

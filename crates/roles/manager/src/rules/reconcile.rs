@@ -18,7 +18,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
     groups
         .chain(abandoned)
         .chain(removals(state))
-        .chain(gateways::edit(state, None))
+        .chain(gateways::edit(state))
         .chain(last_known_states(state))
         .chain(state.history.edits())
         .collect()

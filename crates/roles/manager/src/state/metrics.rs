@@ -78,6 +78,10 @@ impl Measurements {
         }
     }
 
+    pub(super) fn forget(&mut self, peer: Peer) {
+        self.processes.remove(&peer);
+    }
+
     pub(crate) fn of(&self, peer: Peer) -> Option<&Measured> {
         self.processes.get(&peer)
     }

@@ -146,7 +146,7 @@ impl State {
                 self.fleet.put(node);
                 self.share_resync_cap();
             }
-            Edit::Put(Record::Gateways(gateways)) => self.saved_gateways = gateways,
+            Edit::Put(Record::Gateways(gateways)) => self.set_gateways(gateways),
             Edit::Remove(Key::Gateways) => self.saved_gateways.clear(),
             // Node records are never deleted: a removed node keeps its record, which overrides the
             // settings.
@@ -160,6 +160,19 @@ impl State {
             }
             Edit::Remove(Key::Event(number)) => self.history.mark_removed(number),
         }
+    }
+
+    /// Also drops the last call of each gateway that has left the record.
+    fn set_gateways(&mut self, gateways: BTreeMap<Name, Site>) {
+        for id in Vec::from_iter(self.reports.gateways.keys().copied()) {
+            let (peer, name) = (Peer::Gateway(id), self.name_of(Peer::Gateway(id)));
+            if self.saved_gateways.contains_key(&*name) && !gateways.contains_key(&*name) {
+                self.reports.gateways.remove(&id);
+                self.reports.certificates.remove(&peer);
+                self.metrics.forget(peer);
+            }
+        }
+        self.saved_gateways = gateways;
     }
 
     /// The name of a process. A node's comes from its record, and any other's from its certificate.

@@ -193,7 +193,7 @@ fn a_volume_that_is_attached_at_one_site_only_is_named() {
 }
 
 #[test]
-fn a_gateway_with_attachments_is_remembered_until_they_are_gone() {
+fn a_gateway_with_attachments_is_remembered_until_it_is_retired() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let gateway = name(&lab.client.roles().unwrap().gateways.remove(0).name);
     lab.client.attach(&name("v"), &gateway).unwrap();
@@ -210,8 +210,31 @@ fn a_gateway_with_attachments_is_remembered_until_they_are_gone() {
 
     lab.gateway = None;
     lab.restart_manager(LONG);
+    assert_refused(lab.client.forget_gateway(&gateway), "still in use");
     lab.client.detach(&name("v"), &gateway).unwrap();
+    lab.client.forget_gateway(&gateway).unwrap();
     assert!(lab.client.roles().unwrap().gateways.is_empty());
+}
+
+#[test]
+fn a_gateway_without_attachments_is_remembered_until_it_is_retired() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let gateway = name(&lab.client.roles().unwrap().gateways.remove(0).name);
+    lab.gateway = None;
+    lab.restart_manager(LONG);
+    let reachable = |lab: &Deployment| {
+        Vec::from_iter(lab.client.roles().unwrap().gateways.iter().map(|it| it.reachable))
+    };
+    assert_eq!(reachable(&lab), [false]);
+
+    lab.start_gateway();
+    lab.await_roles();
+    lab.gateway = None;
+    lab.await_roles();
+    lab.client.forget_gateway(&gateway).unwrap();
+    assert!(reachable(&lab).is_empty());
+    lab.restart_manager(LONG);
+    assert!(reachable(&lab).is_empty());
 }
 
 /// The manager cannot tell a gateway that it has never heard from a host with a certificate.

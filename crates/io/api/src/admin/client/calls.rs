@@ -212,6 +212,11 @@ impl Client {
         self.post("catalog/adopt?ignore_contested=true", &(), Some(CHANGE_TIMEOUT))
     }
 
+    /// Stops missing a gateway that has been retired.
+    pub fn forget_gateway(&self, gateway: &Name) -> Result<(), Error> {
+        self.delete(&format!("gateways/{gateway}"))
+    }
+
     /// Returns the console's overview as the JSON that the manager sent.
     pub fn overview(&self, query: &str) -> Result<Vec<u8>, Error> {
         self.exchange_at(Method::GET, &format!("{OVERVIEW_PATH}?{query}"), (), Some(READ_TIMEOUT))
