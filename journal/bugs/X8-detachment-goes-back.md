@@ -7,11 +7,14 @@
 **Fix.** A listing carries the volume's revocations. A gateway merges them with those that it has, keeps them in its cache, and drops every revoked attachment. The manager also merges the nodes' fences in the
 same step in which it confirms a restored volume, so that such a volume is never published with a host that the nodes know to be detached.
 
-**Test.** `an_old_catalog_does_not_attach_a_detached_host_again`.
+That left a gateway that had lost its folder, or had been away, to believe the old catalog. So a manager now sends only a volume's revocations until it has heard a copy of its shard in service, and then the listing with the reported fences merged in.
+
+**Test.** `an_old_catalog_attaches_no_detached_host_at_a_gateway_that_never_heard`, `a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_detachment` and `an_old_catalog_does_not_attach_a_detached_host_again`.
 
 **Cost.** New versions of the gateways' sync route and of their cache. An old cache counts as empty.
+If a shard has not been heard serving since the manager started, a gateway learns nothing new of its volumes, and `volume attach` says that it has only been recorded.
 
-**What remains.** A gateway that never heard of the detachment, or has lost its folder, believes a catalog that was rolled back until the manager hears a node of the group. Writes are fenced meanwhile.
-`known_issue_an_old_catalog_attaches_a_detached_host_at_a_gateway_that_never_heard` shows that. The manager and that gateway see the same as if nobody had been detached. Only the nodes could refuse, and a read carries no attachment for them to check.
+**What remains.** A gateway that still has the attachment from before the detachment lets the host read until it is told, as does any that is cut off from the manager. A detachment is promised to stop writes only.
+With an old catalog, the manager can tell that gateway once it has heard a member.
 
-**Review.** An independent review read the change and reran the case, and found nothing.
+**Review.** An independent review read the change and reran the case, and found nothing. Nobody has reviewed the withholding of listings.

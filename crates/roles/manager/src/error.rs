@@ -235,6 +235,11 @@ pub(crate) enum Error {
     )]
     DetachUncommitted { group: Name, volume: Name, host: Name, reason: String },
     #[error(
+        "the attachment of volume {volume} is recorded, but is not yet in force: this manager has not \
+         heard group {group} serve since it started. It takes effect once it does"
+    )]
+    AttachmentWithheld { group: Name, volume: Name },
+    #[error(
         "group {group} was not promoted, because its nodes at site {site} have yet to hear which \
          hosts are fenced; start them, or let them reach the manager, and try again"
     )]

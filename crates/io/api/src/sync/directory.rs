@@ -52,13 +52,16 @@ impl Directory {
         for order in orders {
             let (ordered_name, volume) = match &order {
                 GatewayOrder::Publish(name, listing) => (name, listing.address.volume),
-                GatewayOrder::Withdraw(name, volume) => (name, *volume),
+                GatewayOrder::Withdraw(name, volume) | GatewayOrder::Revoke(name, volume, _) => {
+                    (name, *volume)
+                }
             };
             for name in names.get(&volume).into_iter().flatten().filter(|it| *it != ordered_name) {
                 if self.volumes.get(name).is_some_and(|known| known.address.volume == volume) {
                     let mut order = order.clone();
-                    let (GatewayOrder::Publish(renamed, _) | GatewayOrder::Withdraw(renamed, _)) =
-                        &mut order;
+                    let (GatewayOrder::Publish(renamed, _)
+                    | GatewayOrder::Withdraw(renamed, _)
+                    | GatewayOrder::Revoke(renamed, ..)) = &mut order;
                     renamed.clone_from(name);
                     changed |= self.apply(order);
                 }
@@ -91,6 +94,11 @@ impl Directory {
                 }
                 self.volumes.insert(name, listing);
                 true
+            }
+            GatewayOrder::Revoke(name, volume, revoked) => {
+                let known = self.volumes.get(&name).filter(|it| it.address.volume == volume);
+                let listing = known.map(|known| Listing { revoked, ..known.clone() });
+                listing.is_some_and(|listing| self.apply(GatewayOrder::Publish(name, listing)))
             }
             GatewayOrder::Withdraw(name, volume) => {
                 let is_listed =

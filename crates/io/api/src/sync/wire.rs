@@ -9,6 +9,7 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::fence::Revocations;
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
@@ -23,7 +24,7 @@ use crate::Name;
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/11/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/11/gateway";
+pub const GATEWAY_PATH: &str = "/sync/12/gateway";
 pub const WITNESS_PATH: &str = "/sync/8/witness";
 
 /// The longest time for which the manager holds a reply.
@@ -152,6 +153,9 @@ pub enum NodeOrder {
 pub enum GatewayOrder {
     Publish(Name, Listing),
     Withdraw(Name, VolumeId),
+    /// Ends attachments of a volume that the gateway has, and grants nothing. It stands in for a
+    /// listing while the manager cannot tell whether its catalog has forgotten a detachment.
+    Revoke(Name, VolumeId, Revocations),
 }
 
 /// An instruction from the manager to a witness.

@@ -134,6 +134,7 @@ fn status_of(error: &Error) -> StatusCode {
         | Uncommitted { .. }
         | MembersUnheard(_)
         | DetachUncommitted { .. }
+        | AttachmentWithheld { .. }
         | FencesUnheard { .. }
         | Isolated
         | CatalogDown

@@ -1,8 +1,9 @@
 //! The commands that control which hosts may use a volume: attach, detach, set and unfence. Also
 //! the one that retires a gateway.
 //!
-//! An attachment concerns only gateways, so it works even while the group is unavailable. The other
-//! commands change the volume's fence policy, and return once its shard has committed the change.
+//! An attachment concerns only gateways, so it works even while the group is unavailable, if this
+//! manager has ever heard it serve. The other commands
+//! change the volume's fence policy, and return once its shard has committed the change.
 
 use twinsite_api::Name;
 use twinsite_api::admin::VolumeView;
@@ -23,7 +24,14 @@ pub(crate) async fn attach(manager: Manager, name: Name, host: Name) -> Result<V
         Ok(())
     };
     let _fast_reports = manager.request_fast_reports();
-    change(&manager, &name, attach, event).await?;
+    let group = change(&manager, &name, attach, event).await?;
+    let is_listed = |state: &State| {
+        let (group, volume) = state.wanted.volume(&name).ok()?;
+        state.orders.is_listed(group.id, volume.spec.shard).then_some(())
+    };
+    if manager.wait_until(manager.command_timeout() / 2, is_listed).await.is_none() {
+        return Err(Error::AttachmentWithheld { group: group.name, volume: name });
+    }
     await_gateways(&manager).await;
     inspect::volume(&manager.state(), &name)
 }

@@ -13,6 +13,7 @@ use twinsite_api::sync::OrderId;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
+use super::volumes::await_gateways;
 use super::{await_members, inspect, lost_volumes, reason, record};
 use crate::error::Error;
 use crate::manager::Manager;
@@ -57,9 +58,11 @@ pub(crate) async fn promote(
         let health = GroupHealth::gathered_after(state, state.wanted.get(id)?, granted);
         health.serves_at(site).then(|| health.view())
     };
-    manager.wait_until(manager.command_timeout(), serves).await.ok_or_else(|| {
+    let view = manager.wait_until(manager.command_timeout(), serves).await.ok_or_else(|| {
         Error::PromotionUnfinished { reason: reason(&manager, &name), group: name, site }
-    })
+    })?;
+    await_gateways(&manager).await;
+    Ok(view)
 }
 
 /// Asks the witnesses for the promotion until one grants it or the refusal is final. Returns the

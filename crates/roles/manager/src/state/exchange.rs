@@ -335,6 +335,7 @@ impl State {
         self.reports.note_reporter(node, group);
         self.notify_if_former(node, group);
         self.update_last_known(group);
+        self.list_if_newly_serving(group);
         // A node that was away may report a stop that happened long ago, which must not be
         // debounced.
         if was_away {

@@ -10,11 +10,11 @@ use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
 use twinsite_api::sync::{ExportChunk, Listing, OrderId, Upload};
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, VolumeId, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::feed::Feed;
-use crate::catalog::{Group, Tombstone};
+use crate::catalog::{Group, Tombstone, Volume};
 
 /// What an order to a node is about. A later order on a subject replaces the earlier.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -31,6 +31,8 @@ pub(crate) struct Orders {
     pub(super) gateways: Feed<VolumeId, GatewayOrder>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
+    /// The shards of which this manager has heard a copy in service.
+    pub(super) seen_serving: HashMap<GroupId, BTreeSet<ShardIndex>>,
     /// The deleted groups, each with the volumes that were deleted from it.
     deleted: HashMap<GroupId, Vec<VolumeId>>,
     /// The promotions under way, each with its id, and the witness's answer once there is one.
@@ -40,8 +42,8 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    /// Sends the group's layout to its nodes, and its volumes to the gateways. `others` are further
-    /// nodes that need the layout, to learn that they have no placement.
+    /// Sends the group's layout to its nodes. `others` are further nodes that need the layout, to
+    /// learn that they have no placement.
     pub(super) fn publish(&mut self, group: &Group, others: impl Iterator<Item = NodeId>) {
         if self.deleted.remove(&group.id).is_some() {
             self.witnesses.remove(&group.id);
@@ -49,15 +51,27 @@ impl Orders {
         if group.is_restored() {
             return;
         }
-        let (layout, placements) = (group.layout(), Vec::from_iter(group.holders().copied()));
+        let layout = group.layout();
         for node in
-            BTreeSet::from_iter(placements.iter().map(|placement| placement.node).chain(others))
+            BTreeSet::from_iter(group.holders().map(|placement| placement.node).chain(others))
         {
             self.tell(node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
         }
-        for volume in &group.volumes {
+        self.withdraw(&group.deleted_volumes);
+    }
+
+    /// Sends `volumes` to the gateways. Only a copy in service shows that the catalog has forgotten no
+    /// detachment, so until one of its shard has been heard, they get only a volume's revocations.
+    pub(super) fn list(&mut self, group: &Group, volumes: &[Volume]) {
+        let placements = Vec::from_iter(group.holders().copied());
+        for volume in volumes {
             let Some(size) = volume.committed else { continue };
             let (id, shard) = (volume.spec.id, volume.spec.shard);
+            if !self.is_listed(group.id, shard) {
+                let revoked = volume.fence.revoked.clone();
+                self.gateways.set(id, GatewayOrder::Revoke(volume.name.clone(), id, revoked));
+                continue;
+            }
             let address = VolumeAddress { group: group.id, shard, volume: id };
             let listing = Listing {
                 address,
@@ -70,7 +84,11 @@ impl Orders {
             };
             self.gateways.set(id, GatewayOrder::Publish(volume.name.clone(), listing));
         }
-        self.withdraw(&group.deleted_volumes);
+    }
+
+    /// Whether the gateways are sent the whole listings of the shard's volumes.
+    pub(crate) fn is_listed(&self, group: GroupId, shard: ShardIndex) -> bool {
+        self.seen_serving.get(&group).is_some_and(|shards| shards.contains(&shard))
     }
 
     /// Takes back the orders about a group from the nodes and gateways that have yet to fetch them.
@@ -87,6 +105,7 @@ impl Orders {
         }
         self.deleted.insert(group, volumes);
         self.withdraw(&tombstone.deleted_volumes);
+        self.seen_serving.remove(&group);
         self.promotions.remove(&group);
         self.witnesses.set(group, (None, WitnessOrder::DeleteGroup(group)));
     }

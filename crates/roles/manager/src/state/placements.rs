@@ -7,12 +7,13 @@ use std::time::Duration;
 use twinsite_api::admin::{AdminState, EventKind};
 use twinsite_api::sync::NodeOrder;
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::State;
 use super::orders::Subject;
 use crate::catalog::Group;
+use crate::rules::fences;
 
 impl State {
     /// The group's newest configuration that any node or witness has reported.
@@ -99,6 +100,30 @@ impl State {
         let before = self.wanted.get(group.id).into_iter().flat_map(Group::holders);
         let others = before.map(|placement| placement.node).chain(self.reports.former(group));
         self.orders.publish(group, others);
+        self.list_volumes(group);
+    }
+
+    /// Sends the group's volumes to the gateways, with the reported fences, which may be unsaved.
+    fn list_volumes(&mut self, group: &Group) {
+        let serving = Vec::from_iter(self.serving_shards(group));
+        self.orders.seen_serving.entry(group.id).or_default().extend(serving);
+        let followed = fences::follow(self, group);
+        self.orders.list(group, &followed.as_ref().unwrap_or(group).volumes);
+    }
+
+    /// Lists the volumes of a shard that has just been heard in service for the first time.
+    pub(super) fn list_if_newly_serving(&mut self, id: GroupId) {
+        let is_new = |group: &&Group| {
+            self.serving_shards(group).any(|shard| !self.orders.is_listed(id, shard))
+        };
+        if let Some(group) = self.wanted.get(id).filter(is_new).cloned() {
+            self.list_volumes(&group);
+        }
+    }
+
+    fn serving_shards(&self, group: &Group) -> impl Iterator<Item = ShardIndex> {
+        let copies = self.reports.copies(group).map(|copy| copy.status);
+        copies.filter(|copy| copy.state == ReplicaState::Serving).map(|copy| copy.placement.shard)
     }
 
     /// Tells a node that has reported a copy without a placement of the current layout, or of the

@@ -117,6 +117,15 @@ fn an_old_catalog_does_not_attach_a_detached_host_again() {
     lab.client.detach(&name("v"), &name("detached")).unwrap();
     lab.nodes.clear();
     restore(&mut lab, &backup);
+    // Only the gateway remembers the detachment.
+    lab.world()
+        .layouts
+        .values_mut()
+        .flat_map(|it| it.values_mut())
+        .for_each(|it| it.fences.clear());
+    lab.world().only_group().fences.clear();
+    lab.start_node(A0);
+    lab.await_roles();
 
     // Once the gateway has this attachment, it has all that the old catalog says of the volume.
     lab.client.attach(&name("v"), &name("other")).unwrap();
@@ -125,10 +134,8 @@ fn an_old_catalog_does_not_attach_a_detached_host_again() {
     assert_eq!(hosts(), [name("other")]);
 }
 
-/// See `journal/bugs/X8-detachment-goes-back.md`.
 #[test]
-#[should_panic(expected = "the detached host is attached again")]
-fn known_issue_an_old_catalog_attaches_a_detached_host_at_a_gateway_that_never_heard() {
+fn an_old_catalog_attaches_no_detached_host_at_a_gateway_that_never_heard() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.client.attach(&name("v"), &name("detached")).unwrap();
     lab.gateway = None;
@@ -138,13 +145,31 @@ fn known_issue_an_old_catalog_attaches_a_detached_host_at_a_gateway_that_never_h
     restore(&mut lab, &backup);
     lab.world().directory = Default::default();
     lab.start_gateway();
+    lab.restart_manager(SHORT);
 
-    lab.client.attach(&name("v"), &name("other")).unwrap();
-    let is_attached = |host| {
-        lab.world().directory.volumes.get("v").is_some_and(|it| it.hosts.contains_key(&name(host)))
+    assert_refused(lab.client.attach(&name("v"), &name("other")), "not yet in force");
+    let hosts = |lab: &Deployment| {
+        let world = lab.world();
+        Vec::from_iter(world.directory.volumes.values().flat_map(|it| it.hosts.keys()).cloned())
     };
-    eventually(true, || is_attached("other"));
-    assert!(!is_attached("detached"), "the detached host is attached again");
+    assert!(hosts(&lab).is_empty());
+    lab.start_node(A0);
+    eventually(false, || hosts(&lab).is_empty());
+    assert_eq!(hosts(&lab), [name("other")]);
+}
+
+#[test]
+fn a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_detachment() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    for host in ["detached", "other"] {
+        lab.client.attach(&name("v"), &name(host)).unwrap();
+    }
+    lab.nodes.clear();
+    lab.restart_manager(SHORT);
+    assert_refused(lab.client.detach(&name("v"), &name("detached")), "not yet in force");
+    eventually(vec![name("other")], || {
+        Vec::from_iter(lab.world().directory.volumes["v"].hosts.keys().cloned())
+    });
 }
 
 #[test]
