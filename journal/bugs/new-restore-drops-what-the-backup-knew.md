@@ -21,4 +21,5 @@ A volume that the catalog has as exclusive stays so, even if the backup knows th
 
 **Review.** An independent review saw the first, fourth and fifth of those tests fail without the fix. It found that the merge was not always safe: a backup from a timeline that had been given up made a volume shared that the operator had since made exclusive.
 The first remedy held only for a listed volume with a serving copy in the manager's hearing. A second review found two more holes, both because epochs were counted from the catalog's: a restore to an empty catalog
-lifted the later fence, and a gateway that knew the given-up epoch went on treating the volume as shared after `volume set --access exclusive` had succeeded. The last five tests of `crates/roles/manager/tests/manager/fences.rs` cover these.
+lifted the later fence, and a gateway that knew the given-up epoch went on treating the volume as shared after `volume set --access exclusive` had succeeded. It did so too for a volume that the promotion had left exclusive, so such a volume now gets an epoch above any that a gateway reports.
+The tests from `give_up_changes` on in `crates/roles/manager/tests/manager/fences.rs` cover these. Nobody else has reviewed the remedies, and they were not staged with real nodes.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
-use twinsite_protocol::types::fence::FenceStatus;
+use twinsite_protocol::types::fence::{Access, FenceStatus};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
@@ -50,6 +50,25 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
                 *fence_pending = false;
                 detaching.clear();
             }
+        }
+    }
+    changed.map(|changed| revised(state, group, changed))
+}
+
+/// A gateway may know that an exclusive volume was shared later, although a promotion has given that
+/// up and the catalog has forgotten it. Its hosts would fence nobody, so the volume gets a later epoch.
+pub(crate) fn pass_given_up_epochs(state: &State, group: &Group) -> Option<Group> {
+    let mut changed: Option<Group> = None;
+    for (at, Volume { spec, fence, .. }) in group.volumes.iter().enumerate() {
+        if fence.access.access() == Access::Exclusive
+            && let Some(shared) = state.directories.shared_since(spec.id)
+            && shared > fence.access
+            && members(state, group).any(|copy| {
+                copy.state == ReplicaState::Serving && copy.placement.shard == spec.shard
+            })
+        {
+            changed.get_or_insert_with(|| group.clone()).volumes[at].fence.access =
+                shared.with(Access::Exclusive);
         }
     }
     changed.map(|changed| revised(state, group, changed))

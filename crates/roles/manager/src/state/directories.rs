@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::sync::Listing;
-use twinsite_protocol::types::fence::AttachmentEpoch;
+use twinsite_protocol::types::fence::{Access, AccessEpoch, AttachmentEpoch};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, VolumeId};
 
 use super::wanted::Wanted;
@@ -20,6 +20,8 @@ pub(crate) struct Directories {
     answered: BTreeSet<GatewayId>,
     /// From each gateway's latest answer, the names that the catalog did not give to the same volume.
     unlisted: BTreeMap<GatewayId, HashMap<Name, Listing>>,
+    /// From the same answers, the epoch of each volume that was shared after a change of access.
+    shared_since: BTreeMap<GatewayId, HashMap<VolumeId, AccessEpoch>>,
 }
 
 /// The same entries, by volume.
@@ -45,6 +47,10 @@ impl Directories {
         if !self.answered.insert(gateway) {
             return;
         }
+        let epochs = all.iter().map(|(_, it)| (it.address.volume, it.access));
+        let shared = epochs
+            .filter(|(_, it)| it.access() == Access::Shared && (1..EPOCH_BOUND.0).contains(&it.0));
+        self.shared_since.insert(gateway, shared.collect());
         let volumes = wanted.groups().flat_map(|group| &group.volumes);
         let listed: HashMap<_, _> = volumes.map(|volume| (&volume.name, volume.spec.id)).collect();
         let unlisted =
@@ -55,6 +61,11 @@ impl Directories {
     /// The volumes that gateways had under this name while the catalog did not.
     pub(crate) fn called(&self, name: &Name) -> impl Iterator<Item = &Listing> {
         self.unlisted.values().filter_map(move |directory| directory.get(name))
+    }
+
+    /// The latest epoch in which a gateway had the volume as shared, if that was a change.
+    pub(crate) fn shared_since(&self, volume: VolumeId) -> Option<AccessEpoch> {
+        self.shared_since.values().filter_map(|epochs| epochs.get(&volume)).max().copied()
     }
 
     pub(crate) fn by_volume(&self) -> Recollections<'_> {

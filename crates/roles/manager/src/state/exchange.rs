@@ -152,10 +152,12 @@ impl Role for Gateways {
         if state.catalog_health.is_leadership_unconfirmed && state.version_of(call.applied) == 0 {
             return Err(Error::CatalogDown);
         }
+        let had_answered = state.directories.has_answered(call.id);
         if let Some(report) = call.report.filter(|report| report.full) {
             state.directories.hear(call.id, report.body, &state.wanted);
         }
-        Ok(CallOutcome::nothing(!state.directories.has_answered(call.id)))
+        let has_answered = state.directories.has_answered(call.id);
+        Ok(CallOutcome { wants_full: !has_answered, had_changes: has_answered && !had_answered })
     }
 
     fn orders(state: &State, _: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {

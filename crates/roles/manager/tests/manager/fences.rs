@@ -228,7 +228,38 @@ fn a_restore_to_an_empty_catalog_lifts_no_later_fence() {
 fn a_restore_does_not_share_a_volume_that_a_promotion_has_left_exclusive() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     set(&lab, Access::Exclusive);
+    lab.gateway = None;
     let backup = give_up_changes(&mut lab);
     restore_unheard(&mut lab, backup);
+    lab.start_gateway();
+    lab.await_roles();
     assert_still_fenced(&lab);
+}
+
+#[test]
+fn a_gateway_stops_sharing_a_volume_that_a_promotion_has_left_exclusive() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    set(&lab, Access::Exclusive);
+    give_up_changes(&mut lab);
+    eventually(Access::Exclusive, || lab.world().directory.volumes["v"].access.access());
+    assert_still_fenced(&lab);
+}
+
+#[test]
+fn an_old_catalog_does_not_make_a_volume_exclusive_that_the_nodes_share() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    set(&lab, Access::Exclusive);
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    set(&lab, Access::Shared);
+    lab.nodes.clear();
+    lab.manager = None;
+    std::fs::write(lab.catalog_file(), old).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    // An adoption waits for the gateway's directory.
+    lab.client.adopt_unlisted().unwrap();
+    [A0, B0].into_iter().for_each(|node| lab.start_node(node));
+    eventually(Access::Shared, || lab.client.volume(&name("v")).unwrap().access);
+    assert_eq!(committed(&lab).access.access(), Access::Shared);
 }
