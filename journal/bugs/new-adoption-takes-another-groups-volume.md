@@ -11,6 +11,7 @@ had the victim's name pointing at the invented group, so its hosts would have re
 
 **Cost.** A stolen gateway credential can make an adoption fail. A backup still restores the group.
 
-**What remains.** If the catalog is lost, and neither a gateway nor a node of the rightful group is heard, a false claim cannot be told from a true one and is adopted. Start the gateways before you adopt.
+**What remains.** If the catalog is lost, and neither a gateway nor a node of the rightful group is heard, a false claim cannot be told from a true one and is adopted, under its id. Start the gateways before you adopt.
+A gateway that knows the volume used to follow that claim and send its hosts to the thief's data. It now keeps a volume in its group: `a_gateway_follows_no_volume_into_another_group`.
 
 **Review.** An independent review only read the change, and found no other way to adopt a volume into a second group.

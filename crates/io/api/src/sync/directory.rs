@@ -78,6 +78,11 @@ impl Directory {
             }
             GatewayOrder::Publish(name, mut listing) => {
                 if let Some(known) = self.volumes.get(&name) {
+                    // A volume never changes its group, so the catalog has adopted a false claim.
+                    let (old, new) = (known.address, listing.address);
+                    if old.volume == new.volume && old.group != new.group {
+                        return false;
+                    }
                     if known.address == listing.address {
                         listing.size = listing.size.max(known.size);
                         listing.access = listing.access.max(known.access);

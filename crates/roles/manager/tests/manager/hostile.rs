@@ -592,3 +592,19 @@ fn a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted() {
     assert_eq!(lab.client.adopt_unlisted().unwrap().volumes, 1);
     assert_eq!(lab.client.volume(&name("v")).unwrap().group, group);
 }
+
+#[test]
+fn a_gateway_follows_no_volume_into_another_group() {
+    let mut lab = with_planted_volume();
+    let genuine = lab.world().directory.volumes[&name("v")].address;
+    lab.gateway = None;
+    lab.manager = None;
+    lab.world().groups.remove(&genuine.group);
+    lab.world().layouts.values_mut().for_each(|it| drop(it.remove(&genuine.group)));
+    lab.lose_catalog(SHORT);
+    assert_eq!(lab.client.adopt_unlisted().unwrap().volumes, 1);
+
+    lab.start_gateway();
+    eventually(2, || lab.world().directory.volumes.len());
+    assert_eq!(lab.world().directory.volumes[&name("v")].address, genuine);
+}
