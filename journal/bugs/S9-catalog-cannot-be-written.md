@@ -6,11 +6,12 @@
 
 **Fix.** Either catalog counts as down from a commit that fails until one succeeds, and while a commit has taken four seconds. After a failure the manager tries an empty commit every second. `status`, `doctor`, `catalog_up`
 and the promotion follow that state. A command no longer waits for ever behind a commit that hangs.
+A promotion at first went ahead without the takeovers that could not be saved, so a replaced writer could write again. It now sends the nodes the fences that the manager has heard, saved or not.
 
-**Test.** `the_catalog_is_shown_as_down_while_commits_fail_or_hang`.
+**Test.** `the_catalog_is_shown_as_down_while_commits_fail_or_hang` and `reported_fences_reach_the_nodes_without_being_saved`.
 
 **Cost.** None.
 
 **Review.** An independent review read the change, reran the reproduction, and found nothing.
 
-**What remains.** A bad disk is noticed at the first write, and not before. While a commit hangs, `catalog backup` is refused. A promotion while the catalog is down lacks the takeovers that could not be saved, as it does when etcd is down.
+**What remains.** A bad disk is noticed at the first write, and not before. While a commit hangs, `catalog backup` is refused. A takeover that could not be saved is forgotten if the manager restarts before a promotion.

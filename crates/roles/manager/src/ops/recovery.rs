@@ -145,9 +145,12 @@ async fn await_fences(
     site: Site,
     began: Moment,
 ) -> Result<(), Error> {
+    let mut has_unsaved = false;
+    manager.update(|state| has_unsaved = state.send_unsaved_fences(id));
     let orders = |state: &State| {
         let Some(group) = state.wanted.get(id) else { return Some(Vec::new()) };
-        let has_fences = group.volumes.iter().any(|volume| !volume.fence.is_default());
+        let has_fences =
+            has_unsaved || group.volumes.iter().any(|volume| !volume.fence.is_default());
         let plans = GroupHealth::of(state, group).promotions();
         let supplies_an_image = |node| {
             let mut images = plans.iter().filter(|it| it.site == site).flat_map(|it| it.images());

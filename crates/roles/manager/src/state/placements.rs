@@ -103,6 +103,16 @@ impl State {
         self.list_volumes(group);
     }
 
+    /// Sends the nodes the reported fences that the catalog lacks, and may be unable to save. They
+    /// take them under the revision that they have. Returns whether there are any.
+    pub(crate) fn send_unsaved_fences(&mut self, id: GroupId) -> bool {
+        let Some(saved) = self.wanted.get(id) else { return false };
+        let Some(followed) = fences::follow(self, saved) else { return false };
+        let group = Group { revision: saved.revision, ..followed };
+        self.orders.publish(&group, std::iter::empty());
+        true
+    }
+
     /// Sends the group's volumes to the gateways, with the reported fences, which may be unsaved.
     fn list_volumes(&mut self, group: &Group) {
         let serving = Vec::from_iter(self.serving_shards(group));

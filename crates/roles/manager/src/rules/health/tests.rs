@@ -350,3 +350,43 @@ fn a_copy_is_called_cut_off_only_if_its_source_cannot_reach_it() {
     fixture.copies[0].slowness = Some(Slowness::Disk);
     assert_eq!(fixture.view().copies[1].condition, Condition::SlowDisk);
 }
+
+#[test]
+fn reported_fences_reach_the_nodes_without_being_saved() {
+    use twinsite_api::sync::wire::{Call, Changes, NodeOrder, NodeReport, Report, RunId, Stamp};
+    use twinsite_protocol::types::fence::{AccessEpoch, FenceStatus};
+
+    use crate::catalog::Record;
+    use crate::state::{Nodes, Role};
+
+    let Fixture { mut group, mut copies, .. } = pair("a0").says("a0", ReplicaState::Serving);
+    let volume = group.add_volume("v".parse().unwrap(), ShardIndex(0), 4096).spec.id;
+    let mut fence = FenceStatus::default();
+    fence.policy.access = AccessEpoch(1);
+    (copies[0].key, copies[0].fences) = (group.key, vec![(volume, fence.clone())]);
+    let (id, survivor) = (group.id, node("a0"));
+    let (name, address) = ("a0".to_owned(), String::new());
+    let entry = NodeEntry { id: survivor, name, site: Site::A, address, rack: None, host: None };
+    let mut state = State::new(vec![entry], vec![Record::Group(group)]);
+    let body = NodeReport {
+        copies: Changes { changed: copies, gone: Vec::new() },
+        diverged: Changes { changed: Vec::new(), gone: Vec::new() },
+        disk: None,
+    };
+    let gathered_after = Stamp { manager: state.run, elapsed: Moment::from_millis(1) };
+    let call = Call {
+        id: survivor,
+        run: RunId(1),
+        applied: None,
+        report: Some(Report { gathered_after, full: true, body }),
+        metrics: None,
+        certificate_expires: std::time::SystemTime::UNIX_EPOCH,
+        removals: Default::default(),
+    };
+    Nodes::hear(&mut state, call).unwrap();
+
+    assert!(state.send_unsaved_fences(id));
+    let (orders, _) = Nodes::orders(&state, node("b0"), 0);
+    let Some(NodeOrder::Layout(layout)) = orders.last() else { panic!("{orders:?}") };
+    assert_eq!((layout.revision, &layout.fences), (1, &vec![(volume, fence.policy)]));
+}
