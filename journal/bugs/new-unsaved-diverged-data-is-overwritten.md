@@ -5,6 +5,7 @@ The only copy was then in the node's memory, and after a restart the group was i
 
 **Cause.** Since the fix of [H15](H15-diverged-data-fills-disk.md), the saver acknowledges the saves of other groups while those of one group fail. The node still took an acknowledgement to cover all earlier saves.
 The simulator's saver worked in order, so it could not show this. It now lets one group's saves fail for a while, and takes the groups in any order.
+Even so, 3,000 seeds of `aftershocks` passed with this bug put back, so only the tests below guard against it.
 
 **Fix.** An acknowledgement covers only the save that it names.
 
