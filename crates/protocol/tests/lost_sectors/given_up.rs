@@ -39,3 +39,22 @@ fn a_volume_that_was_given_up_grows_where_it_is_and_is_created_nowhere() {
     cluster.run_for(2000);
     assert_eq!(cluster.status(A).unwrap().volumes[..], [(kept, 2 * size)]);
 }
+
+#[test]
+fn an_image_that_is_promoted_with_a_volume_that_was_given_up_keeps_it_until_it_is_deleted() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    cluster.stop(A);
+    cluster.await_members(&[B]);
+    cluster.stop(B);
+    cluster.restart(A);
+    cluster.change_layout(|layout| layout.given_up_volumes.push(layout.volumes.remove(0).id));
+    cluster.run_for(2000);
+    cluster.promote(Site::A);
+    cluster.await_members(&[A]);
+    cluster.run_for(2000);
+    assert!(cluster.holds(A, 0..8, 1));
+
+    cluster.change_layout(|layout| layout.deleted_volumes.append(&mut layout.given_up_volumes));
+    cluster.run_until("it is deleted", |it| it.status(A).unwrap().volumes.is_empty());
+}

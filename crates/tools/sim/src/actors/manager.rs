@@ -145,6 +145,19 @@ impl Manager {
         if !layout.founded && layout.placements.iter().all(|placement| has_config(placement.node)) {
             self.found(world, evidence, group);
         }
+        if evidence.is_in_sync(group) {
+            let has_it = |volume: &mut VolumeId| {
+                let copies = evidence.copies.iter().flatten();
+                copies.flat_map(|copy| &copy.volumes).any(|(it, _)| it == volume)
+            };
+            // Copies that turn up with a volume that was given up keep it until the operator deletes it.
+            let layout = &mut evidence.layouts[group.0 as usize];
+            let returned = Vec::from_iter(layout.given_up_volumes.extract_if(.., has_it));
+            if !returned.is_empty() {
+                layout.deleted_volumes.extend(returned);
+                self.publish(world, evidence, group);
+            }
+        }
     }
 
     /// Deletes the volumes of those `shards` that have lost the disk of every copy.
