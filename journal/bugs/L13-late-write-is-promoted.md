@@ -8,7 +8,7 @@ A promotion applied them, so that image had them without writes that the survivo
 **Fix.** Every acknowledged entry is also in the log that the members went on with. So the end of that log, at the moment when they went on without a copy, is the copy's **tail limit**. A copy that is out discards the entries of earlier views
 beyond it, as Raft's followers discard what a new leader lacks. It hears the limit in any of three ways.
 - The witness that removes it takes the limit from the members' acceptances, and saves it with the configuration. It is thus durable before any shard acknowledges a write. The announcement of a promotion carries it.
-- The members keep it in their log. A survivor sends it with each position that it has saved, so a standby has it too, and so does a witness that has lost its disk.
+- The members keep it in their log. They send it to every witness, so a standby has it too, and so does a witness that has lost its disk.
 - Trusted members send it to the copy itself when they meet it.
 
 We had tried a lease check before every write. That took two round trips where one is promised.
@@ -21,7 +21,6 @@ that have been sent or saved only to the preview of a promotion, and to a stoppe
 **What remains.** The copy may be promoted before it has heard any member, by a witness that has lost its disk or never heard the survivor. In one history its last entry was acknowledged just before the removal, and in the other it was logged afterwards.
 Its disk is the same in both, so if all who knew better are gone, no fix is possible while a write takes one round trip and one sync.
 `known_issue_a_late_write_is_promoted_if_the_survivor_and_the_witnesss_disk_are_both_lost` shows it. Nor is there a limit for an omitted member that was never removed, which is promoted only with `--accept-older-image`.
-The same holds for a copy that is removed while its site keeps another, until it hears a member.
 
 Two things have not been tried. The manager could keep the limits, as it keeps the watermarks, which would leave only the case in which it has not heard them either. Or the sequencer could sync a record that the other site has an entry
 before anybody acknowledges or reads it, and a promotion could leave out its own site's entries that have none. That would add a sync to each of that site's writes.

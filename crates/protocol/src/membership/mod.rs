@@ -78,7 +78,7 @@ pub struct Report {
     /// The end of the copy's log. A trusted member's log grows constantly, so it reports its commit
     /// index at the last health check instead.
     pub log_point: LogPoint,
-    /// The end of a trusted member's log, once it has accepted a proposal that cannot be set aside.
+    /// The end of a trusted member's log, while a proposal that it has accepted keeps it from committing.
     /// No rule here reads it: the witness makes a [`TailLimit`] of it.
     pub final_log_end: Option<Position>,
     /// Where the copy's log will end if the admission that it has accepted becomes active.
@@ -152,7 +152,7 @@ pub struct Announcement {
     pub lost: Option<LostSectors>,
     /// The highest commit index of the shard that the witness has been told of, if any.
     pub watermark: Option<Index>,
-    /// For a copy that is out, the limit that a survivor has given its tail. No rule here reads it.
+    /// For a copy that is out, the limit that the members have given its tail. No rule here reads it.
     pub tail_limit: Option<TailLimit>,
 }
 

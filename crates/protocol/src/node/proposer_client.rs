@@ -13,7 +13,7 @@ use crate::membership::{AcceptorStep, Announcement, HealthCheck, Report};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, LogPoint, Term, Timeline};
 use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
-use crate::types::log::Index;
+use crate::types::log::{Index, TailLimit};
 use crate::types::status::Exposure;
 use crate::types::time::Instant;
 use crate::util::tables::{SmallMap, SmallVec};
@@ -61,6 +61,8 @@ pub(super) struct ProposerClient {
     reported: SmallMap<WitnessId, Report, 1>,
     progress: Option<Progress>,
     next_progress: Instant,
+    /// What the witnesses were last sent after the active configuration.
+    tail_limits: Vec<TailLimit>,
 }
 
 impl ProposerClient {
@@ -82,6 +84,7 @@ impl ProposerClient {
             reported: SmallMap::default(),
             progress: None,
             next_progress: Instant(0),
+            tail_limits: Vec::new(),
         }
     }
 
@@ -314,11 +317,25 @@ impl ProposerClient {
             // The first write after a change of configuration or trust is reported at once.
             self.next_progress = if urgent { cx.now } else { cx.now + period };
             self.progress = Some(progress);
+            if urgent {
+                self.tail_limits.clear();
+            }
             for witness in &cx.shared.witnesses {
                 for message in news.iter().cloned().chain([GroupMessage::Progress(progress)]) {
                     cx.shared.connections.send(Peer::Witness(*witness), cx.group, message);
                 }
             }
         }
+    }
+
+    /// Called after [`Self::report_progress`], which has told the witnesses the configuration.
+    pub(super) fn report_tail_limits(&mut self, cx: &mut Cx, limits: Vec<TailLimit>) {
+        let is_news = !limits.is_empty() && limits != self.tail_limits;
+        let Some(config) = cx.membership().filter(|_| is_news).map(|it| it.id) else { return };
+        for witness in cx.shared.witnesses.iter().copied().map(Peer::Witness) {
+            let message = GroupMessage::TailLimits(config, limits.clone());
+            cx.shared.connections.send(witness, cx.group, message);
+        }
+        self.tail_limits = limits;
     }
 }

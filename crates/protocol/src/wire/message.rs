@@ -100,6 +100,9 @@ pub enum GroupMessage {
         config: Config,
         promised: Option<Term>,
     },
+    /// A trusted member of an established view sends these to every witness, which keeps them for a
+    /// promotion. They precede any [`Raise`] of that view, and so are saved with it.
+    TailLimits(ConfigId, Vec<TailLimit>),
     Progress(Progress),
     Announcement(Box<Announcement>),
 
@@ -262,8 +265,6 @@ pub struct Raise {
     pub layout_revision: u64,
     /// What is at risk up to that position, so that the count outlives the member.
     pub at_risk: Exposure,
-    /// A witness keeps them for a promotion. A stale copy has had them in a [`PeerStatus`].
-    pub tail_limits: Vec<TailLimit>,
 }
 
 /// What a recorder knows of a shard's log, in the timeline of the request.

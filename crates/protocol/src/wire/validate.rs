@@ -131,7 +131,7 @@ pub fn per_copy<T>(items: &[T]) -> Validity {
     at_most(items.len(), PLACEMENTS_MAX)
 }
 
-pub(crate) fn tail_limits(all: &[TailLimit]) -> Validity {
+pub fn tail_limits(all: &[TailLimit]) -> Validity {
     per_copy(all)?;
     all.iter().try_for_each(|TailLimit { node: _, timeline: _, view, index }| {
         view.validate().and(index.validate())
@@ -173,6 +173,7 @@ impl GroupMessage {
             GroupMessage::Route(..)
             | GroupMessage::Reply(..)
             | GroupMessage::Active { .. }
+            | GroupMessage::TailLimits(..)
             | GroupMessage::Withdraw
             | GroupMessage::Progress(_)
             | GroupMessage::AskWatermark(..)
@@ -207,6 +208,7 @@ impl Validate for GroupMessage {
             GroupMessage::Reply(_, reply, _) => reply.validate(),
             GroupMessage::Report(_, report) => report.validate(),
             GroupMessage::Active { key: _, config, promised: _ } => config.validate(),
+            GroupMessage::TailLimits(_, limits) => tail_limits(limits),
             GroupMessage::Progress(Progress { config: _, committed, at_risk }) => {
                 committed.validate().and(at_risk.validate())
             }
@@ -215,14 +217,8 @@ impl Validate for GroupMessage {
                 let WatermarkRequest { id: _, config: _, claim, raise } = &**request;
                 counters([claim.map_or(0, |it| it.number)])?;
                 raise.iter().try_for_each(|raise| {
-                    let Raise {
-                        position,
-                        recorders,
-                        layout_revision: _,
-                        at_risk,
-                        tail_limits: limits,
-                    } = raise;
-                    at_most(recorders.len(), SHARD_MEMBERS_MAX).and(tail_limits(limits))?;
+                    let Raise { position, recorders, layout_revision: _, at_risk } = raise;
+                    at_most(recorders.len(), SHARD_MEMBERS_MAX)?;
                     position.validate().and(at_risk.validate())
                 })
             }

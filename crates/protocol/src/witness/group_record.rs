@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Proposer;
 use crate::types::claim::{Claim, Claims};
-use crate::types::config::{Config, LogPoint, Timeline};
+use crate::types::config::{Config, ConfigId, LogPoint, Timeline};
 use crate::types::ids::{GroupKey, NodeId, ShardIndex};
 use crate::types::layout::Placement;
 use crate::types::log::{Index, Position, TailLimit, View};
@@ -95,9 +95,7 @@ impl GroupRecord {
 
     /// Takes over as much of an older group record's progress as still holds.
     pub(super) fn inherit(&mut self, older: &GroupRecord) {
-        let is_missing = |it: &&TailLimit| self.tail_limit(it.node).is_none();
-        let missing = Vec::from_iter(older.tail_limits.iter().filter(is_missing).copied());
-        missing.into_iter().for_each(|limit| self.note_tail_limit(limit));
+        self.add_missing_tail_limits(&older.tail_limits);
         for (shard, old) in older
             .shards
             .iter()
@@ -151,15 +149,8 @@ impl GroupRecord {
             progress.claims.insert(node, claim);
         }
         let raise = raise.filter(|_| active_config.id == config && active_config.has(node));
-        for limit in raise.iter().flat_map(|it| &it.tail_limits) {
-            if self.shard_of(limit.node) == Some(shard) {
-                self.note_tail_limit(*limit);
-            }
-        }
-        let active_config = &self.active_config;
-        let progress = self.shards.get_or_insert_with(shard, Default::default);
         let is_raised = raise.is_some();
-        if let Some(Raise { position, recorders, layout_revision, at_risk, .. }) = raise {
+        if let Some(Raise { position, recorders, layout_revision, at_risk }) = raise {
             progress.layout_revision = progress.layout_revision.max(layout_revision);
             progress.raise(Some(position.index), at_risk);
             progress.position =
@@ -179,6 +170,31 @@ impl GroupRecord {
         self.shards.get(self.shard_of(node)?)?.claims.get(node)
     }
 
+    /// Records a member's limits for its shard. Returns false, and ignores them, unless they are of the
+    /// active configuration.
+    pub(super) fn note_tail_limits(
+        &mut self,
+        node: NodeId,
+        config: ConfigId,
+        limits: &[TailLimit],
+    ) -> bool {
+        let is_current = config == self.active_config.id && self.active_config.has(node);
+        for limit in limits {
+            if is_current && self.shard_of(limit.node) == self.shard_of(node) {
+                self.note_tail_limit(*limit);
+            }
+        }
+        is_current
+    }
+
+    pub(super) fn add_missing_tail_limits(&mut self, limits: &[TailLimit]) {
+        for limit in limits {
+            if self.tail_limit(limit.node).is_none() {
+                self.note_tail_limit(*limit);
+            }
+        }
+    }
+
     fn note_tail_limit(&mut self, limit: TailLimit) {
         if self.active_config.absent.iter().any(|placement| placement.node == limit.node) {
             self.tail_limits.retain(|it| it.node != limit.node);
@@ -190,8 +206,21 @@ impl GroupRecord {
         &self.tail_limits
     }
 
-    pub(super) fn tail_limit(&self, node: NodeId) -> Option<TailLimit> {
+    fn tail_limit(&self, node: NodeId) -> Option<TailLimit> {
         self.tail_limits.iter().find(|it| it.node == node).copied()
+    }
+
+    /// The limit to announce to `node`. The members may have set aside the removal of a copy that left before
+    /// its site, and then committed beyond the end that they had reported. Such a copy is given its limit only
+    /// when it is promoted, as an image that lacks the writes from after its removal was proposed.
+    pub(super) fn tail_limit_for(
+        &self,
+        node: NodeId,
+        proposal: Option<&Config>,
+    ) -> Option<TailLimit> {
+        let is_promoted = proposal
+            .is_some_and(|it| it.has(node) && it.id.timeline != self.active_config.id.timeline);
+        self.tail_limit(node).filter(|_| is_promoted || self.active_config.falls_back_on(node))
     }
 
     /// How far the log of `node` must reach if its disk has not been rolled back.

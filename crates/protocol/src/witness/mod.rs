@@ -251,6 +251,13 @@ impl Witness {
                 self.save_group_record(now, group, None);
                 self.pending.push(group);
             }
+            GroupMessage::TailLimits(config, limits) => {
+                let record = self.groups.get_mut(&group).and_then(|it| it.group_record.as_mut());
+                if record.is_some_and(|it| it.note_tail_limits(node, config, &limits)) {
+                    self.progressed.insert(group);
+                    self.changed.insert(group);
+                }
+            }
             GroupMessage::AskWatermark(key, request) => match self.groups.get_mut(&group) {
                 Some(state) if state.key != key => {}
                 Some(state) => {

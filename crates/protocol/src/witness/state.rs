@@ -164,7 +164,10 @@ impl GroupState {
             };
             let watermark =
                 self.group_record.as_ref().and_then(|group_record| group_record.watermark(node));
-            let tail_limit = self.group_record.as_ref().and_then(|it| it.tail_limit(node));
+            let tail_limit = self
+                .group_record
+                .as_ref()
+                .and_then(|it| it.tail_limit_for(node, announcement.proposal.as_ref()));
             let vouched = Announcement { watermark, tail_limit, ..announcement.clone() };
             connections.revoke(
                 Peer::Node(node),

@@ -253,17 +253,15 @@ fn no_limit_discards_an_entry_that_a_later_view_has_only_adopted() {
 }
 
 /// The entry stands for a late write: the members never had it, and went on without node 0.
-#[test]
-#[should_panic = "the image has an entry that the members never had"]
-fn known_issue_a_copy_that_left_before_its_sibling_is_promoted_without_a_tail_limit() {
+fn promote_a_copy_that_left_before_its_sibling(meanwhile: impl Fn(&mut Cluster)) {
     let first = with(&[place(0, 0), place(0, 2), place(0, 1)]);
     let mut cluster = founded(&first, 3);
     cluster.cut(&[peer(0)], &[peer(1), peer(2), WITNESS]);
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
     let second = Layout { revision: 2, founded: true, volumes, ..first.clone() };
     cluster.tell_node(peer(0), NodeInput::Layout(second));
-    cluster.run_for(4000);
-    assert!(!cluster.newest_config().has(NodeId(0)) && all_serve(&cluster, &first.placements[1..]));
+    cluster.run_until("it is removed", |it| !it.newest_config().has(NodeId(0)));
+    meanwhile(&mut cluster);
     [1, 2].into_iter().for_each(|node| cluster.stop(peer(node)));
     cluster.heal(&[peer(0)], &[WITNESS]);
     cluster.run_for(3000);
@@ -280,4 +278,19 @@ fn known_issue_a_copy_that_left_before_its_sibling_is_promoted_without_a_tail_li
     let discards = |record: &Record| matches!(record, Record::Step(_, Step::Truncate(_)));
     let is_discarded = cluster.disk(peer(0)).iter().any(discards);
     assert!(is_discarded, "the image has an entry that the members never had");
+}
+
+/// Another shard could have acknowledged writes meanwhile.
+#[test]
+fn a_copy_that_left_before_its_sibling_has_a_limit_before_the_members_open_a_view() {
+    promote_a_copy_that_left_before_its_sibling(|_| {});
+}
+
+#[test]
+fn the_members_give_that_limit_to_a_witness_that_has_lost_its_disk() {
+    promote_a_copy_that_left_before_its_sibling(|cluster| {
+        cluster.run_for(1000);
+        cluster.restart_witness(WITNESS, Default::default());
+        cluster.run_for(3000);
+    });
 }

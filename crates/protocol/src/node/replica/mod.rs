@@ -186,6 +186,7 @@ impl Replica {
         self.joiner.advance(cx);
         let at_risk = self.at_risk(cx.durable);
         self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
+        self.proposer_client.report_tail_limits(cx, self.tail_limits(cx));
         if let Some(progress) = self.recorded_count.filter(|_| cx.membership().is_none()) {
             self.proposer_client.pass_on_count(cx, progress);
         }

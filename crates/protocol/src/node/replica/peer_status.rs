@@ -322,7 +322,7 @@ impl Replica {
                 Fitness::Trusted => self.proposer_client.committed(),
                 _ => LogPoint { timeline: cx.durable.timeline, index: cx.durable.log.end().index },
             },
-            final_log_end: (fitness == Fitness::Trusted && self.is_bound_for_good(cx))
+            final_log_end: (fitness == Fitness::Trusted && self.is_bound(cx))
                 .then(|| cx.durable.log.end()),
             sealed: cx.durable.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
             damaged: cx.durable.damage.exists(),

@@ -58,14 +58,6 @@ impl Replica {
         })
     }
 
-    /// Whether it has accepted a proposal that it can never set aside.
-    pub(super) fn is_bound_for_good(&self, cx: &Cx) -> bool {
-        let shard = cx.durable.placement.shard;
-        cx.durable.acceptor.accepted.as_ref().is_some_and(|proposal| {
-            !cx.membership().is_some_and(|base| base.may_outlast(proposal, shard))
-        })
-    }
-
     /// What to tell the peers.
     pub(super) fn proposal_set_aside(&self, cx: &Cx) -> Option<ConfigId> {
         match self.set_aside {

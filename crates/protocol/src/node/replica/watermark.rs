@@ -277,7 +277,6 @@ impl Replica {
                 recorders: copies.clone(),
                 layout_revision,
                 at_risk: Exposure::default(),
-                tail_limits: self.tail_limits(cx),
             });
             self.recorders.ask(cx, peer, self.claim, raise);
         }

@@ -96,8 +96,8 @@ fn make_rare(message: &mut GroupMessage, now: Instant, rng: &mut StdRng) {
         GroupMessage::Watermark(answer) => answer.rival = Some(number),
         GroupMessage::AskWatermark(_, request) => {
             request.claim.iter_mut().for_each(|claim| claim.number = number);
-            request.raise.iter_mut().for_each(|raise| raise.tail_limits.push(limit));
         }
+        GroupMessage::TailLimits(_, limits) => limits.push(limit),
         GroupMessage::PeerStatus { peer_status, .. } if rng.random() => {
             peer_status.heard_runs.insert(0, HeardRun { node, incarnation, serial: u32::MAX });
         }
