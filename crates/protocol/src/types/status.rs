@@ -6,7 +6,7 @@ use crate::types::config::Config;
 use crate::types::fence::FenceStatus;
 use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
-use crate::types::log::Index;
+use crate::types::log::{Index, TailLimit};
 use crate::types::scrub::Completeness;
 use crate::types::time::WallTime;
 
@@ -188,6 +188,7 @@ pub struct GroupStatus {
     pub at_risk: Exposure,
     /// How far the log has got of each shard whose members lie in one site.
     pub watermarks: Vec<(ShardIndex, Index)>,
+    pub tail_limits: Vec<TailLimit>,
     /// For each site, the images that its promotion would take now, while there may be cause for one.
     pub promoted_images: [Vec<PromotedImage>; 2],
 }

@@ -32,7 +32,7 @@ pub use crate::membership::{Promotion, PromotionRefused};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, Timeline};
 use crate::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, WitnessId, newtype};
-use crate::types::log::Index;
+use crate::types::log::{Index, TailLimit};
 use crate::types::status::{Arbitration, Changes, GroupStatus, Rule, Slowness};
 use crate::types::time::{DISK_TIMEOUT, Instant, WallTime};
 use crate::util::ready_queue::ReadyQueue;
@@ -40,7 +40,7 @@ use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
 use crate::util::timers::Timers;
 use crate::wire::message::{GroupMessage, Watermark};
-use crate::wire::validate::Validate;
+use crate::wire::validate::{self, Validate};
 use crate::{Effect, Event, Machine};
 
 /// A save that takes this long marks the disk as slow. No admission then begins, and the copies
@@ -88,6 +88,7 @@ pub struct Recollection {
     pub config: Config,
     /// The highest watermarks that witnesses have reported in the timeline of `config`.
     pub watermarks: Vec<(ShardIndex, Index)>,
+    pub tail_limits: Vec<TailLimit>,
 }
 
 /// What a witness asks of its driver, apart from network operations.
@@ -196,6 +197,7 @@ impl Witness {
             heard: members.filter(|node| self.connections.is_up(Peer::Node(*node))).collect(),
             at_risk: group_record.at_risk(),
             watermarks: group_record.exposed_watermarks(),
+            tail_limits: group_record.tail_limits().to_vec(),
             promoted_images: state.proposer.promoted_images(&|node| group_record.log_point(node)),
         })
     }
@@ -382,18 +384,22 @@ impl Witness {
     }
 
     fn recall(&mut self, now: Instant, recollection: Recollection) {
-        let Recollection { group, key, config, watermarks } = recollection;
-        if config.validate().is_err() || watermarks.iter().any(|(_, it)| it.validate().is_err()) {
+        let Recollection { group, key, config, watermarks, tail_limits } = recollection;
+        if config.validate().and(validate::tail_limits(&tail_limits)).is_err()
+            || watermarks.iter().any(|(_, it)| it.validate().is_err())
+        {
             return;
         }
         let new = || Box::new(GroupState::new(key, Default::default()));
         self.groups.entry(group).or_insert_with(new).proposer.learn(&config);
         self.save_group_record(now, group, None);
         let group_record = self.groups.get_mut(&group).and_then(|it| it.group_record.as_mut());
+        let has_any = !watermarks.is_empty() || !tail_limits.is_empty();
         // The manager's watermarks would hide that planted bug.
-        let has_any = !watermarks.is_empty() && !mutants::active(Mutant::HearOneWitness);
-        if let Some(group_record) = group_record.filter(|_| has_any) {
+        let is_hidden = mutants::active(Mutant::HearOneWitness);
+        if let Some(group_record) = group_record.filter(|_| has_any && !is_hidden) {
             group_record.recall(config.id.timeline, &watermarks);
+            group_record.add_missing_tail_limits(&tail_limits);
             self.progressed.insert(group);
         }
     }

@@ -455,8 +455,15 @@ fn a_replaced_process_that_takes_its_disk_on_trust_settles() {
 
 /// What the manager would tell a witness that starts, if it has heard all that the first one knows now.
 fn recall(cluster: &Cluster) -> WitnessInput {
-    let GroupStatus { group, config, watermarks, .. } = cluster.witness_status(WITNESS);
-    WitnessInput::Recall(vec![Recollection { group, key: layout().key, config, watermarks }])
+    let GroupStatus { group, config, watermarks, tail_limits, .. } =
+        cluster.witness_status(WITNESS);
+    WitnessInput::Recall(vec![Recollection {
+        group,
+        key: layout().key,
+        config,
+        watermarks,
+        tail_limits,
+    }])
 }
 
 #[test]

@@ -17,12 +17,11 @@ use twinsite_protocol::types::ids::{
 };
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::types::scrub::Completeness;
-use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::{Answer, Asker, StoreOp};
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message, Request};
-use twinsite_protocol::witness::Promotion;
-use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{Promotion, Recollection, Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::common::{layout, poll};
@@ -343,6 +342,13 @@ impl Cluster {
 
     pub(crate) fn completeness(&self, node: NodeId) -> Option<Completeness> {
         self.status(node).map(|status| status.completeness)
+    }
+
+    /// What a manager would keep of the witness's status.
+    pub(crate) fn recollection(&self) -> Recollection {
+        let GroupStatus { group, config, watermarks, tail_limits, .. } =
+            self.witness.status().remove(0);
+        Recollection { group, key: self.layout.key, config, watermarks, tail_limits }
     }
 
     pub(crate) fn witness_config(&self) -> Option<Config> {

@@ -209,7 +209,18 @@ fn a_witness_has_the_limit_although_the_survivor_has_opened_no_view() {
     promote_a(&mut cluster);
 }
 
-/// Nothing that is left tells this write from one that was acknowledged just before the removal.
+#[test]
+fn the_manager_has_the_limit_if_the_survivor_and_the_witnesss_disk_are_both_lost() {
+    let mut cluster = with_a_late_write();
+    let recollection = cluster.recollection();
+    cluster.stop(B);
+    cluster.restart_witness_on_an_empty_disk();
+    cluster.tell_witness(WitnessInput::Recall(vec![recollection]));
+    cluster.restart(A);
+    promote_a(&mut cluster);
+}
+
+/// The manager has not heard the limit either. Nothing that is left tells this write from one that was acknowledged just before the removal.
 #[test]
 #[should_panic(expected = "the image has a write without an earlier one")]
 fn known_issue_a_late_write_is_promoted_if_the_survivor_and_the_witnesss_disk_are_both_lost() {

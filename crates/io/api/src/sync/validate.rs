@@ -110,7 +110,7 @@ pub fn validate_fence(policy: &FencePolicy) -> Validity {
 
 pub fn validate_group(status: &GroupStatus) -> Validity {
     let GroupStatus { config, waiting_for, heard, promoted_images, watermarks, .. } = status;
-    per_copy(watermarks)?;
+    per_copy(watermarks).and(validate::tail_limits(&status.tail_limits))?;
     watermarks.iter().try_for_each(|(shard, index)| shard.validate().and(index.validate()))?;
     config.validate().and(per_copy(waiting_for)).and(per_copy(heard))?;
     promoted_images.iter().try_for_each(|images| per_copy(images))

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::config::{Config, Timeline};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};
-use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::log::{Index, TailLimit};
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaStatus};
 
 /// What the nodes and witnesses have reported of one group, merged over time.
@@ -24,6 +24,10 @@ pub(crate) struct LastKnown {
     /// It shows a survivor's old disk even if the witness's disk is old too.
     #[serde(default)]
     pub watermarks: Vec<(ShardIndex, Index)>,
+    /// The limit that a witness last reported for each absent copy. A promotion needs it even if the
+    /// members and the witness's disk are lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tail_limits: Vec<TailLimit>,
     /// The findings that are already in the event history, so that each is recorded once.
     #[serde(default)]
     pub findings: BTreeSet<(NodeId, Finding)>,
@@ -87,6 +91,7 @@ impl LastKnown {
             at_risk: Exposure::default(),
             at_risk_by_site: Default::default(),
             watermarks: Vec::new(),
+            tail_limits: Vec::new(),
             findings: BTreeSet::new(),
             omitted: BTreeSet::new(),
             keep_diverged: BTreeSet::new(),
@@ -101,6 +106,7 @@ impl LastKnown {
             if config.id.timeline != self.config.id.timeline {
                 self.watermarks.clear();
             }
+            self.tail_limits.retain(|it| is_absent(config, it.node));
             self.config = config.clone();
         }
     }
@@ -129,6 +135,18 @@ impl LastKnown {
         }
     }
 
+    pub(crate) fn see_tail_limits(&mut self, status: &GroupStatus) {
+        if status.config.id != self.config.id {
+            return;
+        }
+        for limit in status.tail_limits.iter().filter(|it| is_absent(&self.config, it.node)) {
+            match self.tail_limits.iter_mut().find(|it| it.node == limit.node) {
+                Some(known) => *known = *limit,
+                None => self.tail_limits.push(*limit),
+            }
+        }
+    }
+
     pub(crate) fn see_counts(&mut self, counts: Exposure) {
         self.at_risk = highest(self.at_risk, counts);
     }
@@ -153,6 +171,10 @@ impl LastKnown {
 /// `later`.
 fn is_continued(earlier: &Config, later: &Config) -> bool {
     !earlier.exposed.is_empty() && earlier.exposed.iter().all(|it| later.exposed.contains(it))
+}
+
+fn is_absent(config: &Config, node: NodeId) -> bool {
+    config.absent.iter().any(|placement| placement.node == node)
 }
 
 fn highest(one: Exposure, other: Exposure) -> Exposure {

@@ -214,6 +214,7 @@ impl Role for Witnesses {
                     key: state.wanted.get(*group)?.key,
                     config,
                     watermarks,
+                    tail_limits: it.tail_limits.clone(),
                 })
             });
             WitnessOrder::Recall(configs.collect())

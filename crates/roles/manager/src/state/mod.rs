@@ -287,6 +287,7 @@ impl Reports {
         last_known.see_counts_by_site(counts);
         for witness_status in self.witness_statuses(group.id) {
             last_known.see_watermarks(witness_status.status);
+            last_known.see_tail_limits(witness_status.status);
             if last_known.is_exposure_of(&witness_status.status.config) {
                 last_known.see_counts(witness_status.status.at_risk);
             }

@@ -9,6 +9,7 @@ use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::ids::Site::{self, A, B};
 use twinsite_protocol::types::layout::Resume;
+use twinsite_protocol::types::log::{Index, TailLimit};
 use twinsite_protocol::types::status::{
     Exposure, ImageAge, PromotedImage, ResyncState, ResyncStatus, Rule, VerifyStatus,
 };
@@ -111,6 +112,21 @@ fn a_witness_that_starts_is_told_the_highest_watermark_that_it_has_reported() {
     lab.world().only_group().at_risk_by_witness = writes(2);
     lab.start_witness();
     eventually(Some(12), || lab.world().recalled.first().map(|it| it.watermarks[0].1.0));
+}
+
+#[test]
+fn a_witness_that_starts_is_told_the_tail_limits_that_it_has_reported() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    let node = lab.world().only_group().config.absent[0].node;
+    let limit = TailLimit { node, timeline: <_>::default(), view: <_>::default(), index: Index(5) };
+    lab.world().tail_limits = vec![limit];
+    lab.world().only_group().at_risk_by_witness = writes(12);
+    eventually(Some(12), || writes_at_risk(&lab));
+    lab.witness = None;
+    lab.world().tail_limits.clear();
+    lab.start_witness();
+    eventually(Some(vec![limit]), || lab.world().recalled.first().map(|it| it.tail_limits.clone()));
 }
 
 #[test]

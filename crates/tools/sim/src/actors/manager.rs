@@ -93,6 +93,7 @@ impl Manager {
                     key: it.key,
                     config: evidence.membership(it.group).newest().clone(),
                     watermarks: Vec::new(),
+                    tail_limits: Vec::new(),
                 });
                 world.tell(
                     Peer::Witness(witness),

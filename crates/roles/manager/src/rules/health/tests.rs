@@ -100,6 +100,7 @@ impl Fixture {
             slowness: None,
             promoted_images: Default::default(),
             watermarks: Vec::new(),
+            tail_limits: Vec::new(),
             awaits_witness: false,
             at_risk: Exposure::default(),
         });
