@@ -2,9 +2,8 @@
 
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::node::{Record, Step};
-use twinsite_protocol::types::ids::{NodeId, Peer, Site};
+use twinsite_protocol::types::ids::{NodeId, Peer};
 use twinsite_protocol::types::layout::Layout;
-use twinsite_protocol::witness::{Promotion, WitnessInput};
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 use crate::common::layout;
@@ -123,8 +122,7 @@ fn a_restarted_site_does_not_wait_until_the_other_reaches_its_last_witness() {
 
 /// Only the standby knows that a1 never accepted its proposal, and its old disk cannot rely on an empty one.
 #[test]
-#[should_panic = "the group serves again"]
-fn known_issue_neither_witness_can_settle_a_change_after_two_disks_are_lost() {
+fn the_first_witness_settles_a_change_that_the_standby_knows_nothing_of() {
     let mut cluster = Cluster::serving(1);
     cluster.run_for(2000);
     let old = cluster.witness_disk(STANDBY);
@@ -143,16 +141,5 @@ fn known_issue_neither_witness_can_settle_a_change_after_two_disks_are_lost() {
     cluster.restart(B0, vec![Record::Layout(*node, founded.into())]);
     cluster.heal(&NODES, &[WITNESS, B0, B1]);
     cluster.run_for(15_000);
-    let served_by_itself = !cluster.serving_nodes().is_empty();
-
-    let (known, emptied) = Default::default();
-    let promotion = Promotion { site: Site::A, known, accept_older: false, emptied };
-    for witness in [WITNESS, STANDBY] {
-        if cluster.serving_nodes().is_empty() {
-            cluster.tell_witness(witness, WitnessInput::Promote(layout().group, promotion.clone()));
-            cluster.run_for(5000);
-        }
-    }
-    assert!(cluster.serving_nodes().contains(&A0), "a promotion ends the wait");
-    assert!(served_by_itself, "the group serves again");
+    assert!(cluster.serving_nodes().contains(&A0), "the group serves again");
 }

@@ -78,3 +78,35 @@ fn a_member_goes_back_from_a_term_that_has_decided() {
         it.go_on_with(WITNESS, &[0]);
     });
 }
+
+/// Node 1 restarts before it has accepted the standby's proposal, and the standby says that nothing is active.
+#[test]
+fn a_denial_counts_once_the_author_of_the_proposal_has_answered_the_member() {
+    let goes_on = |history| {
+        let start = After(history);
+        let scenario = Scenario { sites: TWO_IN_A, ..pair(start, "") };
+        let mut script = Script::start(&scenario);
+        script.talk(WITNESS, &[0, 1, 2]).ask(STANDBY, &[0, 2]);
+        script.talk(WITNESS, &[0, 1, 2]).meet(&[0, 1, 2]);
+        assert_eq!(script.violation, None);
+        script.world.witnesses[0].proposer.decides()
+    };
+    fn interrupt(it: &mut Script) {
+        it.talk(STANDBY, &[0, 1, 2]).complain(STANDBY, &[0, 1]).accept(STANDBY, &[0]);
+        it.restart(&[1], NodeDisk::Intact);
+    }
+    assert!(!goes_on(interrupt));
+    assert!(goes_on(|it| {
+        interrupt(it);
+        it.ask(STANDBY, &[1]);
+    }));
+}
+
+/// A walk with a proposal of two members, of which one may deny it.
+#[test]
+fn random_walks_of_three_nodes_find_nothing() {
+    let bounds = "terms=99 health_checks=99 proposals=99 seals=99 delays=99 cuts=99 reboots=50 \
+        restarts=99 rollbacks=1";
+    let scenario = Scenario { sites: TWO_IN_A, ..pair(Serving, bounds) };
+    found_nothing(walk::explore(scenario.overridden(), 0..2), &[StandbyRules]);
+}

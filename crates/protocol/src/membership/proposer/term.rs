@@ -14,7 +14,7 @@
 //! 3. **It picks the open proposal with the latest term.** A proposal belongs to the latest term in
 //!    which a member accepted it. It is void if a member never accepted it. An old disk may deny what
 //!    it did accept, so a denial counts only if it comes from the incarnation that was asked, or if
-//!    two members deny, or if this witness is the author and nobody has accepted the proposal again.
+//!    two members deny, or if the author knows of nothing newer and nobody has accepted the proposal again.
 //!    Until the proposal is known to be void or to have been accepted by all, the witness waits.
 //! 4. **It has that proposal accepted again in this term,** and only then makes it active. This is
 //!    the second phase of Paxos. It makes every later term pick the same proposal in step 3.
@@ -315,12 +315,14 @@ impl Proposer {
     /// Whether no witness has made `proposal` active, and none can.
     ///
     /// A denial proves that if it comes from the one incarnation that may accept the proposal. Any
-    /// other comes from before the proposal, or may follow a rollback. It is enough only for the
-    /// witness that made the proposal, and only if no other witness has begun to inherit it.
+    /// other comes from before the proposal, or may follow a rollback. It is enough only if the witness
+    /// that made the proposal is this one, or has told that member that nothing newer is active. In
+    /// either case no other witness must have begun to inherit the proposal.
     fn is_void(&self, proposal: &Config) -> bool {
         let is_inherited = self.is_reaccepted(proposal);
         let may_have_forgotten = |report: &Report| {
             !proposal.is_proposed_to(report.placement.node, report.incarnation)
+                && !report.cleared_by.contains(&proposal.id.term.witness)
                 && !mutants::active(Mutant::StandbyVoidsOnOneWord)
                 && !mutants::active(Mutant::VoidOnEarlyDenial)
         };
