@@ -81,6 +81,9 @@ pub struct Report {
     /// The end of a trusted member's log, while a proposal that it has accepted keeps it from committing.
     /// No rule here reads it: the witness makes a [`TailLimit`] of it.
     pub final_log_end: Option<Position>,
+    /// The end of the log of a member that has restarted and cannot reach a peer, if nothing is known
+    /// against that log. The witness compares it with the other site's, as the peer would have done.
+    pub offered_log_end: Option<Position>,
     /// Where the copy's log will end if the admission that it has accepted becomes active.
     pub sealed: Option<(Seal, LogPoint)>,
     pub answered: HealthCheck,

@@ -424,6 +424,7 @@ impl Validate for Report {
             is_replaced: _,
             log_point,
             final_log_end,
+            offered_log_end,
             sealed,
             answered: _,
             suspects,
@@ -442,6 +443,7 @@ impl Validate for Report {
         }
         at_most(trusted_members.len(), SHARD_MEMBERS_MAX)?;
         placement.validate().and(log_point.validate()).and(final_log_end.validate())?;
+        offered_log_end.validate()?;
         at_most(unheard_witnesses.len().max(cleared_by.len()), 1 << u8::BITS)?;
         sealed.map(|(_, log_point)| log_point).validate().and(lost.validate())?;
         active_config.validate().and(accepted.validate()).and(target.validate())

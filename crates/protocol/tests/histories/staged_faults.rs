@@ -112,3 +112,44 @@ fn a_promotion_is_still_needless_just_after_a_failover() {
     cluster.run_for(3000);
     assert_eq!(cluster.newest_config().id.timeline.promotions, 0);
 }
+
+fn restart_all_without_the_link(cluster: &mut Cluster) -> Vec<Peer> {
+    let (at_a, at_b): (Vec<_>, Vec<_>) = (cluster.all_nodes().into_iter())
+        .partition(|it| matches!(it, Peer::Node(node) if node.0 % 4 < 2));
+    cluster.cut(&at_a, &at_b);
+    cluster.all_nodes().into_iter().for_each(|node| cluster.restart(node, cluster.disk(node)));
+    cluster.run_for(8000);
+    cluster.serving_nodes()
+}
+
+#[test]
+fn a_site_with_two_shards_and_two_copies_goes_on_after_all_have_restarted_without_the_link() {
+    let mut cluster = Cluster::serving(2);
+    cluster.run_for(2000);
+    assert_eq!(restart_all_without_the_link(&mut cluster), [A0, A1]);
+}
+
+/// Only site b has the first shard's last entry, and only site a has the second's.
+#[test]
+#[should_panic = "a site goes on"]
+fn known_issue_sites_that_restart_without_the_link_wait_if_each_has_a_shorter_log() {
+    let mut cluster = Cluster::serving(2);
+    cluster.run_for(2000);
+    let nodes = cluster.all_nodes();
+    let before = Vec::from_iter(nodes.iter().map(|node| cluster.disk(*node)));
+    let placements = cluster.newest_config().members.to_vec();
+    let volume = |id| VolumeSpec { id: VolumeId(id), shard: ShardIndex(id as u16), size: 4096 };
+    let volumes = vec![volume(0), volume(1)];
+    let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
+    nodes.iter().for_each(|node| cluster.hold_notes(*node, WITNESS));
+    nodes.iter().for_each(|node| cluster.hold_notes(*node, STANDBY));
+    nodes.iter().for_each(|node| cluster.tell_node(*node, NodeInput::Layout(layout.clone())));
+    cluster.run_for(100);
+    nodes.iter().for_each(|node| cluster.stop(*node));
+    for (index, node) in nodes.iter().enumerate() {
+        let is_behind = [0, 1, 6, 7].contains(&index);
+        cluster.restart(*node, if is_behind { before[index].clone() } else { cluster.disk(*node) });
+        [WITNESS, STANDBY].into_iter().for_each(|it| cluster.release_notes(*node, it));
+    }
+    assert!(!restart_all_without_the_link(&mut cluster).is_empty(), "a site goes on");
+}

@@ -52,6 +52,35 @@ fn the_loss_of_its_very_last_entry_is_noticed() {
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
 }
 
+/// Both sites lose power, and return without the link. Site a's disk may lack the last entry.
+fn restart_both_without_the_link(is_a_rolled_back: bool) -> Vec<Peer> {
+    let mut cluster = Cluster::new(&layout(), 1);
+    cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
+    // The witness does not hear of the entry, so its watermark shows nothing.
+    cluster.run_for(2000);
+    cluster.cut(&[A, B], &[WITNESS]);
+    let old = cluster.disk(A);
+    commit(&mut cluster);
+    cluster.cut(&[A], &[B]);
+    cluster.restart(A, if is_a_rolled_back { old } else { cluster.disk(A) });
+    cluster.restart(B, cluster.disk(B));
+    cluster.heal(&[A, B], &[WITNESS]);
+    cluster.run_for(5000);
+    let serving = cluster.serving_nodes();
+    assert!(serving.iter().all(|node| cluster.status(*node).unwrap().volumes.len() == 1));
+    serving
+}
+
+#[test]
+fn the_preferred_site_goes_on_after_both_have_restarted_without_the_link() {
+    assert_eq!(restart_both_without_the_link(false), [A]);
+}
+
+#[test]
+fn the_other_site_goes_on_if_its_log_is_the_newer() {
+    assert_eq!(restart_both_without_the_link(true), [B]);
+}
+
 #[test]
 fn it_restarts_on_its_own_disk_while_the_other_site_is_away() {
     let mut cluster = split(1);

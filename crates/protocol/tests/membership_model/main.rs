@@ -14,6 +14,7 @@
 //! [`Acceptor`]: twinsite_protocol::membership::Acceptor
 
 mod action;
+mod both_restarted;
 mod check;
 mod former_witness;
 mod in_flight;

@@ -11,6 +11,7 @@ use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::types::config::{Config, ConfigId, Seal, Term};
 use twinsite_protocol::types::ids::{Incarnation, NodeId, WitnessId};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::log::{Index, Position};
 
 use crate::scenario::{Flaw, Scenario};
 use crate::shared::{Shared, memo};
@@ -23,6 +24,8 @@ struct Disk {
     acceptor: Acceptor,
     /// Whether the image holds every acknowledged write.
     complete: bool,
+    /// How many of those it holds, if they are counted.
+    length: u64,
     /// Whether it would with the staged layer.
     staged_complete: bool,
     /// Whether its log lets three of four members commit.
@@ -38,6 +41,8 @@ pub(crate) struct Node {
     has_standby: bool,
     asks_witnesses: bool,
     watermark_lags: bool,
+    /// How many writes have been acknowledged, if they are counted.
+    writes: Option<u64>,
     disk: Disk,
     /// What the disk may be rolled back to.
     backup: Option<Disk>,
@@ -146,6 +151,7 @@ impl Node {
             has_standby: scenario.witnesses > 1,
             asks_witnesses: scenario.asks_witnesses,
             watermark_lags: scenario.watermark_lags,
+            writes: scenario.counts_writes.then_some(0),
             disk: Disk::new(Acceptor::founder(placement.node, first.clone())),
             backup: None,
             past: None,
@@ -273,6 +279,13 @@ impl Node {
         }
     }
 
+    /// As `Replica::log_end_to_offer`.
+    fn log_end_to_offer(&self) -> Option<Position> {
+        let is_fit = self.member_state().is_some() && !self.is_doubtful() && !self.may_be_omitted();
+        (self.writes.is_some() && is_fit && !self.run.trusted)
+            .then(|| Position { index: Index(self.disk.length), ..Position::default() })
+    }
+
     fn testify(&self, suspects: u8) -> Report {
         let Acceptor { promised, active_config, accepted, reaccepted, image, .. } =
             self.acceptor().clone();
@@ -294,6 +307,7 @@ impl Node {
             damaged: false,
             log_point: Default::default(),
             final_log_end: None,
+            offered_log_end: self.log_end_to_offer().filter(|_| suspects != 0),
             sealed: None,
             answered: self.run.answered,
             suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
@@ -359,6 +373,7 @@ impl Node {
                 (self.disk.staged_complete, self.run.sealed) = (*complete, true);
             }
             Input::Write(included) => {
+                self.writes = self.writes.map(|count| count + 1);
                 self.disk.miss_write(*included);
                 self.past.iter_mut().for_each(|past| past.insert(0, before.clone()));
                 let old_disks = self.backup.iter_mut().chain(self.past.iter_mut().flatten());
@@ -372,6 +387,9 @@ impl Node {
             }
             Input::Restart(disk) => self.restart(*disk),
         }
+        if self.disk.complete {
+            self.disk.length = self.writes.unwrap_or(0);
+        }
         if let Some(past) = &mut self.past {
             if self.disk != before && !matches!(input, Input::Write(_)) {
                 past.insert(0, before);
@@ -384,6 +402,7 @@ impl Node {
     fn take_log_of(&mut self, peer: &Node) {
         (self.disk.complete, self.disk.may_be_omitted) =
             (peer.is_complete(), peer.may_be_omitted());
+        self.disk.length = peer.disk.length;
         self.disk.omitted.extend(peer.disk.omitted.iter().filter(|it| **it != self.placement.node));
     }
 
@@ -519,6 +538,7 @@ impl Disk {
         Disk {
             complete: acceptor.image == Image::Current,
             acceptor,
+            length: 0,
             staged_complete: false,
             may_be_omitted: false,
             omitted: BTreeSet::new(),

@@ -28,6 +28,9 @@ pub(crate) struct Scenario {
     /// Whether a member lists the witnesses that it turns from, and may ask any witness what is active.
     /// Otherwise no term waits for that, which allows more than the real code does.
     pub(crate) asks_witnesses: bool,
+    /// Whether writes are counted, so that a member that has restarted can offer its log to the witness.
+    /// Each write then leads to a new state, so only scripts and walks can do this.
+    pub(crate) counts_writes: bool,
     pub(crate) restriction: Option<Restriction>,
     pub(crate) flaw: Option<Flaw>,
 }
@@ -108,6 +111,7 @@ impl Scenario {
             overlooks_forks: false,
             watermark_lags: false,
             asks_witnesses: false,
+            counts_writes: false,
             restriction: None,
             flaw: None,
         }

@@ -7,10 +7,10 @@
 
 use super::choice::{self, Choice};
 use super::{Phase, Proposer, StepContext, Timeout};
-use crate::membership::Report;
+use crate::membership::{Fitness, Report};
 use crate::mutants::{self, Mutant};
 use crate::types::config::Config;
-use crate::types::ids::Site;
+use crate::types::ids::{NodeId, Site};
 use crate::types::layout::Placement;
 use crate::types::status::Rule;
 
@@ -24,7 +24,8 @@ impl Proposer {
 
     /// Whether `report` is the first from a member's new incarnation, so that the health check must
     /// start again. A member that answered earlier may have been omitted since, and the restarted
-    /// member may have been rolled back and forgotten that.
+    /// member may have been rolled back and forgotten that. Likewise, a log that is offered must be
+    /// compared only with later answers, since the two may have committed more before the restart.
     pub(super) fn is_outdated_by(&self, report: &Report) -> bool {
         let Placement { node, shard, .. } = report.placement;
         let is_awaited = match &self.phase {
@@ -33,16 +34,13 @@ impl Proposer {
             Phase::Preparing => self.rechecking.is_some(),
             Phase::Stable => false,
         };
-        is_awaited
-            && self
-                .active_config
-                .as_ref()
-                .is_some_and(|it| it.has(node) && it.has_two_a_site(shard))
-            && self
-                .replicas
-                .get(node)
-                .is_none_or(|last| last.report.incarnation != report.incarnation)
-            && !mutants::active(Mutant::PollAcrossRestart)
+        let config = self.active_config.as_ref().filter(|it| it.has(node));
+        let last = self.replicas.get(node).map(|it| &it.report);
+        let last = last.filter(|it| it.incarnation == report.incarnation);
+        let is_new_run = last.is_none() && config.is_some_and(|it| it.has_two_a_site(shard));
+        let is_new_offer =
+            report.offered_log_end.is_some() && last.is_none_or(|it| it.offered_log_end.is_none());
+        is_awaited && (is_new_run || is_new_offer) && !mutants::active(Mutant::PollAcrossRestart)
     }
 
     pub(super) fn follow_health_check(&mut self, context: &StepContext) {
@@ -126,8 +124,23 @@ impl Proposer {
     pub(super) fn choose(&self, counts: impl Fn(&Report) -> bool) -> Option<Choice> {
         let active_config = self.active_config.as_ref()?;
         let current = |report: &&Report| report.active_config_id() == Some(active_config.id);
-        choice::choose(active_config, |node| {
-            self.present(node).filter(current).filter(|r| counts(r))
+        let answer = |node| self.present(node).filter(current).filter(|r| counts(r));
+        choice::choose(active_config, answer).or_else(|| {
+            let corroborated = corroborated(active_config, answer);
+            let find = |node| corroborated.iter().find(|it| it.placement.node == node);
+            choice::choose(active_config, |node| find(node).or_else(|| answer(node)))
         })
     }
+}
+
+/// The reports of the members whose offered log is as new as one at the other site, each marked as
+/// trusted. Such a log has every acknowledged write unless both sites' disks are old.
+fn corroborated<'a>(config: &Config, answer: impl Fn(NodeId) -> Option<&'a Report>) -> Vec<Report> {
+    let end = |placement: Placement| answer(placement.node)?.offered_log_end;
+    let is_corroborated = |ours: &&Placement| {
+        let others = config.members_of(ours.shard).filter(|it| it.site != ours.site);
+        others.filter_map(end).any(|theirs| Some(theirs) <= end(**ours))
+    };
+    let reports = config.members.iter().filter(is_corroborated).filter_map(|it| answer(it.node));
+    reports.map(|report| Report { fitness: Fitness::Trusted, ..report.clone() }).collect()
 }

@@ -324,6 +324,7 @@ impl Replica {
             },
             final_log_end: (fitness == Fitness::Trusted && self.is_bound(cx))
                 .then(|| cx.durable.log.end()),
+            offered_log_end: self.log_end_to_offer(cx).filter(|_| self.suspects_a_peer),
             sealed: cx.durable.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
             damaged: cx.durable.damage.exists(),
             completeness: self.completeness(cx.durable),

@@ -30,6 +30,9 @@
 //! A gateway says how far it has had writes acknowledged whenever it connects. Nobody waits for that, but
 //! a member whose log is shorter is not trusted, or no longer.
 //!
+//! If the sites cannot reach each other, the witness compares their logs, and leaves the group to one
+//! that the other corroborates. That site then has no other member to wait for.
+//!
 //! An unvouched member waits for the others, and a doubtful one for the operator.
 
 use super::Replica;
@@ -39,7 +42,7 @@ use crate::node::Step;
 use crate::node::shared::Cx;
 use crate::types::config::Config;
 use crate::types::ids::Site;
-use crate::types::log::Index;
+use crate::types::log::{Index, Position};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{Credit, MemberState, QuorumState};
 
@@ -86,6 +89,18 @@ impl Replica {
             point.timeline == config.id.timeline && point.index > cx.durable.log.end().index
         }) && cx.durable.quorum() == QuorumState::All
             && !hidden.into_iter().any(mutants::active)
+    }
+
+    /// The end of this member's log, if it lacks only corroboration, and could give that too.
+    pub(super) fn log_end_to_offer(&self, cx: &Cx) -> Option<Position> {
+        let config = cx.membership().filter(|_| self.trust == Fitness::Unvouched)?;
+        let watermark = self.proposer_client.watermark(config.id.timeline)?;
+        let end = cx.durable.log.end();
+        let is_whole = Some(end.index) >= watermark.max(self.recorders.highest())
+            && !cx.durable.damage.exists()
+            && !self.lacks_an_acknowledged_write(cx);
+        let is_informed = self.proposer_client.is_confirmed() && self.has_heard_recorders(cx);
+        (is_whole && is_informed && cx.durable.quorum() == QuorumState::All).then_some(end)
     }
 
     pub(super) fn seek_trust(&mut self, cx: &mut Cx) {

@@ -77,6 +77,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         damaged: false,
         log_point: log_point(index),
         final_log_end: None,
+        offered_log_end: None,
         sealed: None,
         answered: HealthCheck(0),
         suspects: SmallVec::new(),
