@@ -15,4 +15,5 @@ This happens only after a promotion.
 
 **What remains.** Nothing is known.
 
-**Review.** The fix has had no independent review.
+**Review.** An independent review found a second way. The promoted copy had left first, with a long tail that the members never had. Its log ended beyond the other copy's bound, so that copy was not marked, and saved nothing.
+The witness now counts the promoted log only as far as it is known to have been committed. The test is `a_copy_saves_its_writes_although_the_promoted_log_is_longer`.

@@ -136,3 +136,40 @@ fn a_copy_that_was_passed_over_saves_its_writes_after_it_has_lost_and_regained_i
     cluster.await_members(&[B, SPARE_B]);
     assert!(has_saved_the_write(&cluster));
 }
+
+/// The promoted copy left first, with entries that the members went on without.
+#[test]
+fn a_copy_saves_its_writes_although_the_promoted_log_is_longer() {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, B, SPARE_B], &[]);
+    cluster.await_members(&[A, B, SPARE_B]);
+    cluster.run_for(2000);
+    let before = [A, B, SPARE_B].map(|node| cluster.journal_len(node));
+    [A, B].into_iter().for_each(|node| cluster.set_sync_time(node, 1000));
+    (1..20).for_each(|block| _ = cluster.submit(Site::A, 8 * block..8 * block + 8, 7));
+    cluster.run_until("the writes are logged", |it| it.journal_len(SPARE_B) > before[2] + 15);
+    [A, B, SPARE_B].into_iter().for_each(|node| cluster.stop(node));
+    cluster.restart_gateway(Site::A);
+    for (node, journal_len) in [A, B].into_iter().zip(before) {
+        cluster.roll_back(node, journal_len);
+        cluster.set_sync_time(node, 0);
+        cluster.restart(node);
+    }
+    cluster.await_members(&[A, B]);
+    cluster.write(Site::A, 0..8, 1);
+    cluster.run_for(2000);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.stop(A);
+    cluster.restart(SPARE_B);
+    cluster.run_for(3000);
+    let (known, emptied) = Default::default();
+    let promotion = Promotion { site: Site::B, known, accept_older: true, emptied };
+    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
+    cluster.await_members(&[SPARE_B]);
+    assert!(!cluster.holds(SPARE_B, 0..8, 1));
+
+    cluster.restart(B);
+    cluster.await_members(&[B, SPARE_B]);
+    assert!(has_saved_the_write(&cluster));
+}

@@ -25,6 +25,8 @@ use crate::types::time::WallTime;
 pub(super) struct Candidate {
     pub(super) placement: Placement,
     pub(super) log_point: LogPoint,
+    /// How far the log is known to have been committed with this copy. The members may never have had the rest.
+    owed: LogPoint,
     damaged: bool,
     /// Whether another image at its site is known to have writes that were committed without it.
     behind_sibling: bool,
@@ -56,7 +58,7 @@ impl Candidate {
 
     /// Whether the copy that left as `removed_replica` may have writes that this image lacks.
     pub(super) fn may_be_behind(&self, removed_replica: &RemovedReplica) -> bool {
-        self.log_point < removed_replica.log_point || self.age == Age::Omitted
+        self.log_point.min(self.owed) < removed_replica.log_point || self.age == Age::Omitted
     }
 }
 
@@ -200,7 +202,7 @@ impl Proposer {
         let mut siblings =
             self.peer_reports(base, placement).filter(|it| it.placement.site == placement.site);
         let behind_sibling = siblings.any(|it| it.omissions.omitted.contains(&placement.node));
-        Some(Candidate { placement, log_point, damaged: report.damaged, behind_sibling, age })
+        Some(Candidate { placement, log_point, owed, damaged: report.damaged, behind_sibling, age })
     }
 
     /// Whether the other members can have gone on without `node` only through this witness. Another
