@@ -21,7 +21,7 @@ Only the chosen ones were built, so the comparisons are reasoned.
 
 ## What is not checked
 - The node round `Allegiance` is a stand-in for `node::replica`, kept in step by hand. Data is one bit
-  for each copy. Leases are taken to work. Timers and suspicion are arbitrary.
+  for each copy, except in `both_restarted.rs`, which counts writes. Leases are taken to work. Timers and suspicion are arbitrary.
 - A witness's voucher is taken to be exact if it knows the newest configuration, or else to be met by every log.
 - Four nodes are searched [only in part](#two-copies-a-site), and groups of several shards not at all.
 - Liveness beyond a few written histories, the leases of P7, promotion, damaged journals, moved copies and held admissions.
