@@ -23,7 +23,13 @@ and [waits for the former witness](new-standby-forgets-a-split.md).
 
 **Cost.** One more round trip to the witness before a survivor serves. After a restart it waits for a save at each recorder, and for one more round if it has restarted before in that split. A copy sends its status once more when it first hears a run of a peer. The wire's version is 14, and the folders' format 10.
 
-**What remains.** A recorder whose disk goes back forgets the clone's claim, as in [L24](L24-survivor-and-witness-both-old.md).
+**What remains.** A recorder whose disk goes back forgets the clone's claim, as in [L24](L24-survivor-and-witness-both-old.md). No fix is possible if nobody else remembers the clone:
+
+1. Site a's process is paused, site b restarts, and the first witness loses its disk. The process wakes, and the group must serve.
+2. The same happens, but meanwhile a clone of that process has gone on alone through that witness, unheard by the standby and the manager. The clone and the gateways that used it have stopped.
+
+Site b could record on its disk which runs it has met, but that would only tell the first process that another had run. It would then be like a node that has restarted on an old disk beside an empty witness, which is L24.
+`known_issue_a_replaced_process_serves_once_the_witness_has_lost_its_disk_too` shows the second history, and `the_manager_stops_a_replaced_process_whose_witness_has_lost_its_disk` shows that the manager's word is enough.
 A hostile recorder can raise a claim to the highest number, which ends this protection until both sites are current again.
 
 **Review.** An independent review read the first fix and reran its script, and found nothing.

@@ -425,8 +425,7 @@ fn a_standby_that_ignores_which_run_a_member_has_met_is_caught() {
 }
 
 /// Site b restarts, and so forgets the clone. It hears the first witness just before the clone goes on alone.
-#[test]
-fn a_replaced_process_does_not_serve_beside_a_peer_that_has_forgotten_its_clone() {
+fn wake_beside_a_peer_that_has_forgotten_the_clone() -> Cluster {
     let mut cluster = Cluster::new(&layout(), 2);
     cluster.run_for(2000);
     let sleeper = cluster.replace_by_clone(A);
@@ -442,6 +441,32 @@ fn a_replaced_process_does_not_serve_beside_a_peer_that_has_forgotten_its_clone(
     cluster.run_for(1000);
     cluster.wake(A, sleeper);
     cluster.heal(&[A, B], &[STANDBY]);
+    cluster
+}
+
+#[test]
+fn a_replaced_process_does_not_serve_beside_a_peer_that_has_forgotten_its_clone() {
+    assert_never_serves(&mut wake_beside_a_peer_that_has_forgotten_the_clone(), A);
+}
+
+/// Every process that is left sees what it would if there had been no clone.
+#[test]
+#[should_panic = "the replaced process serves"]
+fn known_issue_a_replaced_process_serves_once_the_witness_has_lost_its_disk_too() {
+    let mut cluster = wake_beside_a_peer_that_has_forgotten_the_clone();
+    cluster.restart_witness(WITNESS, Default::default());
+    cluster.heal(&[A, B], &[WITNESS]);
+    cluster.run_for(8000);
+    assert!(!cluster.serving_nodes().contains(&A), "the replaced process serves");
+}
+
+#[test]
+fn the_manager_stops_a_replaced_process_whose_witness_has_lost_its_disk() {
+    let mut cluster = wake_beside_a_peer_that_has_forgotten_the_clone();
+    let recall = recall(&cluster);
+    cluster.restart_managed_witness(WITNESS, Default::default());
+    cluster.tell_witness(WITNESS, recall);
+    cluster.heal(&[A, B], &[WITNESS]);
     assert_never_serves(&mut cluster, A);
 }
 
