@@ -12,7 +12,14 @@ A copy that is out reports the trusted members that it is connected to, and a wi
 
 **Cost.** The waits of L12 and L24, and one more field in a report.
 
-**What remains.** If the operator's word is false, a survivor that never stopped can serve on with another witness that has not heard of the promotion. To the two of them that looks like the loss of the other site and its witness, through which they must serve.
-An ex-survivor also returns beside the promoted site if the witness's disk is from before the promotion, and neither the manager nor that site can be reached.
+**What remains.** If the operator's word is false, a survivor that never stopped can serve on with another witness. No fix is possible, because of these three histories:
+
+1. Site b, the standby and the manager are lost. Site a and the first witness must go on serving.
+2. Site a and the first witness are lost. The operator must be able to promote site b through the standby, or the standby would be of no use.
+3. Nothing is lost, but no message passes between those two halves.
+
+Each half sees in the third history just what it sees in one of the others. A lease from both witnesses would stop the survivor in the first, and a promotion through both would be refused in the second.
+The case is as narrow as that: the survivor stops as soon as it or its witness hears a promoted copy, and with one witness its lease ends before the promotion takes effect.
+An ex-survivor also returns beside the promoted site if the witness's disk is from before the promotion, and neither the manager nor that site can be reached. To those two that is the first history with a loss of power.
 
 **Review.** An independent review read the fix and reran both scripts, and found nothing.
