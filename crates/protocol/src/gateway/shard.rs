@@ -41,8 +41,9 @@ const NO_ROUTE_TIMEOUT: Duration = Duration::from_secs(6);
 /// write that was in flight to it could not fail any sooner.
 const SILENCE_TIMEOUT: Duration = REQUEST_LIFE;
 
-/// How long requests wait after the last open route has closed, if every replica is connected. A
-/// brief silence between two nodes can remove a replica, which then returns at once.
+/// How long requests wait after the last open route has closed, if every replica is connected or was
+/// gone before that. A brief silence between two nodes can remove a replica, which then returns at
+/// once. And a copy can be retired in favour of one that the gateway has yet to be told of.
 const CLOSED_GRACE: Duration = Duration::from_secs(2);
 
 /// A write whose host was seen at most this long before the end of an outage, or before another
@@ -384,12 +385,16 @@ impl Shard {
     /// Whether requests should fail instead of waiting for a route to open.
     fn is_unavailable(&self, now: Instant, connections: &Connections) -> bool {
         let closed = |route: &Option<Route>| *route == Some(Route::Closed);
-        let gone = |peer| {
-            !connections.is_up(peer) && now.since(connections.silent_since(peer)) > SILENCE_TIMEOUT
+        let are_closed_or_gone_by = |time: Instant| {
+            self.routes.iter().all(|(node, route)| {
+                let peer = Peer::Node(*node);
+                let silence = time.since(connections.silent_since(peer));
+                closed(route) || !connections.is_up(peer) && silence > SILENCE_TIMEOUT
+            })
         };
-        let refused = self.routes.iter().any(|(_, route)| closed(route))
-            && self.routes.iter().all(|(node, route)| closed(route) || gone(Peer::Node(*node)));
-        let in_grace = now < self.grace_until && self.routes.iter().all(|(_, route)| closed(route));
+        let refused =
+            self.routes.iter().any(|(_, route)| closed(route)) && are_closed_or_gone_by(now);
+        let in_grace = now < self.grace_until && are_closed_or_gone_by(self.routed_until);
         (refused && !in_grace)
             || now.since(self.routed_until.max(connections.awake_since())) > NO_ROUTE_TIMEOUT
     }

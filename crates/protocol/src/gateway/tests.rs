@@ -217,6 +217,20 @@ fn a_long_outage_fails_a_read_and_then_fails_new_ones_at_once() {
     }
 }
 
+/// A copy is retired just as its move is cancelled, and the gateway has yet to be told of the other.
+#[test]
+fn a_replica_that_has_long_been_silent_does_not_shorten_the_grace_period() {
+    let surviving = [IN_SYNC[0], None];
+    for (millis, answer) in [(1700, true), (2100, false)] {
+        let mut fixture = Fixture::new(IN_SYNC);
+        fixture.run(surviving, 2000);
+        fixture.run(CUT_OFF, 100);
+        fixture.read();
+        fixture.run(CUT_OFF, millis);
+        assert_eq!(fixture.run(surviving, 100), Some(answer), "after {millis} ms");
+    }
+}
+
 #[test]
 fn a_shard_that_was_never_open_has_no_grace_period() {
     assert_eq!(Fixture::new(REFUSED).run(REFUSED, 0), Some(false));
