@@ -114,7 +114,10 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
             [former, original.placements.iter().map(|placement| placement.node).collect()].concat();
         let back = predecessor(state, group, placement).filter(|_| reason != MoveReason::Balance);
         let step = match (back, reason) {
-            (Some(to), _) => Some(Move { from: placement, to, reason }),
+            (Some(to), _) => {
+                placer.give_back(group, placement, to);
+                Some(Move { from: placement, to, reason })
+            }
             (None, MoveReason::NoRoom | MoveReason::LostBlocks) => None,
             (None, _) => placer.relocate(group, placement, reason, &former),
         };

@@ -122,6 +122,33 @@ fn a_draining_node_gets_its_copy_back_if_its_site_drops_out_and_the_members_have
 }
 
 #[test]
+fn a_copy_goes_back_to_its_predecessor_while_the_other_sites_copy_has_nowhere_to_go() {
+    let mut lab = Deployment::new(3);
+    let drain = |lab: &Deployment, node| _ = lab.client.drain_node(&name(node)).unwrap();
+    ["a-node-1", "a-node-2", "b-node-0", "b-node-2"].into_iter().for_each(|it| drain(&lab, it));
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let staying_at_a = |lab: &Deployment| {
+        let mut copies = lab.group().copies.into_iter();
+        copies.find(|copy| copy.site == Site::A && !copy.leaving).unwrap().node
+    };
+
+    // A node that is added again is in service, and its move is not cancelled.
+    lab.client.undrain_node(&name("a-node-1")).unwrap();
+    drain(&lab, "a-node-0");
+    eventually("a-node-1".to_owned(), || staying_at_a(&lab));
+    lab.client.remove_stolen_node(&name("a-node-0")).unwrap();
+    let again = AddNode { name: name("a-node-0"), id: A0, site: Site::A, rack: None, host: None };
+    lab.client.add_node(&again).unwrap();
+
+    lab.nodes.remove(&NodeId(5));
+    eventually(1, || lab.client.roles().unwrap().nodes.iter().filter(|it| !it.reachable).count());
+    lab.client.undrain_node(&name("b-node-2")).unwrap();
+    drain(&lab, "b-node-1");
+    drain(&lab, "a-node-1");
+    eventually("a-node-0".to_owned(), || staying_at_a(&lab));
+}
+
+#[test]
 fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_saved() {
     let mut lab = Deployment::new(2);
     lab.create_group("g", GroupOptions::default()).unwrap();

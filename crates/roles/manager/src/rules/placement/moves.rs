@@ -83,6 +83,14 @@ impl Placer {
         Some(Move { from, to: self.nodes[new?].node, reason })
     }
 
+    /// Updates the loads for a placement that goes back to the node that it was to replace.
+    pub(crate) fn give_back(&mut self, group: &Group, from: Placement, to: NodeId) {
+        let peers = self.peers_among(&group.placements, from);
+        let weight = shape::weights(group)[usize::from(from.shard.0)];
+        self.index(from.node).inspect(|old| self.remove_placement(*old, &peers, weight));
+        self.index(to).inspect(|new| self.add_placement(*new, &peers, weight));
+    }
+
     fn is_misplaced(&self, node: usize, peers: &[usize]) -> bool {
         self.is_overloaded(node)
             || self.has_idle_neighbour(node)
