@@ -6,10 +6,11 @@ The second command took that grant for its own, and recorded a promotion that ha
 **Cause.** The answer named only the group.
 
 **Fix.** Each order has a random id, which the answer repeats. Other answers are dropped, so no other witness can answer either. A command that gets none says that the witness may still carry the order out.
+A witness that restarted between a grant and its answer got the order again and refused it, so the command reported a refusal. It now says that the group has been promoted.
 
 The manager's other requests were read for the same flaw, and none has it. An export has a random id, and `group verify` a rising number. The rest wait for a revision, a committed fence or size, or a version of one run's orders, which no earlier request reaches.
 
-**Test.** `a_late_answer_to_a_promotion_is_not_taken_for_that_to_the_next`.
+**Test.** `a_late_answer_to_a_promotion_is_not_taken_for_that_to_the_next` and `a_promotion_whose_grant_was_never_answered_is_not_reported_as_refused`.
 
 **Cost.** A new version of the witnesses' sync route.
 

@@ -254,6 +254,11 @@ pub(crate) enum Error {
     )]
     PromotionUnanswered(Name),
     #[error(
+        "group {0} has been promoted, by this command or an earlier one, although no witness said \
+         so; keep the last survivor off, and see `twinsite status`"
+    )]
+    PromotedMeanwhile(Name),
+    #[error(
         "group {group} has been promoted, but does not serve at site {site} yet ({reason}); \
          see `twinsite group show {group}`"
     )]

@@ -141,6 +141,7 @@ fn status_of(error: &Error) -> StatusCode {
         | CommitHangs
         | NoWitness(_)
         | PromotionUnanswered(_)
+        | PromotedMeanwhile(_)
         | EmptyCopyUnheard(_)
         | GroupsUnheard(_)
         | DivergedNodeSilent(_)

@@ -78,6 +78,8 @@ async fn request_promotion(
 ) -> Result<Loss, Error> {
     let site = request.site;
     let (mut began, mut accept_older, mut emptied) = (manager.now(), false, Vec::new());
+    let promotions = || manager.state().config(group).map(|it| it.id.timeline.promotions);
+    let promotions_before = promotions();
     loop {
         await_fences(manager, name, group, site, began).await?;
         let loss = inspect::loss(&manager.state(), name)?;
@@ -93,6 +95,10 @@ async fn request_promotion(
         if manager.now() - began < REFUSAL_GRACE {
             tokio::time::sleep(ASK_AGAIN).await;
             continue;
+        }
+        // A witness that restarts between a grant and its answer gets the order again, and refuses.
+        if promotions_before.is_some_and(|before| promotions() > Some(before)) {
+            return Err(Error::PromotedMeanwhile(name.clone()));
         }
         let (plan, group) = (loss.plan(site), name.clone());
         let consequences = plan.map(|plan| plan.consequences().join("; "));

@@ -322,3 +322,26 @@ fn a_late_answer_to_a_promotion_is_not_taken_for_that_to_the_next() {
     let events = lab.client.events(None).unwrap();
     assert!(!format!("{events:?}").contains("promoted at site"), "{events:?}");
 }
+
+#[test]
+fn a_promotion_whose_grant_was_never_answered_is_not_reported_as_refused() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.restart_manager(LONG);
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.nodes.remove(&A0);
+    lab.await_roles();
+    lab.world().withholds_answers = true;
+    std::thread::scope(|scope| {
+        let command = scope.spawn(|| lab.client.promote(&name("g"), PROMOTE_B));
+        eventually(1, || lab.world().witness_orders.len());
+        let WitnessOrder::Promote(group, id, _) = lab.world().witness_orders[0] else { panic!() };
+        lab.world().promote(B).unwrap();
+        eventually(true, || lab.group().state != Unavailable);
+
+        let refusal = PromotionRefused::CurrentCopyReachable(B0);
+        lab.world().refusal = Some(refusal.clone());
+        lab.world().withholds_answers = false;
+        lab.witness.as_ref().unwrap().promotion(group, id, Err(refusal));
+        assert_refused(command.join().unwrap(), "has been promoted");
+    });
+}
