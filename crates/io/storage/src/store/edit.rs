@@ -145,7 +145,8 @@ impl<D: Disk> CheckpointContext<'_, D> {
         std::mem::take(&mut self.found_loss).then_some(volume.group)
     }
 
-    /// Writes the patches of the top layer of `stack`. Returns the number of blocks written.
+    /// Writes the patches of the top layer of `stack`. Returns the number of blocks and of
+    /// runs of zeros written.
     fn flush(
         &mut self,
         frozen: &FrozenStore,
@@ -160,7 +161,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let layer = layer_mut(layers, top);
         let edits = self.write_blocks(patches, &mut lookup, &mut layer.overlays)?;
         layer.edit(self, &edits, Cause::Rewritten, level)?;
-        Ok(edits.entries.len() as u64)
+        Ok((edits.entries.len() + edits.zeros.iter().count()) as u64)
     }
 
     fn write_blocks(

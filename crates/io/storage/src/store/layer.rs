@@ -141,8 +141,9 @@ impl Layer {
         leaves.iter().map(|leaf| leaf.page).collect()
     }
 
-    /// Removes whole leaves from the front of the layer until `budget` entries are used up, and
-    /// returns them as edits for the layer below.
+    /// Removes whole leaves and runs of zeros from the front of the layer until `budget` entries are
+    /// used up, and returns them as edits for the layer below. A run counts as an entry, since it too
+    /// may have a page rewritten there.
     pub(super) fn take_front<D: Disk>(
         &mut self,
         context: &mut CheckpointContext<D>,
@@ -159,7 +160,12 @@ impl Layer {
             edits.entries.extend(entries.unwrap_or_default());
         }
         let end = self.leaves.first().map_or(u64::MAX, |leaf| leaf.blocks().start);
-        self.zeros.remove(0..end).into_iter().for_each(|blocks| edits.zeros.insert(blocks));
+        let runs = self.zeros.iter().take_while(|run| run.start < end).take(*budget as usize);
+        for run in runs.collect::<Vec<_>>() {
+            *budget -= 1;
+            self.zeros.remove(run.clone());
+            edits.zeros.insert(run);
+        }
         self.lost.remove(0..end).into_iter().for_each(|blocks| edits.lost.insert(blocks));
         Ok(edits)
     }

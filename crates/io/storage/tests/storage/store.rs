@@ -238,6 +238,45 @@ fn folding_outruns_the_writes_to_the_layer_that_it_empties() {
     assert!(!rig.store.has_cleanup_work());
 }
 
+/// One checkpoint that rewrote a page for each of those trims could outlast the journal's room.
+#[test]
+fn the_trims_that_a_resync_has_staged_are_folded_a_few_at_a_time() {
+    const TRIMS: u64 = 1000;
+    let shape = Shape { leaf_entries: 4, fold_entries: 50, ..Geometry::PRODUCTION.store };
+    let mut rig =
+        Rig::new(Geometry { store: shape, ..Geometry::PRODUCTION.with_journal_bytes(1 << 20) });
+    rig.run([write(0..32 * TRIMS, Sector::Data(1))]);
+    rig.run((0..TRIMS).map(|page| stage(32 * page + 8..32 * page + 16, Sector::Zero)));
+    rig.tidy_up();
+    rig.run([Op::Admit { group: 0 }]);
+    loop {
+        let before = rig.disk.bytes_written();
+        rig.checkpoint();
+        let blocks = (rig.disk.bytes_written() - before) / BLOCK;
+        assert!(blocks < TRIMS / 4, "one checkpoint wrote {blocks} blocks");
+        if !rig.store.has_cleanup_work() {
+            break;
+        }
+    }
+    rig.tidy_up();
+    assert_eq!(rig.disk.bytes_used(FileKind::Data), 3 * TRIMS * BLOCK);
+    let runs = holes(&mut rig, extent_of(&(0..32 * TRIMS)));
+    assert_eq!(runs.iter().filter(|run| run.hole && run.len == BLOCK).count() as u64, TRIMS);
+}
+
+#[test]
+fn folding_outruns_the_trims_of_the_layer_that_it_empties() {
+    let mut rig = Rig::new(Geometry { journal_bytes: 1 << 20, ..GEOMETRY });
+    let trims = |round: u64| (20 * round..20 * round + 20).map(|at| 16 * at..16 * at + 8);
+    rig.run([write(0..8, Sector::Data(1))]);
+    rig.run(trims(1).map(|sectors| stage(sectors, Sector::Zero)).chain([Op::Admit { group: 0 }]));
+    for round in 2..12 {
+        rig.run(trims(round).map(|sectors| write(sectors, Sector::Zero)));
+        rig.checkpoint();
+    }
+    assert!(!rig.store.has_cleanup_work());
+}
+
 #[test]
 fn space_that_a_crash_kept_from_being_given_back_is_given_back_after_it() {
     let (_, mut rig) = after(vec![write(0..24, Sector::Data(1))]);
