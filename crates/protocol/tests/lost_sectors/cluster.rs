@@ -13,7 +13,7 @@ use twinsite_protocol::node::{
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
 use twinsite_protocol::types::ids::{
-    GatewayId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
+    GatewayId, GroupId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::types::scrub::Completeness;
@@ -59,6 +59,8 @@ pub(crate) struct Cluster {
     pub(crate) now: Instant,
     /// How long a store takes for each query.
     pub(crate) query_time: Duration,
+    /// What each block that a query fingerprints adds to that.
+    pub(crate) block_time: Duration,
     pub(crate) witness_disk_hangs: bool,
     /// The witness's messages arrive only once in so many steps.
     pub(crate) witness_period: u64,
@@ -125,6 +127,7 @@ impl Cluster {
         let mut cluster = Cluster {
             now,
             query_time: Duration::ZERO,
+            block_time: Duration::ZERO,
             witness_disk_hangs: false,
             witness_period: 1,
             has_claimed_clean_exit: false,
@@ -173,6 +176,27 @@ impl Cluster {
         self.layout.revision += 1;
         self.layout.placements.extend(added);
         NODES.into_iter().for_each(|node| self.tell(node, NodeInput::Layout(self.layout.clone())));
+    }
+
+    /// Founds more groups on [`A`] and [`B`], and has each verified. Their volumes show the same image
+    /// as the first group's.
+    pub(crate) fn verify_other_groups(&mut self, count: u128) {
+        let founded = Layout { revision: 2, founded: true, volumes: vec![VOLUME], ..layout() };
+        let verified = Layout { revision: 3, verify: 1, ..founded.clone() };
+        for layout in [layout(), founded, verified] {
+            for group in (1..=count).map(GroupId) {
+                for node in [A, B] {
+                    self.tell(node, NodeInput::Layout(Layout { group, ..layout.clone() }));
+                }
+            }
+            self.run_for(1000);
+        }
+    }
+
+    /// How long the node's store will take for the queries that it has been given.
+    pub(crate) fn query_backlog(&self, node: NodeId) -> Duration {
+        let last = self.hosts[node.0 as usize].answers.back();
+        last.map_or(Duration::ZERO, |(ready, _)| ready.since(self.now))
     }
 
     /// Gives [`A`] and [`B`] a changed layout.
@@ -332,7 +356,11 @@ impl Cluster {
     }
 
     pub(crate) fn status(&self, node: NodeId) -> Option<ReplicaStatus> {
-        self.hosts[node.0 as usize].node.status(self.now).pop()
+        self.hosts[node.0 as usize]
+            .node
+            .status(self.now)
+            .into_iter()
+            .find(|it| it.group == self.layout.group)
     }
 
     /// The witness's count of the writes that only one site holds.
@@ -352,7 +380,7 @@ impl Cluster {
     }
 
     pub(crate) fn witness_config(&self) -> Option<Config> {
-        Some(self.witness.status().pop()?.config)
+        Some(self.witness.status().into_iter().find(|it| it.group == self.layout.group)?.config)
     }
 
     /// The members of the newest configuration, once they all serve under it.
@@ -619,8 +647,9 @@ impl Cluster {
                         }
                         answer => answer,
                     };
-                    let answer = NodeInput::Answer(query_id, answer);
-                    host.answers.push_back((start + self.query_time + host.query_delay, answer));
+                    let blocks = if let Answer::Digest(it) = &answer { it.blocks.len() } else { 0 };
+                    let took = self.query_time + host.query_delay + self.block_time * blocks as u32;
+                    host.answers.push_back((start + took, NodeInput::Answer(query_id, answer)));
                 }
                 Some(NodeOutput::GiveUp(save, diverged)) => {
                     diverged.pieces.iter().for_each(|it| store::write(&mut host.diverged, it));

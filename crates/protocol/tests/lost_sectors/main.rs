@@ -10,6 +10,7 @@ mod given_up;
 mod growth;
 mod last_count;
 mod maintenance;
+mod many_scrubs;
 mod moves;
 mod old_placements;
 mod pacing;

@@ -57,6 +57,12 @@ pub(super) enum Purpose {
     DivergedExport(Attempt),
 }
 
+impl Purpose {
+    pub(super) fn is_scrub_step(&self) -> bool {
+        matches!(self, Purpose::View(_, ViewQuery::Compare(..)))
+    }
+}
+
 pub(super) struct Replica {
     /// Whether something has happened that is not part of the steady flow of requests.
     needs_reconcile: bool,

@@ -14,6 +14,8 @@ use crate::wire::message::Attempt;
 /// The queries that the store has yet to answer. It may answer them in any order.
 pub(in crate::node) struct Queries {
     pub(in crate::node) pending: BTreeMap<QueryId, (GroupId, Purpose)>,
+    /// How many of them are steps of a scrub.
+    pub(in crate::node) scrub_steps: u32,
     last: QueryId,
     pace: ReadPace,
     /// Whether the hosts' reads have lately been too slow, as of the last tick.
@@ -24,6 +26,7 @@ impl Queries {
     pub(super) fn new() -> Queries {
         Queries {
             pending: BTreeMap::new(),
+            scrub_steps: 0,
             last: QueryId(0),
             pace: ReadPace::default(),
             are_slow: false,
@@ -32,12 +35,14 @@ impl Queries {
 
     pub(super) fn begin(&mut self, group: GroupId, purpose: Purpose) -> QueryId {
         self.last.0 += 1;
+        self.scrub_steps += u32::from(purpose.is_scrub_step());
         self.pending.insert(self.last, (group, purpose));
         self.last
     }
 
     pub(in crate::node) fn finish(&mut self, id: QueryId) -> Option<(GroupId, Purpose)> {
         let (group, purpose) = self.pending.remove(&id)?;
+        self.scrub_steps -= u32::from(purpose.is_scrub_step());
         if matches!(purpose, Purpose::Client(..)) {
             self.pace.note_answer(id);
         }

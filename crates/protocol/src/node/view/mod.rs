@@ -374,7 +374,7 @@ impl OpenView {
         self.service.note_refusals(&cx.durable.refused);
         if let Some((index, volume, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume, from));
-            cx.query(verify::digest_query(volume, from), purpose);
+            cx.query(verify::digest_query(cx, volume, from), purpose);
         }
     }
 

@@ -21,11 +21,18 @@ use crate::types::store::{Digests, Query};
 use crate::types::time::{Instant, LEASE};
 use crate::wire::message::ViewMessage;
 
-/// The blocks of data that one step reads. They are few enough not to delay hosts' reads for long.
+/// The most blocks of data that a step reads. They are few enough not to delay hosts' reads for long.
 const STEP_BLOCKS: u32 = 256;
 
-pub(super) fn digest_query(volume: VolumeId, from: u64) -> Query<VolumeId> {
-    Query::Digest { volume, from, limit: STEP_BLOCKS }
+/// The steps that wait at one store share about this many blocks, because resyncs, repairs and
+/// checkpoints wait for them. After damage, all of a node's groups take steps at once.
+const QUEUED_BLOCKS: u32 = 4 * STEP_BLOCKS;
+const STEP_BLOCKS_MIN: u32 = 8;
+
+/// Members may read different amounts, since a step counts only as far as all have read.
+pub(super) fn digest_query(cx: &Cx, volume: VolumeId, from: u64) -> Query<VolumeId> {
+    let share = QUEUED_BLOCKS / (cx.shared.queries.scrub_steps + 1);
+    Query::Digest { volume, from, limit: share.clamp(STEP_BLOCKS_MIN, STEP_BLOCKS) }
 }
 
 /// A step whose answers the sequencer is collecting.
@@ -55,8 +62,9 @@ pub(super) struct Verifier {
     /// The state in the log, with the changes that have yet to be committed.
     state: Box<ScrubState>,
     comparison: Option<Comparison>,
-    /// Blocks at or after the cursor that some member has tried to repair. They are compared again.
-    damaged: BTreeSet<(VolumeId, u64)>,
+    /// Blocks at or after the cursor, each with the members that have tried to repair it. They are
+    /// compared again.
+    damaged: BTreeMap<(VolumeId, u64), BTreeSet<NodeId>>,
     schedule: Option<Schedule>,
 }
 
@@ -73,7 +81,7 @@ impl Verifier {
 
     fn new(state: &ScrubState) -> Verifier {
         let state = Box::new(*state);
-        Verifier { state, comparison: None, damaged: BTreeSet::new(), schedule: None }
+        Verifier { state, comparison: None, damaged: BTreeMap::new(), schedule: None }
     }
 
     /// Adds a step to the findings, as far as the first block that has to be compared again.
@@ -83,9 +91,11 @@ impl Verifier {
             blocks.entry(*block).or_default().push(*fingerprint);
         }
         let mut end = digests.values().map(|digests| digests.next).min().unwrap_or(0);
-        for (block, _) in blocks.iter().filter(|(_, listed)| listed.contains(&None)) {
-            if self.damaged.insert((volume, *block)) {
-                end = end.min(*block);
+        for (member, digests) in &digests {
+            for (block, _) in digests.blocks.iter().filter(|(_, it)| it.is_none()) {
+                if self.damaged.entry((volume, *block)).or_default().insert(*member) {
+                    end = end.min(*block);
+                }
             }
         }
         let findings = &mut self.state.findings;
@@ -102,7 +112,8 @@ impl Verifier {
             findings.blocks_unrepaired += u64::from(damaged && !lost);
             still_damaged += u64::from(damaged);
         }
-        let compared_again = self.damaged.extract_if((volume, 0)..(volume, end), |_| true).count();
+        let compared_again =
+            self.damaged.extract_if((volume, 0)..(volume, end), |_, _| true).count();
         findings.blocks_repaired += compared_again as u64 - still_damaged;
         self.state.cursor = (volume, end);
     }
@@ -202,7 +213,7 @@ impl OpenView {
         *fewest = if *fewest == 0 { copies } else { copies.min(*fewest) };
         let next = state.next_step(cx.durable.log.volumes());
         // Blocks of any other volume were in one that has been deleted since.
-        damaged.retain(|(volume, _)| next.is_some_and(|next| next.0 == *volume));
+        damaged.retain(|(volume, _), _| next.is_some_and(|next| next.0 == *volume));
         let Some((volume, from)) = next else {
             // The volumes that were left have been deleted, or there never were any.
             let is_empty = cx.durable.log.volumes().is_empty();
@@ -265,5 +276,18 @@ mod tests {
         assert_eq!(verifier.state.cursor, (VOLUME, 4));
         assert_eq!(found.blocks_compared, 4);
         assert_eq!((found.blocks_repaired, found.blocks_unrepaired, found.blocks_lost), (1, 1, 1));
+    }
+
+    #[test]
+    fn a_block_is_compared_again_for_each_member_that_finds_it_damaged() {
+        let mut verifier = Verifier::new(&ScrubState::default());
+        let ahead = Digests { blocks: vec![(0, GOOD), (1, None)], next: 2 };
+        let behind = Digests { blocks: vec![(0, GOOD)], next: 1 };
+        let digests = [(NodeId(0), ahead), (NodeId(1), behind)].into();
+        verifier.tally(Comparison { index: Index(1), volume: VOLUME, digests });
+        compare(&mut verifier, [[GOOD; 4], [GOOD, None, GOOD, GOOD]]);
+        compare(&mut verifier, [[GOOD; 4]; 2]);
+        let found = verifier.state.findings;
+        assert_eq!((found.blocks_repaired, found.blocks_unrepaired), (1, 0));
     }
 }
