@@ -212,6 +212,21 @@ fn the_blocks_of_damaged_pages_are_freed_even_if_the_search_is_interrupted() {
 }
 
 /// A quarter of every segment stays, so none is ever empty enough to be used by choice.
+/// Half of the volume has been repaired, and the other half has yet to be.
+#[test]
+#[should_panic(expected = "the repair takes more space")]
+fn known_issue_the_repair_of_a_lost_index_needs_room_for_a_second_copy() {
+    let sectors = 4096 * BLOCK / SECTOR;
+    let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(1 << 20));
+    rig.run([write(0..sectors, Sector::Data(1))]);
+    rig.tidy_up();
+    rig.disk.remove(FileId::Index(0)).unwrap();
+    rig.run([write(0..sectors / 2, Sector::Data(1))]);
+    rig.tidy_up();
+    let used = rig.disk.bytes_used(FileKind::Data);
+    assert!(used < sectors * SECTOR * 5 / 4, "the repair takes more space: {used} bytes");
+}
+
 #[test]
 fn gaps_are_filled_before_the_heap_grows_far() {
     let store = Shape { segment_blocks: 16, ..GEOMETRY.store };
