@@ -33,8 +33,16 @@ and the unit tests of `recent_writes.rs` and `reservations.rs`. The simulator ex
 **Cost.** A write is about 8 bytes longer. Each member keeps about 100 bytes for each block written in the last 1.5 s, and at most 131,072 blocks for a shard. Only the rate of writes bounds the sum over a node's shards. A write is sent to its node twice if another gateway wrote one of its blocks in the 0.1 s before, or if a view began then.
 If the other write passed it on the link, it also takes a second round trip. The wire's version is 14.
 
-A write that reserves takes two round trips and two syncs, after its two refusals, each of which may have crossed the link. So **the writes of a block that both sites rewrite within a millisecond or so take about twice as long**, and at worst four times.
-Other blocks of the same volume pay nothing. The wire's version is 15, and the folders' format 11. Peak load has not been measured.
+A write that reserves takes two round trips and two syncs, after its two refusals, each of which may have crossed the link. Other blocks of the same volume pay nothing. The wire's version is 15, and the folders' format 11.
+We ran `twinsite bench --rate 500 --volumes 2 --journal-rate 20000 --duration 4s`, whose journal has 8 blocks, three times each with debug builds from before and after the reservations, on an idle machine. None gave an error or a wrong read. Peak load has not been measured.
+
+| Writes | p50 before | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| Of the journal, from the sequencer's site | 2.0 to 2.1 ms | 2.2 to 2.3 ms | 2.4 to 2.8 ms | **5.0 to 5.5 ms** |
+| Of the journal, from the other site | 2.0 to 2.1 ms | **7.1 to 7.3 ms** | 2.5 to 2.8 ms | **9.4 to 9.8 ms** |
+| Of other volumes | 2.0 to 2.2 ms | 2.1 to 2.4 ms | 2.5 to 2.9 ms | 2.7 to 3.2 ms |
+
+The link carried 1.7 times the journal's payload, and 1.05 times before.
 
 **What remains.** Nothing that we know of. A write that is partly overlapped by a concurrent one takes effect sector by sector, so a read may see the other write before any of this one, although this one is ordered first.
 

@@ -20,6 +20,8 @@ A client whose socket is full of replies now passes a check if it goes on taking
 | Other design | Why not |
 |---|---|
 | Check with a TCP keepalive | A closed socket that still has unsent data answers it as an open one does. |
+| Check with a byte of TCP urgent data, of which there is no limit | We tried it on Linux. A closed socket answers with a reset, and a client that has read all its replies never sees the bytes. But one that had a reply unread received 15 of 16 such bytes inside its stream, which corrupts its next reply. |
+| Let the slow write reserve its place, and so need no stamp | It would give way to the new writer's writes, but could still land on a block that the new writer has read. |
 | Trust the last check once the bytes are used up | A closed connection's write could land again. |
 | Refuse only a write that overlaps what has been written under a newer stamp | A dead host's write could then land on a block that its replacement has read and not yet written. |
 | Let a volume's stamp change only every second or two | Every program that connects to write something short would wait that long, even with no other writer. |
