@@ -4,18 +4,16 @@
 
 **Cause.** The handshake took the size from the gateway's copy of the directory. The shard, which knows the true size, was never asked.
 
-**Fix.** The handshake asks the shard, with a request that needs the leases as a read does, and exports the greater size. It waits 0.5 s at most, because hosts must be able to reconnect during an outage. A connection that
-got no answer is served nothing until the shard has confirmed its size. If that was too small, the connection is closed, so that a backup fails and QEMU reconnects.
+**Fix.** The handshake asks the shard, with a request that needs the leases as a read does, and exports the greater size. Hosts must be able to reconnect during an outage, so after 0.5 s the manager's word will do: a call of the gateway
+that began after the handshake shows that its directory is current. If neither answers, the handshake is refused with that reason. A connection that has only the manager's word is served nothing until the shard has confirmed its size.
+If that was too small, the connection is closed, so that a backup fails and QEMU reconnects.
 
-**Test.** `a_new_connection_is_told_of_a_growth_that_the_directory_has_missed` and `a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_unserved` in `crates/roles/daemon/src/gateway/backend/tests.rs`.
+**Test.** `a_new_connection_is_told_of_a_growth_that_the_directory_has_missed`, `a_handshake_names_no_size_until_the_shard_or_the_manager_has_answered` and `a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_unserved` in `crates/roles/daemon/src/gateway/backend/tests.rs`.
 
-**Cost.** One round trip to a node each time that a handshake names a volume, or 0.5 s if none answers. The wire has a new request.
+**Cost.** One round trip to a node each time that a handshake names a volume, or up to about 1 s if none answers. The wire has a new request.
+**No host can connect to a gateway that reaches neither a serving copy nor the manager**, as at an isolated site. Such a gateway cannot tell a volume that has grown from one that has not. The handshake waits out a failover first, and
+connections that are open stay open. QEMU tries again by itself, and the kernel's client does not. An earlier attempt asked only the shard, and so kept hosts from every group that did not serve.
 
-**What remains.** During an outage, a tool that only prints the size may print an old one, if its gateway has also missed the growth. That gateway cannot tell this from a volume that has not grown, so it would have to refuse every
-handshake during an outage, and a host that reconnects during a failover would get an error. `known_issue_a_handshake_during_an_outage_names_the_size_in_an_old_directory` shows it.
+**What remains.** If the catalog has gone back to before the growth too, the manager vouches for the old size until it hears the volume's nodes. No request is served under it. All that answer that gateway then know the same as if the volume had never grown.
 
-We tried that all the same: the handshake waited 7 s for the shard, and was then refused. No old size could then be named, but no host could connect to a group that did not serve, whether or not a volume had ever grown. Such a host now gets `EIO`, and
-goes on by the same connection afterwards. The kernel's client does not connect again by itself. Two tests of crossed groups failed for that reason, and we undid it.
-A gateway that asked the manager as well would refuse only while it can reach neither. That has not been built.
-
-**Review.** An independent review read the change and reran both cases, and found nothing.
+**Review.** An independent review read the question to the shard and reran both cases, and found nothing.

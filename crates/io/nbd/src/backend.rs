@@ -35,6 +35,11 @@ pub trait Backend {
         self.find(name, host)
     }
 
+    /// Fails, with the reason, if the size of an export that has been found must not be told.
+    fn check_size(&self, _: &Self::Volume) -> Result<(), &'static str> {
+        Ok(())
+    }
+
     /// Called when the client has chosen the export. The handshake completes when this future does.
     /// An error refuses the client, with the given reason.
     fn open(&self, _: &Self::Volume) -> impl Future<Output = Result<(), &'static str>> {

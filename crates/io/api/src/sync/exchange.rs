@@ -32,6 +32,8 @@ pub(super) trait Role: Send + 'static {
     /// again.
     fn confirm(&mut self);
     fn apply_orders(&mut self, orders: Vec<Self::Order>);
+    /// Notes that every order which was given before this time has been applied.
+    fn note_current(&mut self, _: Instant) {}
 }
 
 /// Keeps the sync thread running. After it is dropped, the thread starts no new call.
@@ -148,6 +150,9 @@ impl<R: Role> Exchange<R> {
         }
         if !reply.orders.is_empty() {
             self.role.apply_orders(reply.orders);
+        }
+        if reported && !reply.wants_full && !from_read_only_leader {
+            self.role.note_current(began);
         }
         // A manager that this process returns to lacks the changes that another has confirmed, and
         // cannot know that.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, WitnessId};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
@@ -50,14 +51,17 @@ pub fn node(
 /// Keeps a gateway's directory current, starting from the one that it had on disk.
 ///
 /// `publish` gets the whole directory after each change. Once it returns, the operator is told that
-/// the change is done, so hosts must see it by then.
+/// the change is done, so hosts must see it by then. `note_current` gets each time by which the
+/// manager had made no change that is still unpublished.
 pub fn gateway(
     manager: &Contact,
     id: GatewayId,
     directory: Directory,
     publish: impl FnMut(&Directory) + Send + 'static,
+    note_current: impl FnMut(Instant) + Send + 'static,
 ) -> SyncThread {
-    exchange::spawn(manager, id, Gateway { directory, publish: Box::new(publish) })
+    let (publish, note_current) = (Box::new(publish), Box::new(note_current));
+    exchange::spawn(manager, id, Gateway { directory, publish, note_current })
 }
 
 /// Starts a witness's sync thread. The callbacks are as for a [`node`].
@@ -158,6 +162,7 @@ impl Role for Node {
 struct Gateway {
     directory: Directory,
     publish: Box<dyn FnMut(&Directory) + Send>,
+    note_current: Box<dyn FnMut(Instant) + Send>,
 }
 
 impl Role for Gateway {
@@ -176,6 +181,10 @@ impl Role for Gateway {
         if self.directory.apply_all(orders) {
             (self.publish)(&self.directory);
         }
+    }
+
+    fn note_current(&mut self, at: Instant) {
+        (self.note_current)(at);
     }
 }
 

@@ -128,6 +128,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             .find_from(self.address, name, self.security.host())
             .await
             .ok_or_else(|| unknown_export(name.as_bytes()))?;
+        self.backend.check_size(&export.volume).map_err(ConnectionError::Refused)?;
         self.backend.open(&export.volume).await.map_err(ConnectionError::Refused)?;
         out.put_u64(export.size);
         out.put_u16(self.export_flags());
@@ -196,7 +197,9 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             };
             out.error(option_reply::UNKNOWN, &message);
         }
-        export
+        let export = export?;
+        let checked = self.backend.check_size(&export.volume);
+        checked.inspect_err(|reason| out.error(option_reply::UNKNOWN, reason)).ok().map(|()| export)
     }
 
     fn export_flags(&self) -> u16 {

@@ -22,6 +22,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
     refresh_wait_until: Instant,
+    /// The directory has every change that the manager had made by this time.
+    current_at: watch::Receiver<Option<Instant>>,
 }
 
 impl Volumes {
@@ -30,17 +32,23 @@ impl Volumes {
         let dir = settings.dir.clone();
         let cached = cache::load(&dir);
         let (publisher, directory) = watch::channel(cached.clone());
-        let thread = sync::gateway(manager, settings.id, cached, move |directory| {
+        let (confirmer, current_at) = watch::channel(None);
+        let confirm = move |at| _ = confirmer.send_replace(Some(Instant::from_std(at)));
+        let publish = move |directory: &Directory| {
             publisher.send_replace(directory.clone());
             if let Err(error) = cache::save(&dir, directory) {
                 tracing::warn!(%error, "cannot cache the directory");
             }
-        });
-        (Volumes::new(directory), thread)
+        };
+        let thread = sync::gateway(manager, settings.id, cached, publish, confirm);
+        (Volumes::new(directory, current_at), thread)
     }
 
-    pub(super) fn new(directory: watch::Receiver<Directory>) -> Volumes {
-        Volumes { directory, refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT }
+    pub(super) fn new(
+        directory: watch::Receiver<Directory>,
+        current_at: watch::Receiver<Option<Instant>>,
+    ) -> Volumes {
+        Volumes { directory, refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT, current_at }
     }
 
     pub(super) fn current(&self) -> watch::Ref<'_, Directory> {
@@ -61,6 +69,13 @@ impl Volumes {
         let listed =
             directory.wait_for(|directory| directory.volumes.get(name).is_some_and(&allowed));
         timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned()
+    }
+
+    /// Whether the manager soon shows that the directory has every change made before `since`.
+    pub(super) async fn is_current(&self, since: Instant) -> bool {
+        let mut current_at = self.current_at.clone();
+        let confirmed = current_at.wait_for(|at| *at >= Some(since));
+        timeout(LOOKUP_TIMEOUT, confirmed).await.is_ok_and(|it| it.is_ok())
     }
 
     /// Waits for the next change. Returns false if there will be none.
@@ -100,7 +115,7 @@ pub(super) mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_lookup_gives_the_manager_a_moment_but_works_without_it() {
         let (publisher, directory) = watch::channel(directory_of(&[("v", 1, 512)]));
-        let volumes = Volumes::new(directory);
+        let volumes = Volumes::new(directory, watch::channel(None).1);
         let size_after = async |name, news| {
             let publish = async {
                 tokio::time::sleep(Duration::from_millis(50)).await;
@@ -113,6 +128,6 @@ pub(super) mod tests {
         assert_eq!(volumes.find("v", |_| true).await, None);
 
         let (_silent, cached) = watch::channel(directory_of(&[("v", 1, 512)]));
-        assert!(Volumes::new(cached).find("v", |_| true).await.is_some());
+        assert!(Volumes::new(cached, watch::channel(None).1).find("v", |_| true).await.is_some());
     }
 }

@@ -34,9 +34,15 @@ fn nobody_reports_or_takes_orders_as_another() {
     let (id, (publish, published)) = (GatewayId(7), mpsc::channel());
     let follow = |role| {
         let publish = publish.clone();
-        sync::gateway(&lab.contact(role), id, Directory::default(), move |_| {
-            let _ = publish.send(role);
-        })
+        sync::gateway(
+            &lab.contact(role),
+            id,
+            Directory::default(),
+            move |_| {
+                let _ = publish.send(role);
+            },
+            drop,
+        )
     };
     let other = Role::Gateway(Site::A, GatewayId(8));
     let namesake = Role::Node(Site::A, NodeId(7));

@@ -133,9 +133,15 @@ impl Deployment {
     pub(crate) fn start_gateway(&mut self) {
         let (world, cached) = (self.world.clone(), self.world().directory.clone());
         let contact = self.contact(Role::Gateway(Site::A, GatewayId(0)));
-        self.gateway = Some(sync::gateway(&contact, GatewayId(0), cached, move |it| {
-            world.lock().unwrap().directory = it.clone();
-        }));
+        self.gateway = Some(sync::gateway(
+            &contact,
+            GatewayId(0),
+            cached,
+            move |it| {
+                world.lock().unwrap().directory = it.clone();
+            },
+            drop,
+        ));
     }
 
     pub(crate) fn start_witness(&mut self) {

@@ -61,6 +61,8 @@ pub(in crate::gateway) struct ExportHandle {
     pub(super) client: OnceCell<ClientProbe>,
     /// The size that the client was told, until the shard has confirmed it.
     pub(super) unconfirmed_size: Cell<Option<u64>>,
+    /// Whether neither the shard nor the manager has answered, so that the handshake must fail.
+    pub(super) is_size_in_doubt: Cell<bool>,
     pub(super) describing: SingleCall,
     /// Why the request that has last got a permit must fail instead of being submitted.
     pub(super) unready: Cell<Option<Failure>>,
@@ -108,6 +110,7 @@ impl OpenVolume {
             is_contested: Cell::new(true),
             client: OnceCell::new(),
             unconfirmed_size: Cell::new(None),
+            is_size_in_doubt: Cell::new(false),
             describing: SingleCall::default(),
             unready: Cell::new(None),
             has_written: Cell::new(false),

@@ -331,7 +331,15 @@ impl Backend for NbdBackend {
             attachment,
             listing.access,
         );
-        Some(Export { size: volume.choose_size(listing.size).await, volume })
+        Some(Export { size: volume.choose_size(listing.size, &self.volumes).await, volume })
+    }
+
+    fn check_size(&self, handle: &Rc<ExportHandle>) -> Result<(), &'static str> {
+        match handle.is_size_in_doubt.get() {
+            true => Err("the volume's size is not known now: no current copy serves this site, \
+                         and the manager does not answer"),
+            false => Ok(()),
+        }
     }
 
     async fn open(&self, handle: &Rc<ExportHandle>) -> Result<(), &'static str> {

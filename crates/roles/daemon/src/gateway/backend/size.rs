@@ -1,19 +1,21 @@
 //! Checks the size that a connection is told against the volume's shard.
 //!
 //! The directory may have missed a growth, and a host that is told too small a size silently leaves
-//! data out. So the handshake asks the shard. It cannot insist on an answer, since hosts must be
-//! able to reconnect during an outage. A connection that got none is served only once the shard
-//! has confirmed its size, and is closed if that was too small.
+//! data out. So the handshake asks the shard. Hosts must be able to reconnect during an outage, so
+//! the manager may vouch for the directory instead. The handshake fails if neither answers. A catalog
+//! can go back, so a connection that has only the manager's word is served only once the shard has
+//! confirmed its size, and is closed if that was too small.
 
 use std::rc::Weak;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 use twinsite_protocol::gateway::{Command, Description, Failure, Outcome};
 
 use super::handle::ExportHandle;
+use crate::gateway::directory::Volumes;
 
-/// How long a handshake waits for the shard.
+/// How long a handshake waits for the shard before the manager's word will do.
 const HANDSHAKE_WAIT: Duration = Duration::from_millis(500);
 
 /// The pause between an idle connection's attempts to have its size confirmed.
@@ -21,14 +23,28 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl ExportHandle {
     /// The size to tell the client, given that the directory says `listed`.
-    pub(super) async fn choose_size(&self, listed: u64) -> u64 {
-        if let Ok(Ok(description)) = timeout(HANDSHAKE_WAIT, self.describe()).await {
-            self.set_first_stamp(description.stamp);
-            self.is_contested.set(description.is_contested);
-            return listed.max(description.size);
+    pub(super) async fn choose_size(&self, listed: u64, volumes: &Volumes) -> u64 {
+        let began = Instant::now();
+        let from_manager = async {
+            sleep(HANDSHAKE_WAIT).await;
+            volumes.is_current(began).await
+        };
+        tokio::select! {
+            biased;
+            Ok(description) = self.describe() => {
+                self.set_first_stamp(description.stamp);
+                self.is_contested.set(description.is_contested);
+                return listed.max(description.size);
+            }
+            true = from_manager => {}
+            else => self.is_size_in_doubt.set(true),
         }
-        self.unconfirmed_size.set(Some(listed));
-        listed
+        let directory = volumes.current();
+        let listing = directory.volumes.get(self.volume.name.as_str());
+        let listing = listing.filter(|it| it.address == self.volume.address);
+        let size = listing.map_or(listed, |it| it.size);
+        self.unconfirmed_size.set(Some(size));
+        size
     }
 
     pub(super) async fn confirm_size(&self) -> Result<(), Failure> {

@@ -27,8 +27,12 @@ struct Client {
 }
 
 impl Client {
-    /// The shortest handshake: fixed newstyle, no zeros, `NBD_OPT_EXPORT_NAME`.
     async fn connect(backend: &Rc<NbdBackend>, id: u64) -> Client {
+        Client::try_connect(backend, id).await.unwrap()
+    }
+
+    /// The shortest handshake: fixed newstyle, no zeros, `NBD_OPT_EXPORT_NAME`.
+    async fn try_connect(backend: &Rc<NbdBackend>, id: u64) -> Option<Client> {
         let (mut stream, server) = tokio::io::duplex(1 << 16);
         let backend = backend.clone();
         spawn_local(async move {
@@ -38,9 +42,9 @@ impl Client {
         });
         stream.read_exact(&mut [0; 18]).await.unwrap();
         stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v").await.unwrap();
-        let size = stream.read_u64().await.unwrap();
+        let size = stream.read_u64().await.ok()?;
         stream.read_u16().await.unwrap();
-        Client { stream, size }
+        Some(Client { stream, size })
     }
 
     /// For the first sector.
@@ -120,10 +124,19 @@ fn answer(mut backend: &NbdBackend, tag: Tag, result: Result<Outcome, Failure>) 
 }
 
 async fn with_backend(test: impl AsyncFnOnce(Rc<NbdBackend>, watch::Sender<Directory>, Client)) {
+    let always = tokio::time::Instant::now() + Duration::from_secs(3600);
+    with_manager_heard_until(always, test).await
+}
+
+async fn with_manager_heard_until(
+    until: tokio::time::Instant,
+    test: impl AsyncFnOnce(Rc<NbdBackend>, watch::Sender<Directory>, Client),
+) {
     let scene = async {
+        let (_confirmer, current_at) = watch::channel(Some(until));
         let (manager, directory) = watch::channel(directory_of(&[("v", 1, 4096)]));
         let backend = Rc::new(NbdBackend::new(
-            Volumes::new(directory),
+            Volumes::new(directory, current_at),
             ExportAcl { gateway: "gateway".into(), serve_unattached: true },
             Monitor::default(),
             BusyPoll::new(false),
@@ -248,10 +261,44 @@ async fn a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_
     .await;
 }
 
-/// See `journal/bugs/L20-old-size.md`. The shard, whose volume has grown, does not answer.
+#[tokio::test(start_paused = true)]
+async fn a_handshake_names_no_size_until_the_shard_or_the_manager_has_answered() {
+    let until = tokio::time::Instant::now() + Duration::from_secs(1);
+    with_manager_heard_until(until, async |backend, _manager, old| {
+        drop(old);
+        tokio::select! {
+            inputs = serve_shard(&backend, 4096) => panic!("{inputs:?}"),
+            () = settle() => {}
+        }
+        let outage = async {
+            loop {
+                for input in take_inputs(&backend).await {
+                    if let GatewayInput::Request(tag, ..) = input {
+                        answer(&backend, tag, Err(Failure::Unavailable));
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            () = outage => {}
+            new = Client::try_connect(&backend, 2) => assert!(new.is_none(), "it may be too small"),
+        }
+        let failover = async {
+            sleep(Duration::from_secs(5)).await;
+            serve_shard(&backend, 8192).await
+        };
+        tokio::select! {
+            inputs = failover => panic!("{inputs:?}"),
+            new = Client::connect(&backend, 3) => assert_eq!(new.size, 8192),
+        }
+    })
+    .await;
+}
+
+/// See `journal/bugs/L20-old-size.md`. Only the shard knows of the growth, and it does not answer.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the handshake has named an old size")]
-async fn known_issue_a_handshake_during_an_outage_names_the_size_in_an_old_directory() {
+async fn known_issue_a_handshake_during_an_outage_names_the_size_in_an_old_catalog() {
     with_backend(async |backend, _manager, _old| {
         let told = Client::connect(&backend, 2).await.size;
         assert!(told == 8192, "the handshake has named an old size");
