@@ -28,6 +28,14 @@ Its scenario `rollbacks` does the same among random faults, and also rots a surv
 
 **What remains.** The recorder's disk may be lost or rolled back too. That is L24.
 
+A group that is in sync has no recorder, because each site checks the other. If both disks go back together, these two histories look the same to both nodes and to the witness:
+
+1. The witness saves position n. Both sites then lose power, and return intact. They must serve.
+2. The witness saves n, and the sites acknowledge more. Both then lose power, and return on disks that end at n.
+
+Only a third process that has saved each position before its write is acknowledged could tell. That would put a round trip to the witness into every write, and stop a healthy pair whenever the witness is away.
+The gateway [notices](L24-survivor-and-witness-both-old.md) if it is still running, or had saved its point, which it does once a second.
+
 **Review.** An independent review restarted the stale copy while the witness was down, promoted a survivor out of its waits for a witness and for a copy, and ran 12,000 groups on one survivor through a cut, restarts and a resync. No request failed there, and the longest stall was 1.7 s, against 1.3 s before, in one run each on a busy machine.
 It found that [writes piled up](new-writes-pile-up-behind-a-recorder.md) behind a witness with a hung disk.
 

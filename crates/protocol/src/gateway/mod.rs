@@ -14,6 +14,7 @@
 //! has waited through an outage, or was overtaken while it was held up, is sent only once the driver
 //! has checked its host.
 
+mod acknowledged;
 mod cuts;
 mod job;
 mod shard;
@@ -27,6 +28,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::acknowledged::Acknowledged;
+use self::acknowledged::SavedPoints;
 pub use self::cuts::Cuts;
 use self::cuts::UnreportedCuts;
 use self::job::Jobs;
@@ -195,6 +198,8 @@ pub enum GatewayOutput {
     CheckHost(Tag),
     /// Save these in place of the last, for [`Gateway::with_cuts`]. Nothing waits for that.
     SaveCuts(Cuts),
+    /// The same, for [`Gateway::with_acknowledged`].
+    SaveAcknowledged(Acknowledged),
 }
 
 type ShardId = (GroupId, ShardIndex);
@@ -219,6 +224,7 @@ pub struct Gateway {
     kept_connected: BTreeSet<NodeId>,
     shards: Shards,
     cuts: UnreportedCuts,
+    points: SavedPoints,
     /// The shards that have requests outstanding.
     busy: TimeoutScan<ShardId>,
     /// The queues that may have something to send.
@@ -249,6 +255,7 @@ impl Gateway {
             kept_connected: BTreeSet::new(),
             shards: Shards::default(),
             cuts: UnreportedCuts::default(),
+            points: SavedPoints::default(),
             busy: TimeoutScan::default(),
             ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
@@ -258,6 +265,12 @@ impl Gateway {
     /// For a driver whose hosts can leave unnoticed, and which answers [`GatewayOutput::CheckHost`].
     pub fn with_host_checks(mut self) -> Gateway {
         self.context.checks_hosts = true;
+        self
+    }
+
+    /// Takes the last [`GatewayOutput::SaveAcknowledged`] of an earlier run.
+    pub fn with_acknowledged(mut self, points: Acknowledged) -> Gateway {
+        self.points.all = points;
         self
     }
 
@@ -358,6 +371,7 @@ impl Gateway {
                         self.placements.get(&address.group).map_or(&[][..], Vec::as_slice);
                     self.cuts.watch(id);
                     let mut shard = Shard::new(now, id, self.cuts.all.get(&id).copied());
+                    shard.acknowledged = self.points.all.get(&id).copied();
                     shard.set_placements(
                         now,
                         &mut self.context,
@@ -451,6 +465,9 @@ impl Machine for Gateway {
         self.context.connections.flush(effects);
         let cuts = self.cuts.scan(now, &mut self.shards);
         effects.extend(cuts.map(GatewayOutput::SaveCuts).map(Effect::Local));
+        let known = |group| self.placements.contains_key(&group);
+        let points = self.points.scan(now, &mut self.shards, known);
+        effects.extend(points.map(GatewayOutput::SaveAcknowledged).map(Effect::Local));
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }
 

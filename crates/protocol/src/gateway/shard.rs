@@ -162,7 +162,7 @@ pub(super) struct Shard {
     index: ShardIndex,
     /// The furthest write that has been acknowledged. It shows a member that its disk has gone back, even
     /// if every other disk has too.
-    acknowledged: Option<LogPoint>,
+    pub(super) acknowledged: Option<LogPoint>,
     /// The route that each replica last reported on its current connection. Replicas in the
     /// gateway's own site come first.
     routes: Vec<(NodeId, Option<Route>)>,

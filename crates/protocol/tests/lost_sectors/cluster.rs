@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{
-    Command, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag, VolumeAddress,
+    Acknowledged, Command, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag,
+    VolumeAddress,
 };
 use twinsite_protocol::node::{
     DurableState, GiveUpId, Node, NodeInput, NodeOptions, NodeOutput, Record,
@@ -69,6 +70,7 @@ pub(crate) struct Cluster {
     /// A node that runs, but reaches no other process.
     pub(crate) isolated: Option<NodeId>,
     pub(crate) gateway_disks: [Cuts; 2],
+    saved_points: [Acknowledged; 2],
     /// If this is set, saves of diverged data are listed here and are not acknowledged.
     pub(crate) held_saves: Option<Vec<GiveUpId>>,
     layout: Layout,
@@ -132,6 +134,7 @@ impl Cluster {
             witness_period: 1,
             has_claimed_clean_exit: false,
             isolated: None,
+            saved_points: Default::default(),
             gateway_disks: Default::default(),
             held_saves: None,
             layout: layout(),
@@ -274,7 +277,9 @@ impl Cluster {
         let (id, group) = (GatewayId(site.index() as u32), self.layout.group);
         self.in_flight.retain(|(from, to), _| ![*from, *to].contains(&Peer::Gateway(id)));
         let cuts = self.gateway_disks[site.index()].clone();
-        let mut gateway = Gateway::new(id, site, self.now.0, self.now).with_cuts(cuts);
+        let mut gateway = Gateway::new(id, site, self.now.0, self.now)
+            .with_cuts(cuts)
+            .with_acknowledged(self.saved_points[site.index()].clone());
         let input = GatewayInput::Placements(group, NODES.map(placement).into());
         gateway.handle(self.now, Event::Local(input));
         self.gateways[site.index()] = gateway;
@@ -549,6 +554,7 @@ impl Cluster {
                         drop(self.answers.insert(tag, result))
                     }
                     Some(GatewayOutput::SaveCuts(cuts)) => self.gateway_disks[id] = cuts,
+                    Some(GatewayOutput::SaveAcknowledged(points)) => self.saved_points[id] = points,
                     _ => {}
                 }
             }

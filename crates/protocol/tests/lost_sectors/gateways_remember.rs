@@ -66,6 +66,21 @@ fn both_sites_lose_their_last_write() {
     assert_wait_for_a_promotion(&mut cluster, &[A, B]);
 }
 
+#[test]
+fn a_gateway_that_restarts_remembers_all_but_its_last_second() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    forget(&mut cluster, &[A, B], |it| {
+        it.write(Site::A, 0..8, 2);
+        it.run_for(1100);
+        it.restart_gateway(Site::A);
+    });
+    let tag = cluster.submit(Site::A, 8..16, 3);
+    assert_wait_for_a_promotion(&mut cluster, &[A, B]);
+    assert_ne!(cluster.outcome(tag), Some(true));
+    promote_a(&mut cluster);
+}
+
 /// The members are trusted before the gateway that knows better reaches them.
 #[test]
 fn a_survivor_stops_when_a_gateway_that_was_cut_off_returns() {

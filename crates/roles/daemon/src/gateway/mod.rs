@@ -16,12 +16,12 @@ mod admission_queue;
 mod aging;
 mod backend;
 mod cache;
-mod cuts;
 mod directory;
 mod inflight_limit;
 mod listen;
 mod memory_budget;
 mod queue_timeout;
+mod saved;
 mod translate;
 
 use std::cell::OnceCell;
@@ -91,7 +91,8 @@ async fn serve(
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now())
         .with_host_checks()
-        .with_cuts(cuts::keep(&settings.dir, backend.cuts()));
+        .with_acknowledged(saved::keep(&settings.dir, saved::ACKNOWLEDGED, backend.acknowledged()))
+        .with_cuts(saved::keep(&settings.dir, saved::CUTS, backend.cuts()));
     match drive(gateway, network, &*backend).await? {}
 }
 

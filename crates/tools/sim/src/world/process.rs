@@ -306,7 +306,12 @@ impl World {
                 self.notices.push_back(Notice::Answer { tag, result, from: cause });
             }
             // A simulated gateway starts on an empty folder.
-            (Effect::Local(Output::Gateway(GatewayOutput::SaveCuts(_))), _) => {}
+            (
+                Effect::Local(Output::Gateway(
+                    GatewayOutput::SaveCuts(_) | GatewayOutput::SaveAcknowledged(_),
+                )),
+                _,
+            ) => {}
             (Effect::Local(Output::Gateway(GatewayOutput::Confirm(tag, stamp))), _) => {
                 self.notices.push_back(Notice::Confirm(tag, stamp));
             }

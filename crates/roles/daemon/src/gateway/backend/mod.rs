@@ -27,7 +27,7 @@ use twinsite_busy_poll::BusyPoll;
 use twinsite_nbd::{self as nbd, Backend, ClientProbe, ConnectionId, Export, Reply, RequestInfo};
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
-    Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
+    Acknowledged, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
 use twinsite_protocol::types::ids::{GroupId, Site, VolumeId};
@@ -77,6 +77,7 @@ pub(super) struct NbdBackend {
     /// hosts will send them again.
     held_for_stop: RefCell<Option<Vec<(Reply, Permit)>>>,
     cuts: watch::Sender<Cuts>,
+    acknowledged: watch::Sender<Acknowledged>,
 }
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -116,7 +117,13 @@ impl NbdBackend {
             arrived: Cell::new(None),
             held_for_stop: RefCell::new(None),
             cuts: watch::Sender::default(),
+            acknowledged: watch::Sender::default(),
         }
+    }
+
+    /// The points that are to be saved.
+    pub(super) fn acknowledged(&self) -> watch::Receiver<Acknowledged> {
+        self.acknowledged.subscribe()
     }
 
     /// The cuts that are to be saved.
@@ -480,6 +487,9 @@ impl Environment<Gateway> for &NbdBackend {
             GatewayOutput::Confirm(tag, stamp) => return self.confirm(tag, stamp),
             GatewayOutput::CheckHost(tag) => return self.check_host(tag),
             GatewayOutput::SaveCuts(cuts) => return drop(self.cuts.send_replace(cuts)),
+            GatewayOutput::SaveAcknowledged(points) => {
+                return drop(self.acknowledged.send_replace(points));
+            }
         };
         let Some(mut running) = self.running.borrow_mut().remove(&tag) else {
             return self.queue.answer_call(tag, result);
