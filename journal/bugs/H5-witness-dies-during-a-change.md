@@ -23,7 +23,8 @@ A status has a new field and the journal a new record, so the wire's version is 
 - **Only two of four members are kept.** One of the two could forget the proposal, and omit the other while the witness leaves the group to that one. The model has that history.
 - **A site returns.** In one history the witness died before it saved the admission, and in the other just after, and it may have told another shard. The members that it has not told see the same in both.
   If they wrote on in the second, the returning site would have one shard's new image beside another's old one. With one shard the order is safe, but the count of writes at risk would start again from nothing
-  when the admission became known. That case is not proved impossible. `known_issue_the_loss_of_the_witness_during_the_admission_of_a_site_stops_the_group` shows it.
+  when the admission became known. A survivor that then restarted on an old disk would also come under the admission, where it no longer asks the stale copy for the position that it has saved, and would lose those writes in silence.
+  Both would need new rules, which have not been built. That case is not proved impossible. `known_issue_the_loss_of_the_witness_during_the_admission_of_a_site_stops_the_group` shows it.
 
 **Review.** An independent review read the rules against restarts, old disks, omissions, standbys, drains and promotions, and found no lost write. It reran the script that first showed the bug, on real processes.
 It added `a_joiner_that_has_given_up_its_seal_is_promoted_only_as_an_older_image`, which catches the planted bug `PromoteUnsealed`. The simulator let a removed copy outlast a change that keeps only two of four, and no longer does.

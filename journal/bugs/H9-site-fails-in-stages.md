@@ -12,7 +12,8 @@ An independent review staged 360 such histories with real nodes: either site fai
 **Cost.** None. Any choice of a member to omit is safe.
 
 **What remains.** That last case, which `known_issue_a_site_whose_member_has_been_omitted_cannot_go_on_alone` shows. No choice of the member to omit avoids it, since the cut looks the same whichever site fails next.
-Nor may the witness keep only the member that is current, by [history A](../two-faults.md#what-cannot-be-had). That member could first bring its sibling up to date, in a view that commits nothing. That has not been tried.
+Nor may the witness keep only the member that is current, by [history A](../two-faults.md#what-cannot-be-had). Simply keeping both is the planted bug `KeepOmitted`, for which the model has a history with a wrong answer.
+A view of the two would not do either, since a log keeps no committed entries to send. The configuration could instead name the omitted member as one that accepts it but is out from then on. That has not been built, and it is not proved impossible.
 
 **Review.** An independent review found that the fix could stop a group. If only the member with no witness suspected a peer, that peer did not apply the rule to itself, and the others stopped applying it once they had omitted the accuser.
 No three members then agreed on whom to omit. Every member now applies it, before and after the omission. The test is `three_members_go_on_without_one_that_has_no_witness_and_alone_suspects_a_peer`.
