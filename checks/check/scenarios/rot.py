@@ -149,3 +149,28 @@ async def rot_and_cut_in_drain(s):
     await s.command("wait", "settled", "--timeout", "30s", expect=None)
     await s.command("group", "verify", "g", expect=None)
     await must_keep(s, old)
+
+
+@scenario(lab="--nodes-per-site 3 --repair-after 4s", group="--copies-per-site 2", load="later")
+async def two_copies_last_good_copy_replaced(s):
+    """Blocks rot on three copies. The fourth is away until it is replaced, and returns before any member has read them."""
+    old, good = await write_old_blocks(s), await s.node_of("b")
+
+    async def holders():
+        return [copy["node"] for copy in (await s.groups())["g"]["copies"]]
+
+    async def is_replaced():
+        return good not in await holders()
+
+    for node in set(await holders()) - {good}:
+        await rot_write(s, node, old)
+    s.load.start()
+    await s.command("resync", "pause")
+    await s.lab.kill(good)
+    await until(is_replaced, "the copy has been replaced")
+    await s.lab.start(good)
+    await sleep(3)
+    await s.command("resync", "resume")
+    await s.recover(wait="settled")
+    await s.command("group", "verify", "g", expect=None)
+    await must_keep(s, old)

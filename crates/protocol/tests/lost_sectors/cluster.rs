@@ -33,7 +33,8 @@ pub(crate) const A: NodeId = NodeId(0);
 pub(crate) const B: NodeId = NodeId(1);
 pub(crate) const SPARE_A: NodeId = NodeId(2);
 pub(crate) const SPARE_B: NodeId = NodeId(3);
-const NODES: [NodeId; 4] = [A, B, SPARE_A, SPARE_B];
+pub(crate) const THIRD_A: NodeId = NodeId(4);
+const NODES: [NodeId; 5] = [A, B, SPARE_A, SPARE_B, THIRD_A];
 pub(crate) const WITNESS: Peer = Peer::Witness(WitnessId(0));
 const VOLUME: VolumeSpec = VolumeSpec { id: VolumeId(1), shard: ShardIndex(0), size: 1 << 40 };
 

@@ -5,7 +5,7 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::Site;
 
-use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B};
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, THIRD_A};
 
 /// Node b is away, and a has lost sectors 8 to 16, which b has.
 fn rotten_survivor() -> Cluster {
@@ -23,6 +23,54 @@ fn a_replaced_copy_saves_what_the_members_have_lost_before_it_is_dropped() {
     let mut cluster = rotten_survivor();
     replace_b(&mut cluster);
     assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, Some(1)))));
+}
+
+/// Node a is away from a site that has a second copy, and only it can read sectors 8 to 16. No member has read them.
+fn rotten_but_for_an_absent_sibling() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..64, 1);
+    cluster.place(&[A, B, SPARE_A], &[]);
+    cluster.await_whole(&[A, B, SPARE_A]);
+    cluster.run_for(100);
+    cluster.stop(A);
+    cluster.await_members(&[B, SPARE_A]);
+    cluster.run_for(5000);
+    cluster.rot(B, 8..16);
+    cluster.rot(SPARE_A, 8..16);
+    cluster
+}
+
+#[test]
+fn a_copy_whose_sibling_is_a_member_is_kept_until_its_replacement_has_been_built() {
+    let mut cluster = rotten_but_for_an_absent_sibling();
+    cluster.restart(A);
+    cluster.delay_queries(B, 200);
+    cluster.delay_queries(SPARE_A, 200);
+    cluster.place(&[B, SPARE_A, THIRD_A], &[]);
+    cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
+    assert_eq!(cluster.diverged(A), Vec::from_iter((8..16).map(|sector| (sector, Some(1)))));
+}
+
+fn dropped_while_its_replacement_is_down() -> Cluster {
+    let mut cluster = rotten_but_for_an_absent_sibling();
+    cluster.stop(THIRD_A);
+    cluster.restart(A);
+    cluster.place(&[B, SPARE_A, THIRD_A], &[]);
+    cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
+    cluster
+}
+
+/// The manager can then give its node the placement.
+#[test]
+fn a_replaced_copy_does_not_wait_for_a_replacement_that_is_out_of_reach() {
+    dropped_while_its_replacement_is_down();
+}
+
+#[test]
+#[should_panic(expected = "the last good sectors are gone")]
+fn known_issue_a_copy_whose_replacement_is_out_of_reach_is_dropped_before_the_rot_is_read() {
+    let cluster = dropped_while_its_replacement_is_down();
+    assert!(!cluster.diverged(A).is_empty(), "the last good sectors are gone");
 }
 
 #[test]
