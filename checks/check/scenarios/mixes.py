@@ -25,14 +25,15 @@ FAR = [0, 4 << 10, 2 << 20, 16 << 20, (1 << 30) - 16]  # In MiB: each is at or n
 class Mix:
     """The faults of one round. Each method stages one, holds it for a while, and undoes it."""
 
-    def __init__(self, s, forgetful=()):
+    def __init__(self, s, forgetful=(), stops_clocks=False):
         self.s, self.lab, self.rng = s, s.lab, s.rng
-        self._busy, self._forgetful = set(), list(forgetful)
+        self._busy, self._forgetful, self._stops_clocks = set(), list(forgetful), stops_clocks
 
-    async def run(self, seconds, commands):
+    async def run(self, seconds, *operators):
+        """Each of `operators` is a list of commands, of which a few are given in turn. Returns a future of the last ones' ends."""
         faults = [self.kill, self.kill_on_log_line, self.pause, self.cut, self.flap, self.disk, self.disk_errors]
-        faults = self.rng.sample(faults, self.rng.randint(2, 4)) + [self.forget] * bool(self._forgetful)
-        commands = self.rng.sample(commands, self.rng.randint(1, 3))
+        faults = self.rng.sample(faults, self.rng.randint(2, 4)) + [self.forget] * bool(self._forgetful) + [self.suspend] * 2 * self._stops_clocks
+        operators = [self.rng.sample(commands, min(len(commands), self.rng.randint(1, 3))) for commands in operators]
         deadline = self.s.recorder.now() + seconds
 
         async def repeat(kinds):
@@ -40,7 +41,7 @@ class Mix:
                 await self.rng.choice(kinds)()
                 await sleep(self.rng.choice([0.05, 0.5, 1.5, 3]) * self.rng.random())
 
-        operator = asyncio.create_task(repeat(commands))
+        operator = gather(*map(repeat, operators))
         async with asyncio.TaskGroup() as tasks:  # If one fails, no other may start a process while the lab is taken down.
             for _ in range(self.rng.randint(1, 3)):
                 tasks.create_task(repeat(faults))
@@ -67,6 +68,9 @@ class Mix:
             return False
         self._busy.add(name)
         return True
+
+    def release(self, name):
+        self._busy.discard(name)
 
     def _running(self, names):
         return [name for name in names if self.lab.faults.runs(name) and self.lab.alive(name)]
@@ -116,6 +120,18 @@ class Mix:
             await self.lab.pause(*names)
             await self._hold()
             await self.lab.resume(*names)
+
+    async def suspend(self):
+        """Pauses machines as a hypervisor does, so that their clocks stand still."""
+        with self._choose() as names:
+            async with contextlib.AsyncExitStack() as stack:
+                loses_packets = self.rng.random() < 0.5
+                for name in sorted(set(self._running(names)) - {"manager-0"}):  # The manager reads another clock.
+                    await stack.enter_async_context(self.lab.suspended(name, loses_packets))
+                await self._hold()
+                await self._hold()
+            await self._hold()
+            await self.lab.heal_all()
 
     def _path(self):
         node = self.rng.choice(self.lab.names(role="node"))
@@ -340,6 +356,24 @@ async def mix_with_forgetting(s, options):
         await s.read_everything(s.rng.choice("ab"), "final")
 
 
+async def mix_with_stopped_clocks(s, options):
+    """Any process may also be suspended, so that its clock stands still. Nothing may be lost, and no answer may be wrong."""
+    for name in s.lab.names():
+        s.lab.shim.knobs(name).clock_can_stop = 1
+        await s.lab.kill(name)
+    await s.recover()
+    operator = await set_up(s, options, second_group=True)
+    for _ in rounds(s):
+        commands = await Mix(s, stops_clocks=True).run(s.rng.uniform(8, 20), operator.commands)
+        await s.lab.undo_all()
+        await commands
+        await operator.undo()
+        if not await s.recover(wait="settled"):
+            return
+        await s.must_serve("ab", hold=0)
+        await s.read_everything(s.rng.choice("ab"), "final")
+
+
 async def rewrite_unreadable(s):
     """Restores each MiB that gives an error, as from a backup."""
     for volume in s.volumes.values():
@@ -351,7 +385,7 @@ async def rewrite_unreadable(s):
         host.drop()
 
 
-async def mix_with_damage(s, options):
+async def mix_with_damage(s, options, files=("data*", "index*")):
     """In each round one node's data or index is damaged among other faults. It may be the only copy, so errors are allowed, but no wrong data."""
     s.images_may_be_damaged = True
     operator = await set_up(s, options, second_group=False)
@@ -362,7 +396,7 @@ async def mix_with_damage(s, options):
         async def damage():
             await sleep(s.rng.uniform(0, 6))
             with contextlib.suppress(StagingError):  # It may have no such file.
-                path = s.rng.choice(s.lab.files(name, s.rng.choice(["data*", "index*"])))
+                path = s.rng.choice(s.lab.files(name, s.rng.choice(files)))
                 if how == "rot":
                     size = path.stat().st_size
                     s.lab.rot(name, path, [s.rng.randrange(size) for _ in range(s.rng.choice([3, 30, 300]))])
@@ -389,6 +423,11 @@ async def mix_with_damage(s, options):
         await s.command("wait", "settled", "--timeout", "60s")
 
 
+async def mix_with_damaged_records(s, options):
+    """The same for a node's journal, its checkpoints and any other file."""
+    await mix_with_damage(s, options, ["journal*", "checkpoint*", "*"])
+
+
 LAYOUTS = {  # Options for `lab up`, and for `group create`.
     "one_copy": ("", ""),
     "slow_link_standby": (f"{STANDBY} --bandwidth 400Mbit --rtt 8ms --jitter 2ms --witness-rtt 40ms", ""),
@@ -413,4 +452,6 @@ for layout, (lab, group) in LAYOUTS.items():
     register(f"mix_promotions_{layout}", mix_with_promotions, lab, group)
 for layout in ("one_copy", "two_copies", "three_shards_standby"):
     register(f"mix_forgetting_{layout}", mix_with_forgetting, *LAYOUTS[layout])
+    register(f"mix_clocks_{layout}", mix_with_stopped_clocks, *LAYOUTS[layout])
+    register(f"mix_records_{layout}", mix_with_damaged_records, *LAYOUTS[layout])
     register(f"mix_damage_{layout}", mix_with_damage, *LAYOUTS[layout])
