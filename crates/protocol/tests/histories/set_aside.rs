@@ -294,3 +294,17 @@ fn the_members_give_that_limit_to_a_witness_that_has_lost_its_disk() {
         cluster.run_for(3000);
     });
 }
+
+/// See `journal/bugs/new-slow-witness-during-a-change.md`.
+#[test]
+#[should_panic = "the group has stalled"]
+fn known_issue_a_witness_whose_disk_hangs_stops_a_group_whose_copy_is_moved() {
+    let (first, next) = moved();
+    let mut cluster = founded(&first, 4);
+    tell_all(&mut cluster, &Layout { revision: 2, founded: true, ..next });
+    let is_it = |step: &_| matches!(step, AcceptorStep::Accept(_));
+    cluster.run_until("the change is accepted", |it| it.has_pledged(peer(0), is_it));
+    cluster.hang_disk(WITNESS);
+    cluster.run_for(10_000);
+    assert!(all_serve(&cluster, &first.placements), "the group has stalled");
+}
