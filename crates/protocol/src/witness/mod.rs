@@ -234,7 +234,7 @@ impl Witness {
                 let has_come_back =
                     state.proposer.promise_of(node).is_none_or(|it| Some(it) > report.promised);
                 if report.promised.is_none() || report.fitness == Fitness::Blank || has_come_back {
-                    state.told.remove(node);
+                    state.to_repeat.insert(node, ());
                 }
                 state.proposer.hear(node, *report);
                 self.pending.push(group);

@@ -39,7 +39,9 @@ pub(super) struct GroupState {
     /// The health check or proposal that is being timed, and when it began.
     timed: Option<((Term, HealthCheck, u32), Instant)>,
     /// The last announcement sent on each open connection.
-    pub(super) told: SmallMap<NodeId, Announcement>,
+    told: SmallMap<NodeId, Announcement>,
+    /// The nodes that may have dropped theirs. They may also have kept it, so it must still be revoked.
+    pub(super) to_repeat: SmallMap<NodeId, (), 1>,
     /// Each node's request for the watermark, until the earlier answers have gone out.
     pub(super) requests: SmallMap<NodeId, WatermarkRequest, 1>,
     /// The answers that wait for `answers_due` to be durable.
@@ -78,6 +80,7 @@ impl GroupState {
     pub(super) fn lose(&mut self, node: NodeId) {
         self.proposer.lose(node);
         self.told.remove(node);
+        self.to_repeat.remove(node);
         self.requests.remove(node);
         self.answers.remove(node);
     }
@@ -157,9 +160,9 @@ impl GroupState {
             let connected = &|node| connections.is_up(Peer::Node(node));
             let announcement =
                 self.proposer.announcement(node, connected).filter(|_| connected(node));
-            let Some(announcement) =
-                announcement.filter(|announcement| self.told.get(node) != Some(announcement))
-            else {
+            let Some(announcement) = announcement.filter(|announcement| {
+                self.told.get(node) != Some(announcement) || self.to_repeat.get(node).is_some()
+            }) else {
                 continue;
             };
             let watermark =
@@ -175,6 +178,7 @@ impl GroupState {
                 GroupMessage::Announcement(Box::new(vouched)),
             );
             self.told.insert(node, announcement);
+            self.to_repeat.remove(node);
         }
     }
 }

@@ -297,8 +297,7 @@ fn the_members_give_that_limit_to_a_witness_that_has_lost_its_disk() {
 
 /// See `journal/bugs/new-slow-witness-during-a-change.md`.
 #[test]
-#[should_panic = "the group has stalled"]
-fn known_issue_a_witness_whose_disk_hangs_stops_a_group_whose_copy_is_moved() {
+fn a_witness_whose_disk_hangs_does_not_stop_a_group_whose_copy_is_moved() {
     let (first, next) = moved();
     let mut cluster = founded(&first, 4);
     tell_all(&mut cluster, &Layout { revision: 2, founded: true, ..next });
