@@ -10,11 +10,14 @@ a client that sends less than a quarter of its payload in 2 s is disconnected.
 The delays of many slow hosts still added up. Now the time for which the gateway has been reading ahead while a write waited counts towards those limits, so a client that has shown itself slow gives its permit back at once.
 And hosts that read slowly but steadily kept the buffer full. Once another host has waited 3 s for room there, clients whose transfers have lasted as long are disconnected until there is some.
 
-**Test.** `a_client_that_sends_a_payload_slowly_lets_another_have_its_room`, `a_client_cannot_keep_the_slow_client_buffer_full_by_sending_a_little` and `the_delays_of_many_slow_payloads_do_not_add_up` in
+While the budget for reading ahead is used up, only a permit shows a client's speed, so the delays added up once more. Now, for 5 s after any payload has been too slow for its permit, a connection that could not
+read ahead keeps its permit only if its payload is there at once. Otherwise it reads it into the buffer for slow clients.
+
+**Test.** `slow_payloads_do_not_add_up_while_nothing_can_be_read_ahead`, `a_client_that_sends_a_payload_slowly_lets_another_have_its_room`, `a_client_cannot_keep_the_slow_client_buffer_full_by_sending_a_little` and `the_delays_of_many_slow_payloads_do_not_add_up` in
 `crates/io/nbd/tests/server/flow.rs`, and `a_client_that_reads_slowly_but_steadily_gives_way_to_another` in `slow_buffer.rs`.
 
-**Cost.** A write whose payload takes over a second waits for its turn twice. A host that is merely slow can be disconnected while 512 MiB are held for such hosts.
+**Cost.** A write whose payload takes over a second waits for its turn twice. A host that is merely slow can be disconnected while 512 MiB are held for such hosts. In those 5 s, a quick host's large write may wait twice too.
 
-**What remains.** While the budget for reading ahead is used up, the gateway learns a client's speed only by giving it a permit, so those delays still add up. `known_issue_slow_payloads_add_up_while_nothing_can_be_read_ahead` shows it.
+**What remains.** Slow hosts can still keep the permits for about one second in six.
 
 **Review.** An independent review repeated the slow hosts, and the other hosts had no error. A second review read the second part, and found no fault.

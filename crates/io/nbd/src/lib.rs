@@ -23,7 +23,7 @@ pub use backend::{
     Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, RequestInfo, Run,
 };
 pub use error::ConnectionError;
-pub use server::{Limits, serve, serve_connection};
+pub use server::{Budgets, Limits, serve, serve_connection};
 pub use socket::Listener;
 pub use tls::Tls;
 pub use transmission::{ClientProbe, Reply};

@@ -59,6 +59,21 @@ impl Default for Limits {
     }
 }
 
+/// The memory that [`Limits`] allow to all connections together. Clones share it.
+#[derive(Clone)]
+pub struct Budgets {
+    limits: Limits,
+    slow_buffer: Rc<SlowClientBuffer>,
+    read_ahead_budget: ReadAheadBudget,
+}
+
+impl From<Limits> for Budgets {
+    fn from(limits: Limits) -> Budgets {
+        let slow_buffer = SlowClientBuffer::new(limits.slow_client_bytes);
+        Budgets { limits, slow_buffer, read_ahead_budget: Rc::new(limits.read_ahead_bytes.into()) }
+    }
+}
+
 /// Serves until it is dropped, which closes every connection. It must run in a
 /// [`tokio::task::LocalSet`].
 pub async fn serve<B>(
@@ -70,8 +85,7 @@ pub async fn serve<B>(
 where
     B: Backend + 'static,
 {
-    let (slow_buffer, read_ahead_budget) =
-        (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
+    let Budgets { slow_buffer, read_ahead_budget, .. } = limits.into();
     let (sockets, pace, hosts) = Default::default();
     let server = Rc::new(Server {
         backend,
@@ -235,10 +249,9 @@ pub async fn serve_connection<B: Backend>(
     mut writer: impl AsyncWrite + Unpin,
     backend: &B,
     id: ConnectionId,
-    limits: Limits,
+    budgets: impl Into<Budgets>,
 ) -> Result<(), ConnectionError> {
-    let (slow_buffer, read_ahead_budget) =
-        (SlowClientBuffer::new(limits.slow_client_bytes), Rc::new(limits.read_ahead_bytes.into()));
+    let Budgets { limits, slow_buffer, read_ahead_budget } = budgets.into();
     let client =
         Client { id, socket: None, prior_connections: Vec::new(), slow_buffer, read_ahead_budget };
     let handshake =

@@ -169,6 +169,11 @@ impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
         Ok(true)
     }
 
+    /// Whether the next `len` bytes can be read without waiting for the client.
+    pub(super) async fn has_arrived(&mut self, len: usize) -> io::Result<bool> {
+        Ok(timeout(Duration::from_millis(1), self.fill(len)).await.ok().transpose()?.is_some())
+    }
+
     /// Records that every request before those in the buffer has been submitted or refused.
     pub(super) fn note_taken(&self) {
         self.reader.note_taken_but(self.buffer.len());

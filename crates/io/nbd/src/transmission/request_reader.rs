@@ -132,7 +132,15 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
     ) -> Result<(Bytes, B::Permit), Stop> {
         let len = std::mem::take(&mut request.unread);
         let began = (!self.inbox.holds(len)).then(Instant::now);
-        if self.inbox.arrives_promptly(len).await? && self.is_there_after_payload(began).await {
+        // Without reading ahead, only a permit shows a client's speed. A line of slow clients would
+        // add up, so after one of them the others keep theirs only for what has arrived.
+        let share = &self.outbox.share;
+        let is_hurried = began.is_some() && self.inbox.read_ahead_ran_out() && share.was_held_up();
+        let is_prompt = match is_hurried {
+            true => self.inbox.has_arrived(len).await?,
+            false => self.inbox.arrives_promptly(len).await?,
+        };
+        if is_prompt && self.is_there_after_payload(began).await {
             let data = self.inbox.payload(len).await?;
             request.info.since +=
                 began.map_or(Duration::ZERO, |at| at.elapsed().saturating_sub(PAYLOAD_GRACE));
@@ -141,13 +149,18 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
             return Ok((data, self.wait(0, ready(permit)).await?));
         }
         drop(permit);
-        let (share, began) = (&self.outbox.share, began.unwrap_or_else(Instant::now));
+        if !is_prompt && !is_hurried {
+            share.note_hold_up();
+        }
+        let began = began.unwrap_or_else(Instant::now);
         share.add(request.info.bytes);
         while !self.inbox.holds(len) {
             share.wait_for_client(began, self.inbox.read_quarter_of(len)).await??;
         }
         let data = self.inbox.payload(len).await?;
-        request.info.since = Instant::now();
+        if !is_hurried || began.elapsed() > PAYLOAD_GRACE {
+            request.info.since = Instant::now();
+        }
         let permit = self.permit(*request).await;
         share.remove(request.info.bytes);
         Ok((data, permit?))

@@ -30,6 +30,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// wait.
 const OWN_SHARE: u64 = 256 << 10;
 
+/// How long the server remembers that a slow payload has held up the other clients.
+const HOLD_UP_MEMORY: Duration = Duration::from_secs(5);
+
 /// The count of bytes held for all clients. The bytes themselves stay with their connections.
 pub(crate) struct SlowClientBuffer {
     limit: u64,
@@ -37,6 +40,8 @@ pub(crate) struct SlowClientBuffer {
     room_freed: Notify,
     /// Until this time some connection is known to have waited for [`WAIT_MAX`].
     demanded_until: Cell<Instant>,
+    /// When a client last kept a permit for as long as it may, without sending its payload.
+    last_hold_up: Cell<Option<Instant>>,
 }
 
 impl SlowClientBuffer {
@@ -47,6 +52,7 @@ impl SlowClientBuffer {
             bytes,
             room_freed,
             demanded_until: Instant::now().into(),
+            last_hold_up: Cell::new(None),
         })
     }
 
@@ -86,6 +92,15 @@ impl BufferShare {
 
     pub(super) fn has_room(&self, bytes: u64) -> bool {
         !self.slow_buffer.is_full() || self.bytes.get() + bytes <= OWN_SHARE
+    }
+
+    pub(super) fn note_hold_up(&self) {
+        self.slow_buffer.last_hold_up.set(Some(Instant::now()));
+    }
+
+    /// Whether any client's payload has lately held up the others.
+    pub(super) fn was_held_up(&self) -> bool {
+        self.slow_buffer.last_hold_up.get().is_some_and(|at| at.elapsed() < HOLD_UP_MEMORY)
     }
 
     /// Waits for room for a request that has waited `since`.

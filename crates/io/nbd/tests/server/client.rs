@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::{JoinHandle, LocalSet};
 use twinsite_nbd::memory::Memory;
 use twinsite_nbd::wire::{RequestHeader, allocation, chunk, command, magic, option, option_reply};
-use twinsite_nbd::{Backend, ConnectionError, ConnectionId, Limits, serve_connection};
+use twinsite_nbd::{Backend, Budgets, ConnectionError, ConnectionId, Limits, serve_connection};
 
 pub(crate) const SIZE: u64 = 1 << 40;
 
@@ -75,13 +75,13 @@ impl Client {
     /// `window` is how many bytes may be on their way in each direction.
     pub(crate) fn raw(
         backend: Rc<impl Backend + 'static>,
-        limits: Limits,
+        budgets: impl Into<Budgets>,
         window: usize,
     ) -> Client {
-        let (stream, far) = tokio::io::duplex(window);
+        let ((stream, far), budgets) = (tokio::io::duplex(window), budgets.into());
         let server = tokio::task::spawn_local(async move {
             let (reader, writer) = tokio::io::split(far);
-            serve_connection(reader, writer, &*backend, ConnectionId(7), limits).await
+            serve_connection(reader, writer, &*backend, ConnectionId(7), budgets).await
         });
         Client { stream, server }
     }

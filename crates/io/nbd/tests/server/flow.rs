@@ -283,8 +283,9 @@ fn write_behind_slow_payloads(limits: Limits, step: usize) {
     run(async {
         let holder =
             Rc::new(Holder { room: Some(Arc::new(Semaphore::new(1))), ..Holder::default() });
+        let budgets = twinsite_nbd::Budgets::from(limits);
         for _ in 0..64 {
-            let client = Client::raw(holder.clone(), limits, 64 << 10).open(false).await;
+            let client = Client::raw(holder.clone(), budgets.clone(), 64 << 10).open(false).await;
             tokio::task::spawn_local(trickle(client, step));
         }
         settle().await;
@@ -302,9 +303,9 @@ fn the_delays_of_many_slow_payloads_do_not_add_up() {
     }
 }
 
-/// See `journal/bugs/H7-slow-host-fails-others.md`.
 #[test]
-#[should_panic(expected = "the write waits behind slow payloads")]
-fn known_issue_slow_payloads_add_up_while_nothing_can_be_read_ahead() {
-    write_behind_slow_payloads(Limits { read_ahead_bytes: 0, ..Limits::default() }, 16 << 10);
+fn slow_payloads_do_not_add_up_while_nothing_can_be_read_ahead() {
+    for step in [1, 16 << 10] {
+        write_behind_slow_payloads(Limits { read_ahead_bytes: 0, ..Limits::default() }, step);
+    }
 }

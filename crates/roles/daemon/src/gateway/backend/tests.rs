@@ -37,8 +37,14 @@ impl Client {
         let backend = backend.clone();
         spawn_local(async move {
             let (reader, writer) = tokio::io::split(server);
-            nbd::serve_connection(reader, writer, &*backend, ConnectionId(id), Default::default())
-                .await
+            nbd::serve_connection(
+                reader,
+                writer,
+                &*backend,
+                ConnectionId(id),
+                nbd::Limits::default(),
+            )
+            .await
         });
         stream.read_exact(&mut [0; 18]).await.unwrap();
         stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v").await.unwrap();
