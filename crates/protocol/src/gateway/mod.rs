@@ -327,7 +327,7 @@ impl Gateway {
                 if matches!(route, Route::Open(_)) {
                     shard.set_absence(absence);
                     self.cuts.note_open_route(id, absence.is_some());
-                    shard.recall_reads(&mut self.context);
+                    shard.recall_reads(now, &mut self.context, None);
                 }
             }
             GroupMessage::Reply(request, reply, peer_wait) => {
@@ -341,8 +341,12 @@ impl Gateway {
                     Reply::Committed(_) if !is_leased => Reply::Retry,
                     reply => reply,
                 };
+                let is_of_write = matches!(reply, Reply::Committed(_));
                 let reply = (reply, peer_wait);
                 shard.handle_reply(now, &mut self.context, &mut self.jobs, node, request, reply);
+                if !is_of_write {
+                    shard.recall_reads(now, &mut self.context, Some(node));
+                }
             }
             _ => return,
         }

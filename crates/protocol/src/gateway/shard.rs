@@ -54,6 +54,9 @@ const UNCHECKED_WAIT_MAX: Duration = Duration::from_millis(100);
 /// its mark was old.
 const OVERTAKEN_MAX: u8 = 2;
 
+/// How long a read waits for its turn to be moved from a copy that is slow to read.
+const RECALL_ALL_AFTER: Duration = Duration::from_secs(5);
+
 /// How many ids a gateway skips when it finds that it has used some that it does not remember. That
 /// is as many as a year of the heaviest load takes.
 const IDS_SKIPPED: u64 = 1 << 44;
@@ -111,6 +114,8 @@ struct Pending {
     arrived: Instant,
     /// The replica that the part was sent to and the time of sending, until that replica answers.
     in_flight: Option<(NodeId, Instant)>,
+    /// The same for a replica from which a read was recalled. That one may still answer first.
+    recalled: Option<(NodeId, Instant)>,
     /// Until this time a sequencer may still accept a write that was sent.
     live_until: Instant,
     /// The error to report once `live_until` has passed.
@@ -154,6 +159,10 @@ fn fingerprint(volume: VolumeId, command: &Command, clock: Instant) -> Fingerpri
     };
     let words = [clock.0, volume.0, at, contents].map(u64::to_le_bytes);
     Fingerprint(XxHash3_64::oneshot(words.as_flattened()) as u32)
+}
+
+fn is_slow_to_read(preference: Preference) -> bool {
+    matches!(preference, Preference::SlowToRead | Preference::BehindOnReads)
 }
 
 /// The routes to one shard's replicas, and the requests that are outstanding for the shard.
@@ -322,18 +331,44 @@ impl Shard {
         }
     }
 
-    /// Queues the reads that wait at a copy that is slow to read for resending, if another is better.
-    pub(super) fn recall_reads(&mut self, context: &mut Context) {
-        let is_slow =
-            |node| self.routes.contains(&(node, Some(Route::Open(Preference::SlowToRead))));
-        if self.target(&context.connections).is_none_or(is_slow) {
+    /// Queues a read that waits at a copy that is slow to read for resending, if another is better.
+    /// One more follows whenever that one has `replied` to a read, so if it proves to be as slow it says
+    /// so before it has a long queue. The newest goes, and any that has waited for [`RECALL_ALL_AFTER`].
+    pub(super) fn recall_reads(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        replied: Option<NodeId>,
+    ) {
+        let slowness = |node| {
+            self.routes.iter().find_map(|entry| match *entry {
+                (of, Some(Route::Open(it))) if of == node && is_slow_to_read(it) => Some(it),
+                _ => None,
+            })
+        };
+        let is_in_use = |node| {
+            let window = |class| context.windows.get(&(node, class));
+            Class::BOTH.into_iter().filter_map(window).any(|it| it.in_flight() > 0)
+        };
+        if !self.routes.iter().any(|(node, _)| slowness(*node).is_some() && is_in_use(*node)) {
             return;
         }
-        for (id, pending) in self.pending.iter_mut().filter(|(_, it)| !it.part.command.is_logged())
-        {
-            if let Some((node, _)) = pending.in_flight.take_if(|(to, _)| is_slow(*to)) {
+        let Some(target) = self.target(&context.connections) else { return };
+        let is_worse = |node| slowness(node) > slowness(target);
+        if replied.is_some_and(|by| by != target) || !self.routes.iter().any(|it| is_worse(it.0)) {
+            return;
+        }
+        let mut is_newest = true;
+        for (id, pending) in self.pending.iter_mut().rev() {
+            let is_due = is_newest || now.since(pending.arrived) >= RECALL_ALL_AFTER;
+            if is_due
+                && !pending.part.command.is_logged()
+                && let Some((node, sent)) = pending.in_flight.take_if(|(at, _)| is_worse(*at))
+            {
+                pending.recalled.get_or_insert((node, sent));
                 context.window(node, pending.class()).cancel(pending.cost());
                 self.unsent[pending.class()].insert(*id);
+                is_newest = false;
             }
         }
     }
@@ -346,6 +381,7 @@ impl Shard {
             volume,
             arrived,
             in_flight,
+            recalled: None,
             live_until,
             failure,
             fingerprint,
@@ -365,7 +401,7 @@ impl Shard {
 
     /// The most preferred open replica in the gateway's own site, or else in the other site. One
     /// whose path has lately carried too little comes last. One that is slow to read gives way only
-    /// to one that is in good order, since any other could refuse writes.
+    /// to one that reads better, since any other could refuse writes.
     fn target(&self, connections: &Connections) -> Option<NodeId> {
         let ranked = self.routes.iter().enumerate().filter_map(|(position, entry)| match *entry {
             (node, Some(Route::Open(preference))) => {
@@ -375,11 +411,12 @@ impl Shard {
             _ => None,
         });
         let (.., preference, first) = ranked.clone().min()?;
-        if preference != Preference::SlowToRead {
+        if !is_slow_to_read(preference) {
             return Some(first);
         }
-        let sound = ranked.filter(|(is_slow, _, it, _)| !is_slow && *it < Preference::SlowToRead);
-        Some(sound.min().map_or(first, |(.., node)| node))
+        let better = ranked.filter(|(is_slow, _, it, _)| !is_slow && *it < preference);
+        let best = better.min_by_key(|rank| (is_slow_to_read(rank.2), *rank));
+        Some(best.map_or(first, |(.., node)| node))
     }
 
     /// Whether requests should fail instead of waiting for a route to open.
@@ -545,6 +582,15 @@ impl Shard {
             reply => reply,
         };
         let Some(pending) = self.pending.get_mut(&id) else { return };
+        if matches!(reply, Reply::Done(_))
+            && let Some(first) = pending.recalled.take_if(|(at, _)| *at == from)
+        {
+            if let Some((other, _)) = pending.in_flight.replace(first) {
+                context.window(other, pending.class()).cancel(pending.cost());
+            }
+            context.window(from, pending.class()).take(pending.cost());
+            self.unsent[pending.class()].remove(&id);
+        }
         let outcome = match &reply {
             Reply::Done(outcome) => Some(outcome),
             Reply::Committed(_) => Some(&Outcome::Written),

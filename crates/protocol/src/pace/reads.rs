@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Pace;
 use crate::types::store::QueryId;
 use crate::types::time::Instant;
+use crate::wire::message::Preference;
 
 /// A read is overdue once the store has had it for this long.
 const OVERDUE: Duration = Duration::from_millis(500);
@@ -14,6 +15,9 @@ const OVERDUE: Duration = Duration::from_millis(500);
 /// one overdue. Reads from the cache are never overdue, so they cannot hide a slow disk.
 const PERIOD: Duration = Duration::from_secs(3);
 const ANSWERS_MIN: u32 = 150;
+
+/// From this point of a period on, a store is behind while it has answered less than its share.
+const BEHIND_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct ReadPace {
@@ -27,11 +31,17 @@ pub(crate) struct ReadPace {
     /// How much of the present period has passed, and the overdue reads that were answered in it.
     overdue_for: Duration,
     answers: u32,
+    /// Whether a read is overdue, and the present period has been too slow so far.
+    is_behind: bool,
 }
 
 impl ReadPace {
-    pub(crate) fn holds_out(&self, now: Instant) -> bool {
-        self.pace.holds_out(now)
+    /// What the node's routes should say of its reads, unless they are in good order.
+    pub(crate) fn verdict(&self, now: Instant) -> Option<Preference> {
+        match self.is_behind {
+            true => Some(Preference::BehindOnReads),
+            false => self.pace.holds_out(now).then_some(Preference::SlowToRead),
+        }
     }
 
     pub(crate) fn note_answer(&mut self, id: QueryId) {
@@ -55,6 +65,7 @@ impl ReadPace {
             self.due = id;
         }
         if !is_pending(self.due) {
+            self.is_behind = false;
             self.overdue_for = self.overdue_for.saturating_sub(span / 2);
             if self.overdue_for.is_zero() {
                 self.answers = 0;
@@ -62,6 +73,9 @@ impl ReadPace {
             return self.pace.rest(now, span);
         }
         self.overdue_for += span;
+        if self.overdue_for >= BEHIND_AFTER {
+            self.is_behind = PERIOD * self.answers < self.overdue_for * ANSWERS_MIN;
+        }
         if self.overdue_for >= PERIOD {
             self.overdue_for = Duration::ZERO;
             match std::mem::take(&mut self.answers) < ANSWERS_MIN {
@@ -85,7 +99,7 @@ mod tests {
             (rate * (tick - 1) / 40..rate * tick / 40)
                 .for_each(|id| reads.note_answer(QueryId(id)));
             reads.tick(now, TICK, QueryId(u64::MAX), |due| due > QueryId(0));
-            reads.holds_out(now).then_some(now.since(Instant(0)))
+            reads.pace.holds_out(now).then_some(now.since(Instant(0)))
         })
     }
 

@@ -189,6 +189,8 @@ pub enum Preference {
     Sibling,
     /// Its disk has lately been too slow to read, so even a copy at the other site is better.
     SlowToRead,
+    /// It is too slow to read just now, so even a copy that has lately been so is better.
+    BehindOnReads,
     /// Its disk is nearly full, so it takes reads and trims but refuses data.
     NearlyFull,
     /// The group takes no writes for now, so they should wait at the gateway.

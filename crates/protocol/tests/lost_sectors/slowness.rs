@@ -281,21 +281,46 @@ fn a_survivor_that_cannot_commit_lets_go_of_the_writes_that_it_never_admitted() 
     assert!(held <= 10, "the node holds {held} writes");
 }
 
-/// Each disk needs six seconds for its own site's reads, and could not add the other's in time.
+/// Each disk needs six seconds for its own site's reads, and could not add the other's in time. From
+/// the second round on, the first is held out from the start.
 #[test]
-#[should_panic(expected = "a read has failed")]
-fn known_issue_reads_are_moved_from_one_slow_disk_to_another() {
-    let mut cluster = Cluster::in_sync();
-    Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
-    [A, B].into_iter().for_each(|node| cluster.delay_queries(node, 200));
-    let mut reads = Vec::new();
-    for site in Site::BOTH {
-        let read = || Command::Read(Extent::of_blocks(0..1));
-        reads.extend((0..30).map(|_| cluster.request(site, read())));
-        cluster.run_for(2000);
+fn two_slow_disks_fail_no_read_that_each_could_have_served() {
+    for gap in (0..=6000).step_by(250) {
+        let mut cluster = Cluster::in_sync();
+        Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+        [A, B].into_iter().for_each(|node| cluster.delay_queries(node, 200));
+        let mut reads = Vec::new();
+        for round in 0..6 {
+            for (site, wait) in [(Site::A, gap), (Site::B, 10_000)] {
+                let read = || Command::Read(Extent::of_blocks(0..1));
+                reads.extend((0..30).map(|_| cluster.request(site, read())));
+                cluster.run_for(wait);
+            }
+            let failed = reads.iter().filter(|tag| cluster.outcome(**tag) != Some(true)).count();
+            assert_eq!(failed, 0, "in round {round}, with {gap} ms between the sites");
+        }
     }
-    cluster.run_for(10_000);
-    assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read has failed");
+}
+
+#[test]
+fn two_slow_disks_fail_no_read_of_hosts_that_keep_their_queues_full() {
+    for gap in (0..=6000).step_by(500).map(Duration::from_millis) {
+        let mut cluster = Cluster::in_sync();
+        Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+        [A, B].into_iter().for_each(|node| cluster.delay_queries(node, 200));
+        let (began, mut queues) = (cluster.now, [Vec::new(), Vec::new()]);
+        while cluster.now.since(began) < Duration::from_secs(60) {
+            let sites = 1 + usize::from(cluster.now.since(began) >= gap);
+            for (site, queue) in Site::BOTH.into_iter().zip(&mut queues).take(sites) {
+                let has_failed = queue.iter().any(|tag| cluster.outcome(*tag) == Some(false));
+                assert!(!has_failed, "after {:?}, with a gap of {gap:?}", cluster.now.since(began));
+                queue.retain(|tag| cluster.outcome(*tag).is_none());
+                let read = || Command::Read(Extent::of_blocks(0..1));
+                queue.resize_with(32, || cluster.request(site, read()));
+            }
+            cluster.step();
+        }
+    }
 }
 
 #[test]

@@ -146,9 +146,8 @@ impl Replica {
             match config.site_leader(shard, cx.durable.placement.site) == Some(cx.shared.id) {
                 _ if holds_writes(cx) => Preference::HoldsWrites,
                 _ if cx.shared.space.nearly_full => Preference::NearlyFull,
-                _ if cx.shared.queries.are_slow => Preference::SlowToRead,
-                true => Preference::Leader,
-                false => Preference::Sibling,
+                true => cx.shared.queries.slowness.unwrap_or(Preference::Leader),
+                false => cx.shared.queries.slowness.unwrap_or(Preference::Sibling),
             };
         let may_omit = usize::from(cx.durable.quorum() == QuorumState::AllButOne);
         // No witness can help a group that needs both sites while they are cut apart.

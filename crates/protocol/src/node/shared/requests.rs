@@ -9,7 +9,7 @@ use crate::pace::ReadPace;
 use crate::types::ids::GroupId;
 use crate::types::store::QueryId;
 use crate::types::time::Instant;
-use crate::wire::message::Attempt;
+use crate::wire::message::{Attempt, Preference};
 
 /// The queries that the store has yet to answer. It may answer them in any order.
 pub(in crate::node) struct Queries {
@@ -18,8 +18,8 @@ pub(in crate::node) struct Queries {
     pub(in crate::node) scrub_steps: u32,
     last: QueryId,
     pace: ReadPace,
-    /// Whether the hosts' reads have lately been too slow, as of the last tick.
-    pub(in crate::node) are_slow: bool,
+    /// Whether the hosts' reads are too slow, or have lately been, as of the last tick.
+    pub(in crate::node) slowness: Option<Preference>,
 }
 
 impl Queries {
@@ -29,7 +29,7 @@ impl Queries {
             scrub_steps: 0,
             last: QueryId(0),
             pace: ReadPace::default(),
-            are_slow: false,
+            slowness: None,
         }
     }
 
@@ -54,8 +54,8 @@ impl Queries {
         self.pace.tick(now, span, self.last, |due| {
             self.pending.range(..=due).any(|(_, (_, it))| matches!(it, Purpose::Client(..)))
         });
-        let are_slow = self.pace.holds_out(now);
-        std::mem::replace(&mut self.are_slow, are_slow) != are_slow
+        let slowness = self.pace.verdict(now);
+        std::mem::replace(&mut self.slowness, slowness) != slowness
     }
 }
 
