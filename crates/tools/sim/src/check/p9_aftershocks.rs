@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::layout::Placement;
-use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::status::{GroupStatus, ReplicaState};
 
 use super::{Verdict, p9_recovery, require};
 use crate::evidence::Evidence;
@@ -69,7 +69,12 @@ impl Situation {
                 topology.witnesses().filter(|id| reached.contains(&(node, Peer::Witness(*id))));
             let verdicts: Vec<_> =
                 in_reach.filter_map(|id| Some((id, evidence.verdict(group, id)?))).collect();
-            if serves(group, node) && verdicts.iter().any(|(_, it)| it.is_ready()) {
+            // A witness that a standby has replaced cannot learn that from one member's report.
+            let decides = |it: &GroupStatus| {
+                it.is_ready()
+                    && it.config.members.iter().all(|member| it.heard.contains(&member.node))
+            };
+            if serves(group, node) && verdicts.iter().any(|(_, it)| decides(it)) {
                 used.retain(|it| (it.0, it.1) != (group, node));
             }
             let promised = verdicts.iter().filter(|(_, it)| !it.waiting_for.contains(&node));
