@@ -12,22 +12,22 @@ Its peers time their own disks too, since an idle one would look quick however s
 
 At first a sync was allowed 0.15 s and the time for its bytes as well. A full window of writes then put the removal off until 12 s, and requests failed before it. A sync is now allowed the longer of the two.
 
-The nearer a disk was to the limit, the longer it took to fail: 16 s with syncs of 0.2 s. So a disk has also failed once every sync for 7 s has been late.
+The nearer a disk was to the limit, the longer it took to fail: 16 s with syncs of 0.2 s. So a disk has also failed once it has been given 40 records a second for 7 s, and has not once been without a deficit.
 The others count as quick only if their syncs take under 0.1 s, so that of two disks near the limit neither leaves.
 
-A first attempt failed a disk whose deficit had grown for 6 s, which also covers one that is late only on average. The simulator refused it as a needless split: it demands that a disk whose syncs take
-0.08 to 0.3 s stay in for 11 s, and under its load such a disk fails no request. To remove it only under a heavy load would let a host decide a split.
+Two earlier rules ignored the load, and the simulator refused both as needless splits: under its light load a disk whose syncs take 0.08 to 0.3 s fails no request. The first failed a disk whose deficit had grown for 6 s.
+The second failed one [whose every sync for 7 s was late](new-late-disk-hurried-out.md), and also missed one that is late only on average. A host's load now decides how soon a disk leaves, but only for a disk that is below the limit and would leave anyway.
 
 **Test.** `one_disk_is_slow` and `all_disks_are_slow` in the simulator's family `slowness`. The first fails with the planted bug `IgnoreDeficit`, and the second demands that nobody is removed.
-`a_disk_just_above_the_limit_is_left_behind_in_ten_seconds` and `of_two_disks_near_the_limit_neither_leaves` test the margins.
+`a_disk_just_above_the_limit_is_left_behind_in_ten_seconds`, `a_disk_that_is_late_only_on_average_is_left_behind_in_ten_seconds`, `a_disk_that_is_late_now_and_then_stays_under_any_load` and `of_two_disks_near_the_limit_neither_leaves` test the margins.
 
 **Cost.** A copy's status for its peers and for the manager has one more field. With one copy a site, a slow disk now puts its groups on one site, where before they stayed mirrored and failed their hosts.
 The site leaves as it does at a cut, so `--resume manual` holds its hosts afterwards.
 
 **What remains.** A disk whose syncs take less than 0.15 s stays in, and so does any beside one that takes over 0.1 s. A load that they cannot carry is an overload.
-One that is late on average, but not every time, leaves only when its deficit is reached (`known_issue_a_disk_that_is_late_only_on_average_is_not_left_behind_in_ten_seconds`). A disk that is [slow only to read](new-slow-to-read.md) has a rule of its own.
+One with fewer than 40 records a second leaves only when its deficit is reached. A disk that is [slow only to read](new-slow-to-read.md) has a rule of its own.
 `events` describes the removal as that of a node that was shutting down, as it does for a full disk.
 
 **Review.** An independent review found that [the only whole copy could leave](new-whole-copy-left-for-being-slow.md). It added `the_last_member_stays_however_slow_it_is`, and
 `a_copy_with_a_slow_disk_never_calls_its_exit_clean` for a fault that the simulator had found: a slow copy that was removed as if it had been shut down left its site's hosts unwarned.
-A second review only read the rule for a disk whose every sync is late, and reran the case of one slow disk with real processes.
+A second review only read the earlier rule for a disk whose every sync is late, and reran the case of one slow disk with real processes.

@@ -21,9 +21,13 @@ const DEFICIT_MAX: Duration = DISK_TIMEOUT;
 const SLOW_DEFICIT: Duration = Duration::from_millis(300);
 const SLOW_FOR: Duration = Duration::from_secs(5);
 
-/// A disk has also failed once every sync for this long has been late. One that is just above the
-/// limit would otherwise take any length of time to reach [`DEFICIT_MAX`].
+/// A disk has also failed once it has been busy for this long without paying its deficit back. One
+/// that is just above the limit would otherwise take any length of time to reach [`DEFICIT_MAX`].
 const LATE_FOR_MAX: Duration = Duration::from_secs(7);
+
+/// It is busy while records come at least this often. Fewer fill no window, so no request fails
+/// before the deficit has been reached.
+const BUSY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// A disk also counts as slow if it has a deficit against syncs of this length, so that of two disks
 /// near the limit neither leaves.
@@ -53,7 +57,9 @@ pub(crate) struct DiskPace {
     unsynced: VecDeque<(Lsn, u64)>,
     /// How long the present sync has taken so far.
     spent: Duration,
-    /// The total time of the latest syncs, as far back as each has been late.
+    /// How many records have come during it.
+    new_records: u32,
+    /// For how much longer the disk has been busy than not, since it last had no deficit.
     late_for: Duration,
     /// The deficit against [`SYNC_QUICK`].
     lag: Duration,
@@ -84,6 +90,7 @@ impl DiskPace {
     pub(crate) fn note_record(&mut self, lsn: Lsn, bytes: u64) {
         self.awaited = lsn;
         self.new_bytes += bytes;
+        self.new_records = self.new_records.saturating_add(1);
     }
 
     pub(crate) fn note_synced(&mut self, now: Instant, lsn: Lsn) {
@@ -98,9 +105,12 @@ impl DiskPace {
         if self.lag == SLOW_DEFICIT {
             self.slow_until = now + SLOW_FOR;
         }
-        let is_late = spent > earned.max(SYNC_MAX);
-        self.late_for = if is_late { self.late_for + spent } else { Duration::ZERO };
-        if self.late_for >= LATE_FOR_MAX {
+        self.late_for = match BUSY_INTERVAL * std::mem::take(&mut self.new_records) >= spent {
+            _ if self.pace.deficit.is_zero() => Duration::ZERO,
+            true => (self.late_for + spent).min(LATE_FOR_MAX),
+            false => self.late_for.saturating_sub(spent),
+        };
+        if self.late_for == LATE_FOR_MAX && !self.pace.failed {
             self.pace.account(now, DEFICIT_MAX, Duration::ZERO, DEFICIT_MAX);
         }
     }
@@ -146,12 +156,17 @@ mod tests {
 
     /// When a disk fails whose every sync takes `ticks` and writes `bytes`, if within a minute.
     fn failure_at(ticks: u32, bytes: u64) -> Option<Duration> {
+        failure_with(ticks, 1, bytes)
+    }
+
+    /// The same, for syncs of so many `records` of `bytes` each.
+    fn failure_with(ticks: u32, records: u32, bytes: u64) -> Option<Duration> {
         let mut disk = DiskPace::default();
         (0..2400).find_map(|tick| {
             let now = Instant(0) + TICK * tick;
             if tick % ticks == 0 {
                 disk.note_synced(now, disk.awaited);
-                disk.note_record(Lsn(u64::from(tick) + 1), bytes);
+                (0..records).for_each(|_| disk.note_record(Lsn(disk.awaited.0 + 1), bytes));
             }
             disk.tick(now, TICK);
             disk.verdict(now).has_failed.then_some(TICK * tick)
@@ -201,9 +216,15 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_is_above_the_limit_by_any_margin_fails_in_time() {
+    fn a_disk_with_little_to_do_fails_only_at_its_deficit() {
+        let at = failure_with(8, 4, 4096).unwrap();
+        assert!(at > Duration::from_secs(15) && at < Duration::from_secs(17), "{at:?}");
+    }
+
+    #[test]
+    fn a_busy_disk_that_is_above_the_limit_by_any_margin_fails_in_time() {
         for ticks in 7..40 {
-            let at = failure_at(ticks, 4096).unwrap();
+            let at = failure_with(ticks, ticks, 4096).unwrap();
             assert!(at < Duration::from_millis(8500), "{at:?} with syncs of {ticks} ticks");
         }
     }

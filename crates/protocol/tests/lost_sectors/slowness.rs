@@ -173,14 +173,37 @@ fn a_disk_just_above_the_limit_is_left_behind_in_ten_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "the slow copy is still a member")]
-fn known_issue_a_disk_that_is_late_only_on_average_is_not_left_behind_in_ten_seconds() {
+fn a_disk_that_is_late_only_on_average_is_left_behind_in_ten_seconds() {
     let mut cluster = Cluster::in_sync();
     for millis in [250, 250, 250, 250, 100].repeat(2) {
         cluster.set_sync_time(B, millis);
         keep_writing(&mut cluster, Site::A, 1);
     }
     assert!(cluster.serving_members() == Some([A].into()), "the slow copy is still a member");
+}
+
+#[test]
+fn a_late_disk_that_carries_a_light_load_is_not_hurried_out() {
+    let mut cluster = Cluster::in_sync();
+    cluster.set_sync_time(B, 200);
+    let writes = [(); 110].map(|()| {
+        let tag = cluster.submit(Site::A, BLOCK, 1);
+        cluster.run_for(100);
+        assert_eq!(cluster.serving_members(), Some([A, B].into()));
+        tag
+    });
+    cluster.run_for(1000);
+    assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
+}
+
+#[test]
+fn a_disk_that_is_late_now_and_then_stays_under_any_load() {
+    let mut cluster = Cluster::in_sync();
+    for millis in [400, 20, 250, 100].repeat(15) {
+        cluster.set_sync_time(B, millis);
+        keep_writing(&mut cluster, Site::A, 1);
+        assert_eq!(cluster.serving_members(), Some([A, B].into()));
+    }
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# A late disk that failed no request was removed after 7 s
+
+**How it showed.** Seed 60565953 of `mixed` on `6d1d9181` gave a needless split. One disk's syncs took 0.26 s on average for 7.7 s, under about 20 requests a second, none of which waited for 3 s.
+
+**Cause.** The fix of [H4](H4-one-slow-disk.md) removed a disk whose every sync for 7 s was late, before its deficit was reached. That haste is needed only where a queue builds up, but the rule did not ask for any load.
+
+**Fix.** The 7 s count only while the journal is given at least 40 records a second. They no longer need every sync to be late, only the deficit to last.
+
+**Test.** `a_late_disk_that_carries_a_light_load_is_not_hurried_out` and `a_disk_with_little_to_do_fails_only_at_its_deficit`. The seed passes, and so do 1,700 fresh ones that were forced to have slow disks
+of 0.25 to 0.3 s at most, 200 of them with bulk. With real processes, a disk whose writes took 0.08 to 0.27 s left within 8 s at 60, 200 and 1,000 writes a second, and no request failed.
+
+**Cost.** Under a light load, a disk whose syncs take 0.2 s stays for 16 s, and its hosts are that slow meanwhile.
+
+**Review.** None yet.
