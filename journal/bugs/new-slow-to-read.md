@@ -8,7 +8,7 @@
 and sends the reads that wait there to the better one. The copy is not removed: it still takes every write, so the group stays mirrored, and no load can cause a split. If every copy is slow, they rank as before.
 
 That fix caused another bug. If both sites' disks were that slow, and one said so first, the other got both queues, and reads failed although each disk could have served its own. Three rules prevent that:
-- A node says that it is behind after 0.75 s, for as long as it is. That ranks after a copy which has only lately been slow.
+- A node says that it is behind after 0.75 s, and until it has not been for 1.5 s. Without that delay real disks seemed sound between two batches, and more reads failed than before. That ranks after a copy which has only lately been slow.
 - Waiting reads move one at a time, the newest first, and one more for each answer of the better copy. Those that have waited for 5 s all move.
 - The first copy's answer still counts.
 
@@ -20,7 +20,9 @@ Moving one read first was not enough by itself, because new reads went to the ot
 
 **What remains.** Only the hosts' reads show that the disk is quick again, so each try delays them by about a second, at intervals that grow to 320 s. A load beyond a disk that keeps up the rate is an overload.
 
-To find that a second disk is slow too takes up to 2 s of its time, so a queue there that is already within that of the deadline can fail.
+To find that a second disk is slow too takes up to 2 s of its time, so a long queue that starts there just then can still lose some reads
+(`known_issue_a_slow_disk_gets_some_of_the_other_sites_reads_before_it_says_so`). With real processes and queues of 6.4 s that began 2, 3.5 and 5 s apart, 0, 0 and 16 of about 520 reads failed, where 103, 72 and 63 had.
+A disk cannot be known to be slow before it has been given reads, and to move none would bring the first bug back.
 
 **Review.** An independent review used real processes. With one disk that took 1 or 3 s to read, no read failed or waited over 3.6 s. With all disks slow, or a lone copy, nobody was removed and no write failed.
 With all disks slow, queues of 5.1 s gave no errors, and queues of 6.4 s gave the errors of the second bug. It also found that a nearly full copy counted as better than a slow one, so that writes got `ENOSPC`,

@@ -19,6 +19,10 @@ const ANSWERS_MIN: u32 = 150;
 /// From this point of a period on, a store is behind while it has answered less than its share.
 const BEHIND_AFTER: Duration = Duration::from_millis(250);
 
+/// It counts as behind for this much longer. Gateways keep most of a long queue to themselves, so
+/// even a disk that is never idle has moments with no read overdue.
+const BEHIND_FOR: Duration = Duration::from_millis(1500);
+
 #[derive(Default)]
 pub(crate) struct ReadPace {
     pace: Pace,
@@ -31,14 +35,13 @@ pub(crate) struct ReadPace {
     /// How much of the present period has passed, and the overdue reads that were answered in it.
     overdue_for: Duration,
     answers: u32,
-    /// Whether a read is overdue, and the present period has been too slow so far.
-    is_behind: bool,
+    behind_until: Instant,
 }
 
 impl ReadPace {
     /// What the node's routes should say of its reads, unless they are in good order.
     pub(crate) fn verdict(&self, now: Instant) -> Option<Preference> {
-        match self.is_behind {
+        match now < self.behind_until {
             true => Some(Preference::BehindOnReads),
             false => self.pace.holds_out(now).then_some(Preference::SlowToRead),
         }
@@ -65,7 +68,6 @@ impl ReadPace {
             self.due = id;
         }
         if !is_pending(self.due) {
-            self.is_behind = false;
             self.overdue_for = self.overdue_for.saturating_sub(span / 2);
             if self.overdue_for.is_zero() {
                 self.answers = 0;
@@ -73,8 +75,10 @@ impl ReadPace {
             return self.pace.rest(now, span);
         }
         self.overdue_for += span;
-        if self.overdue_for >= BEHIND_AFTER {
-            self.is_behind = PERIOD * self.answers < self.overdue_for * ANSWERS_MIN;
+        if self.overdue_for >= BEHIND_AFTER
+            && PERIOD * self.answers < self.overdue_for * ANSWERS_MIN
+        {
+            self.behind_until = now + BEHIND_FOR;
         }
         if self.overdue_for >= PERIOD {
             self.overdue_for = Duration::ZERO;

@@ -325,8 +325,8 @@ fn two_slow_disks_fail_no_read_that_each_could_have_served() {
     }
 }
 
-#[test]
-fn two_slow_disks_fail_no_read_of_hosts_that_keep_their_queues_full() {
+/// Each site keeps `depth` reads waiting at a disk that answers five a second.
+fn keep_queues_full(depth: usize) {
     for gap in (0..=6000).step_by(500).map(Duration::from_millis) {
         let mut cluster = Cluster::in_sync();
         Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
@@ -336,14 +336,26 @@ fn two_slow_disks_fail_no_read_of_hosts_that_keep_their_queues_full() {
             let sites = 1 + usize::from(cluster.now.since(began) >= gap);
             for (site, queue) in Site::BOTH.into_iter().zip(&mut queues).take(sites) {
                 let has_failed = queue.iter().any(|tag| cluster.outcome(*tag) == Some(false));
-                assert!(!has_failed, "after {:?}, with a gap of {gap:?}", cluster.now.since(began));
+                assert!(!has_failed, "a read has failed, with {gap:?} between the sites");
                 queue.retain(|tag| cluster.outcome(*tag).is_none());
                 let read = || Command::Read(Extent::of_blocks(0..1));
-                queue.resize_with(32, || cluster.request(site, read()));
+                queue.resize_with(depth, || cluster.request(site, read()));
             }
             cluster.step();
         }
     }
+}
+
+#[test]
+fn two_slow_disks_fail_no_read_of_hosts_that_keep_their_queues_full() {
+    keep_queues_full(32);
+}
+
+/// See `journal/bugs/new-slow-to-read.md`.
+#[test]
+#[should_panic(expected = "a read has failed")]
+fn known_issue_a_slow_disk_gets_some_of_the_other_sites_reads_before_it_says_so() {
+    keep_queues_full(43);
 }
 
 #[test]
