@@ -3,7 +3,7 @@
 use twinsite_protocol::types::ids::{GroupId, Site};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
 
-use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B};
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, THIRD_A};
 
 /// Leaves [`B`] stopped, with the only copy of a write that a promotion has given up.
 fn pass_over_and_replace_b() -> Cluster {
@@ -172,4 +172,30 @@ fn a_copy_saves_its_writes_although_the_promoted_log_is_longer() {
     cluster.restart(B);
     cluster.await_members(&[B, SPARE_B]);
     assert!(has_saved_the_write(&cluster));
+}
+
+/// The copy had nothing to save when it began to wait for its replacement.
+#[test]
+fn a_replaced_copy_saves_its_writes_after_a_promotion_that_comes_while_it_is_kept() {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, B, SPARE_A], &[]);
+    cluster.await_members(&[A, B, SPARE_A]);
+    cluster.stop(B);
+    cluster.await_members(&[A, SPARE_A]);
+    cluster.write(Site::A, 0..8, 1);
+    cluster.stop(A);
+    cluster.await_members(&[SPARE_A]);
+    cluster.delay_queries(THIRD_A, 20_000);
+    cluster.place(&[B, SPARE_A, THIRD_A], &[]);
+    cluster.restart(A);
+    cluster.run_for(3000);
+    assert!(cluster.status(A).is_some());
+
+    cluster.stop(SPARE_A);
+    cluster.restart(B);
+    cluster.run_for(3000);
+    cluster.promote(Site::B);
+    cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
+    assert!(!cluster.holds(B, 0..8, 1));
+    assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
 }

@@ -101,6 +101,8 @@ pub(in crate::node) struct Joiner {
     /// replaced. One can be cancelled and another begun while the disk is still busy with the
     /// first, so each has its own id.
     whole_export: Option<(Attempt, DivergedExport)>,
+    /// The group's timeline when that export began.
+    whole_export_began_in: Option<Timeline>,
     /// An export of what the image has of the sectors that the members have lost, before the replica
     /// is dropped.
     salvage: Salvage,
@@ -131,8 +133,12 @@ impl Joiner {
     }
 
     /// Exports the whole image if it holds data that no other replica has. Returns whether that is
-    /// finished.
+    /// finished. A promotion can make an image unique, so an export from before one does not count.
     pub(super) fn export_whole_image(&mut self, cx: &mut Cx) -> bool {
+        let timeline = cx.durable.acceptor.active_config.as_ref().map(|it| it.id.timeline);
+        if std::mem::replace(&mut self.whole_export_began_in, timeline) != timeline {
+            self.whole_export = None;
+        }
         let (attempt, diverged_export) = self.whole_export.get_or_insert_with(|| {
             (Attempt(cx.shared.rng.next_u32()), DivergedExport::of_whole_image(cx))
         });
@@ -230,9 +236,6 @@ impl Joiner {
                 cx.durable.acceptor.active_config.as_ref().is_some_and(|it| it.id == config);
             if known && has_lost_volumes(cx) && self.exported_timeline != Some(cx.durable.timeline)
             {
-                // An export that began before the promotion was known was empty, and must be
-                // redone.
-                self.whole_export.take_if(|(_, diverged_export)| diverged_export.is_finished());
                 self.postponed = Some((from, attempt, message));
             } else if known && cx.membership().is_none() {
                 (self.whole_export, self.current, self.discarding) = (None, None, None);
