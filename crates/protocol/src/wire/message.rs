@@ -498,7 +498,8 @@ pub enum ResyncMessage {
         staging: StagingId,
         staged: Option<ResumePoint>,
         basis: Option<Basis>,
-        /// The volumes that the source's log has, or has deleted.
+        /// The volumes that the source's log has, or has deleted on the operator's order. One that was
+        /// given up is not among them, so a joiner that has it saves it.
         volumes: BTreeSet<VolumeId>,
         /// What the source knows that it cannot read. A layer that is started afresh may have it.
         lost: LostSectors,

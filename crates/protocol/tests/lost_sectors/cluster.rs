@@ -111,6 +111,12 @@ fn start(id: NodeId, journal: &[Record], now: Instant) -> Node {
 impl Cluster {
     /// Founds a group with one volume on [`A`] and [`B`], and waits until it is in sync.
     pub(crate) fn in_sync() -> Cluster {
+        let mut cluster = Cluster::without_volumes();
+        cluster.create_volume();
+        cluster
+    }
+
+    pub(crate) fn without_volumes() -> Cluster {
         let now = Instant(0);
         let host = |id| Host {
             node: start(id, &[], now),
@@ -151,10 +157,12 @@ impl Cluster {
         };
         cluster.place(&[A, B], &[]);
         cluster.await_members(&[A, B]);
-        (cluster.layout.founded, cluster.layout.volumes) = (true, vec![VOLUME]);
-        cluster.place(&[A, B], &[]);
-        cluster.run_for(2000);
         cluster
+    }
+
+    pub(crate) fn create_volume(&mut self) {
+        self.change_layout(|layout| (layout.founded, layout.volumes) = (true, vec![VOLUME]));
+        self.run_for(2000);
     }
 
     /// Gives every process a layout with these placements.

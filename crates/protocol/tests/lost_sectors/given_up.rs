@@ -1,7 +1,7 @@
 //! A volume that was given up is kept by the copies that have it, and is never created again.
 
 use twinsite_protocol::types::ids::{Site, VolumeId};
-use twinsite_protocol::types::layout::VolumeSpec;
+use twinsite_protocol::types::layout::{Layout, VolumeSpec};
 
 use crate::cluster::{A, B, Cluster};
 
@@ -57,4 +57,36 @@ fn an_image_that_is_promoted_with_a_volume_that_was_given_up_keeps_it_until_it_i
 
     cluster.change_layout(|layout| layout.deleted_volumes.append(&mut layout.given_up_volumes));
     cluster.run_until("it is deleted", |it| it.status(A).unwrap().volumes.is_empty());
+}
+
+/// The image that is promoted is from before the volume was created, so its shard does not start again.
+fn survivor_returns_after(change: impl FnOnce(&mut Layout)) -> Cluster {
+    let mut cluster = Cluster::without_volumes();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.create_volume();
+    cluster.write(Site::A, 0..8, 1);
+    cluster.stop(A);
+    cluster.change_layout(change);
+    cluster.restart(B);
+    cluster.run_for(3000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+    cluster.run_for(2000);
+
+    cluster.restart(A);
+    cluster.await_members(&[A, B]);
+    cluster
+}
+
+#[test]
+fn a_survivor_saves_a_volume_that_was_given_up_and_that_the_promoted_image_lacks() {
+    let cluster = survivor_returns_after(|it| it.given_up_volumes.push(it.volumes.remove(0).id));
+    assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
+}
+
+#[test]
+fn a_survivor_does_not_save_a_volume_that_was_deleted() {
+    let cluster = survivor_returns_after(|it| it.deleted_volumes.push(it.volumes.remove(0).id));
+    assert_eq!(cluster.diverged(A), []);
 }

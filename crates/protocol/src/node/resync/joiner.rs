@@ -382,7 +382,8 @@ impl CurrentAttempt {
         let gives_up = diverged_export.is_some();
         let answers =
             VecDeque::from([(lsn, ResyncMessage::Begun { reached, room, set_aside, gives_up })]);
-        if let Some(diverged_export) = &mut diverged_export {
+        // An image of lost volumes has been exported whole already.
+        if let Some(diverged_export) = diverged_export.as_mut().filter(|_| !has_lost_volumes(cx)) {
             diverged_export.add_volumes_other_than(cx, volumes);
         }
         let diverged_export = diverged_export.unwrap_or_else(DivergedExport::salvage);

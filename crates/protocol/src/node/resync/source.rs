@@ -269,7 +269,9 @@ impl Source {
         let &DirtyLog { staging, staged, basis, .. } = self.dirty_log(cx);
         if let (Some(config), Some(staging)) = (cx.membership(), staging) {
             let (config, log) = (config.id, &cx.durable.log);
-            let volumes = log.volumes().keys().chain(log.deleted()).copied().collect();
+            let ordered =
+                cx.durable.layout.deleted_volumes.iter().filter(|it| log.is_deleted(**it));
+            let volumes = log.volumes().keys().chain(ordered).copied().collect();
             let lost = cx.durable.lacking.all();
             self.send(cx, ResyncMessage::Begin { config, staging, staged, basis, volumes, lost });
         }
