@@ -130,6 +130,11 @@ pub(crate) enum Error {
     )]
     NodeKeepsDiverged { node: Name, group: Name },
     #[error(
+        "{node} may have the only copy of writes that a promotion of group {group} gave up; keep \
+         its disk, and start the node on it if you can, so that it saves them"
+    )]
+    NodeWasLeftOut { node: Name, group: Name },
+    #[error(
         "{node} may have the only current copy of group {group}, which is in service on no other \
          node; keep its disk, and see `twinsite status`. If the disk is gone for good, \
          `twinsite node remove` takes --accept-data-loss"

@@ -39,6 +39,10 @@ pub(crate) struct LastKnown {
     /// of them since it started has no other way to know.
     #[serde(default)]
     pub keep_diverged: BTreeSet<NodeId>,
+    /// The nodes whose copies a promotion left out, and which may have yet to save their diverged
+    /// data. The configuration forgets a copy that has been replaced.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub left_out: BTreeSet<NodeId>,
 }
 
 /// A problem that one copy has reported.
@@ -86,6 +90,7 @@ impl Finding {
 
 impl LastKnown {
     pub(crate) fn new(config: &Config) -> LastKnown {
+        let left_out = config.removed_replicas.iter().filter(|it| it.deposed || it.passed_over);
         LastKnown {
             config: config.clone(),
             at_risk: Exposure::default(),
@@ -95,6 +100,7 @@ impl LastKnown {
             findings: BTreeSet::new(),
             omitted: BTreeSet::new(),
             keep_diverged: BTreeSet::new(),
+            left_out: left_out.map(|it| it.node).collect(),
         }
     }
 
@@ -105,6 +111,9 @@ impl LastKnown {
             }
             if config.id.timeline != self.config.id.timeline {
                 self.watermarks.clear();
+                self.left_out.extend(self.config.placements().map(|it| it.node));
+                self.left_out.extend(config.absent.iter().map(|it| it.node));
+                self.left_out.retain(|node| !config.has(*node));
             }
             self.tail_limits.retain(|it| is_absent(config, it.node));
             self.config = config.clone();

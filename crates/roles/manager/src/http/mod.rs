@@ -111,6 +111,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NowhereToGo { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
+        | NodeWasLeftOut { .. }
         | NodeMayHaveOnlyCopy { .. }
         | NodeMayHaveLostBlocks { .. }
         | HoldingsUnknown(_)

@@ -160,7 +160,8 @@ pub(crate) async fn check(manager: Manager, name: Name) -> Result<(), Error> {
         if state.reports.hears(id, state.now) {
             return Err(Error::NodeRunning(name.clone()));
         }
-        spare::require_spare(state, id, &name, after)
+        spare::require_spare(state, id, &name, after)?;
+        spare::require_not_left_out(state, id, &name)
     };
     let patience = with_drift(LEASE) + REPORT_TTL + manager.command_timeout() / 2;
     let passed = manager.wait_until(patience, |state| verdict(state).ok()).await;

@@ -61,3 +61,15 @@ pub(crate) fn require_spare(
     }
     unlisted::groups(state).iter().try_for_each(|it| check(&it.group, it.health(state, moment)))
 }
+
+/// Fails if the node may have diverged data that it has yet to save. Such a node may be removed, since
+/// that leaves its disk as it is, and it can be added again.
+pub(crate) fn require_not_left_out(state: &State, id: NodeId, node: &Name) -> Result<(), Error> {
+    let has_left_out = |group: &&Group| {
+        state.last_known_states.get(&group.id).is_some_and(|it| it.left_out.contains(&id))
+    };
+    match state.wanted.groups().find(has_left_out) {
+        Some(group) => Err(Error::NodeWasLeftOut { node: node.clone(), group: group.name.clone() }),
+        None => Ok(()),
+    }
+}

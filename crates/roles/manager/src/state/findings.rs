@@ -25,6 +25,9 @@ impl State {
             if last_known.keep_diverged.contains(&node) && !self.reports.keeps_diverged(node, *id) {
                 last_known.keep_diverged.remove(&node);
             }
+            if last_known.left_out.contains(&node) && self.reports.copy_at(node, *id).is_none() {
+                last_known.left_out.remove(&node);
+            }
         }
     }
 

@@ -257,6 +257,8 @@ impl State {
         let Some(newest) = self.reports.newest_config(id) else { return };
         let last_known = self.last_known_states.entry(id).or_insert_with(|| LastKnown::new(newest));
         last_known.see_config(newest);
+        let LastKnown { left_out, config, .. } = last_known;
+        left_out.retain(|node| !self.reports.has_nothing_to_save(*node, id, config));
         self.reports.count_writes_at_risk(group, last_known);
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));
         let serving: Vec<_> =

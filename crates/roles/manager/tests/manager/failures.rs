@@ -280,6 +280,28 @@ fn a_disk_may_be_emptied_only_if_its_node_is_stopped_and_its_groups_serve_withou
 }
 
 #[test]
+fn a_disk_that_a_promotion_left_out_may_be_emptied_only_after_it_has_returned() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.nodes.remove(&A0);
+    lab.await_roles();
+    lab.client.promote(&name("g"), PROMOTE_B).unwrap();
+    let backup = || String::from_utf8(lab.client.back_up_catalog().unwrap()).unwrap();
+    eventually(true, || backup().contains("left_out"));
+    lab.restart_manager(SHORT);
+    eventually(SingleSite, || lab.group().state);
+    assert_refused(lab.client.check_node(&name("a-node-0")), "that a promotion of group g gave up");
+
+    lab.start_node(A0);
+    lab.arbitrate(&Site::BOTH, Rule::Admission);
+    lab.restart_manager(LONG);
+    lab.client.wait_in_sync(LONG).unwrap();
+    lab.nodes.remove(&A0);
+    lab.arbitrate(&[B], Rule::Silence);
+    lab.client.check_node(&name("a-node-0")).unwrap();
+}
+
+#[test]
 fn an_absent_copy_is_kept_while_the_members_have_lost_blocks() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[Site::A], Rule::Silence);
