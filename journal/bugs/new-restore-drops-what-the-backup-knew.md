@@ -6,7 +6,7 @@
 
 **Cause.** A restore took nothing but the name for a volume that the catalog already listed. It dropped a group's last known state if the group was listed or in service.
 
-**Fix.** The backup's fences are merged into every listed volume. The merge neither makes an exclusive volume shared nor repeats an `unfence`. A change of access takes its epoch from the clock, so it outranks those that a promotion has given up. Its keepers of diverged data are added, except those that have since reported none.
+**Fix.** The backup's fences are merged into every listed volume. The merge neither makes an exclusive volume shared nor repeats an `unfence`. A change of access takes its epoch from [the number of promotions and the clock](new-epochs-rest-on-the-clock.md), so it outranks those that a promotion has given up. Its keepers of diverged data are added, except those that have since reported none.
 
 Four relatives were fixed with it. A listed group with no copy in service now takes the backup's members and writes at risk if those are newer; `status` had shown nothing at risk.
 A keeper that had reported before the restore or adoption is now recorded. `group diverged --discard` succeeded without discarding anything if the manager had not heard the keeper since it started, and is now refused.
@@ -22,4 +22,4 @@ A volume that the catalog has as exclusive stays so, even if the backup knows th
 **Review.** An independent review saw the first, fourth and fifth of those tests fail without the fix. It found that the merge was not always safe: a backup from a timeline that had been given up made a volume shared that the operator had since made exclusive.
 The first remedy held only for a listed volume with a serving copy in the manager's hearing. A second review found two more holes, both because epochs were counted from the catalog's: a restore to an empty catalog
 lifted the later fence, and a gateway that knew the given-up epoch went on treating the volume as shared after `volume set --access exclusive` had succeeded. It did so too for a volume that the promotion had left exclusive, so such a volume now gets an epoch above any that a gateway reports.
-The tests from `give_up_changes` on in `crates/roles/manager/tests/manager/fences.rs` cover these. Nobody else has reviewed the remedies, and they were not staged with real nodes.
+The tests from `give_up_changes` on in `crates/roles/manager/tests/manager/fences.rs` cover these. A third review staged them on real processes, and found that they [failed with a wrong clock](new-epochs-rest-on-the-clock.md).

@@ -332,12 +332,15 @@ impl Volume {
         self.detaching.contains(host)
     }
 
-    /// A new epoch is at least the wall-clock time in milliseconds, so that it also exceeds those
-    /// that a promotion has given up, which gateways and backups may still have.
-    pub(crate) fn set_access(&mut self, access: Access) {
+    /// The high bits of a new epoch count the group's `promotions`, so that it exceeds those that
+    /// a promotion has given up, which gateways and backups may still have. The low bits are the
+    /// wall-clock time in milliseconds, for a change that only a forgotten catalog has recorded.
+    pub(crate) fn set_access(&mut self, access: Access, promotions: u32) {
         if self.fence.access.access() != access {
-            let now = AccessEpoch(clock::wall_time().0);
-            self.fence.access = self.fence.access.with(access).max(now).with(access);
+            // The limits leave the epoch room to rise, whatever a member or the clock says.
+            let (high, low) = (promotions.min(1 << 16), clock::wall_time().0.min(1 << 43));
+            let least = AccessEpoch(u64::from(high) << 44 | low);
+            self.fence.access = self.fence.access.with(access).max(least).with(access);
             self.fence_pending = true;
         }
     }

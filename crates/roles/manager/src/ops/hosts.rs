@@ -56,8 +56,10 @@ pub(crate) async fn detach(manager: Manager, name: Name, host: Name) -> Result<V
 pub(crate) async fn set(manager: Manager, name: Name, access: Access) -> Result<VolumeView, Error> {
     let group = manager.state().wanted.volume(&name)?.0.name.clone();
     await_service(&manager, &group).await?;
+    let id = manager.state().wanted.founded_group(&group)?.id;
+    let promotions = manager.state().config(id).map_or(0, |it| it.id.timeline.promotions);
     let set = move |volume: &mut Volume| {
-        volume.set_access(access);
+        volume.set_access(access, promotions);
         Ok(())
     };
     commit(&manager, &name, set, format!("volume {name} set to {access} access")).await

@@ -2,7 +2,9 @@
 
 use twinsite_api::admin::{GroupOptions, SetVolume};
 use twinsite_manager::COMMAND_TIMEOUT;
-use twinsite_protocol::types::fence::{Access, AttachmentEpoch, FencePolicy};
+use twinsite_protocol::types::fence::{
+    Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, NameHash,
+};
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
 use twinsite_protocol::witness::PromotionRefused;
@@ -139,10 +141,15 @@ fn set(lab: &Deployment, access: Access) {
 /// Makes the volume exclusive, unfences it and shares it. Then the catalog and the nodes forget
 /// that, as in a promotion with an old catalog. Returns a backup that knows of it.
 fn give_up_changes(lab: &mut Deployment) -> Vec<u8> {
+    give_up_changes_after(lab, |_| ())
+}
+
+fn give_up_changes_after(lab: &mut Deployment, first: impl FnOnce(&Deployment)) -> Vec<u8> {
     lab.manager = None;
     let (old, fences) =
         (std::fs::read(lab.catalog_file()).unwrap(), lab.world().only_group().fences.clone());
     lab.restart_manager(COMMAND_TIMEOUT);
+    first(lab);
     set(lab, Access::Exclusive);
     lab.client.unfence(&name("v")).unwrap();
     set(lab, Access::Shared);
@@ -262,4 +269,39 @@ fn an_old_catalog_does_not_make_a_volume_exclusive_that_the_nodes_share() {
     [A0, B0].into_iter().for_each(|node| lab.start_node(node));
     eventually(Access::Shared, || lab.client.volume(&name("v")).unwrap().access);
     assert_eq!(committed(&lab).access.access(), Access::Shared);
+}
+
+/// A time in the year 2200, in milliseconds, as a manager whose clock was wrong would have used.
+const FAR_AHEAD: u64 = 7_260_000_000_000;
+
+#[test]
+fn a_change_of_access_outranks_those_that_were_given_up_although_the_clock_has_gone_back() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let id = lab.world().directory.volumes["v"].address.volume;
+    lab.gateway = None;
+    let backup = give_up_changes_after(&mut lab, |lab| {
+        let access = AccessEpoch(FAR_AHEAD).with(Access::Exclusive);
+        lab.world().only_group().fences.entry(id).or_default().policy.access = access;
+        eventually(Access::Exclusive, || lab.client.volume(&name("v")).unwrap().access);
+    });
+    lab.world().only_group().config.id.timeline.promotions += 1;
+    lab.restart_manager(COMMAND_TIMEOUT);
+    set(&lab, Access::Exclusive);
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    lab.client.restore_catalog(backup).unwrap();
+    lab.start_gateway();
+    lab.await_roles();
+    assert_still_fenced(&lab);
+}
+
+/// See `journal/bugs/new-epochs-rest-on-the-clock.md`.
+#[test]
+#[should_panic(expected = "the forgotten attachment is not revoked")]
+fn known_issue_a_detachment_misses_a_forgotten_attachment_if_the_clock_has_gone_back() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let forgotten = Attachment::Host(AttachmentEpoch(FAR_AHEAD));
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    lab.client.detach(&name("v"), &name("h")).unwrap();
+    let is_revoked = committed(&lab).revoked.revokes(forgotten, Some(NameHash::of("h")));
+    assert!(is_revoked, "the forgotten attachment is not revoked");
 }
