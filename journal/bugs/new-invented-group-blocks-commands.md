@@ -27,7 +27,7 @@ with a volume that it invents in a genuine group, and can put that volume into t
 That would risk a wrong answer to end a refusal, so it has not been built. The refusal names the group, and `group show` names its nodes. I/O and failover go on.
 
 If the thief has also told a witness of its group, with members that do not exist, that looks like a group whose nodes the catalog has forgotten too. No volume is created until that witness is started on an empty folder.
-An ignored volume keeps its space, and its group cannot be deleted.
+An ignored volume keeps its space, and its group cannot be deleted. Each of the two has a `known_issue_` test.
 
 **Review.** An independent review did the same with a witness's credential, which the bound did not cover. With one node unheard, 3,000 invented groups kept `status` from answering for 15 s.
 The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change.

@@ -56,6 +56,16 @@ impl Directory {
                     (name, *volume)
                 }
             };
+            // A volume never changes its group, so the catalog has adopted a false claim.
+            let mut known = names.get(&volume).into_iter().flatten();
+            if let GatewayOrder::Publish(_, Listing { address: new, .. }) = &order
+                && known.any(|name| {
+                    let old = self.volumes.get(name).map(|it| it.address);
+                    old.is_some_and(|old| old.volume == volume && old.group != new.group)
+                })
+            {
+                continue;
+            }
             for name in names.get(&volume).into_iter().flatten().filter(|it| *it != ordered_name) {
                 if self.volumes.get(name).is_some_and(|known| known.address.volume == volume) {
                     let mut order = order.clone();
@@ -78,11 +88,6 @@ impl Directory {
             }
             GatewayOrder::Publish(name, mut listing) => {
                 if let Some(known) = self.volumes.get(&name) {
-                    // A volume never changes its group, so the catalog has adopted a false claim.
-                    let (old, new) = (known.address, listing.address);
-                    if old.volume == new.volume && old.group != new.group {
-                        return false;
-                    }
                     if known.address == listing.address {
                         listing.size = listing.size.max(known.size);
                         listing.access = listing.access.max(known.access);

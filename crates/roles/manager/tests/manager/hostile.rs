@@ -11,12 +11,12 @@ use rustls::{ClientConnection, StreamOwned};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use twinsite_api::Name;
-use twinsite_api::admin::GroupOptions;
+use twinsite_api::admin::{CreateVolume, GroupOptions};
 use twinsite_api::sync::wire::{
     self, Call, Changes, GatewayReport, NodeReport, Notice, Report, RunId, Stamp, WitnessReport,
 };
 use twinsite_api::sync::{
-    DiskUse, DivergedStatus, NodeOrder, ProcessMetrics, Removal, Removals, SignedRemovals,
+    DiskUse, DivergedStatus, Listing, NodeOrder, ProcessMetrics, Removal, Removals, SignedRemovals,
 };
 use twinsite_identity::{Authority, Credential, Role, group_id_of, server_name};
 use twinsite_protocol::types::config::Config;
@@ -582,7 +582,7 @@ fn a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted() {
     lab.start_gateway();
     lab.await_roles();
     let group = name(&format!("group-{}", genuine.group));
-    let request = twinsite_api::admin::CreateVolume {
+    let request = CreateVolume {
         name: name("v"),
         group: group.clone(),
         size_bytes: MIB,
@@ -593,18 +593,73 @@ fn a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted() {
     assert_eq!(lab.client.volume(&name("v")).unwrap().group, group);
 }
 
+/// See `journal/bugs/new-invented-group-blocks-commands.md`.
 #[test]
-fn a_gateway_follows_no_volume_into_another_group() {
+#[should_panic(expected = "the group cannot be deleted")]
+fn known_issue_a_planted_volume_that_was_ignored_keeps_its_group_from_being_deleted() {
+    let lab = with_planted_volume();
+    lab.client.adopt_uncontested().unwrap();
+    assert!(lab.client.delete_group(&name("h")).is_ok(), "the group cannot be deleted");
+}
+
+/// See `journal/bugs/new-invented-group-blocks-commands.md`.
+#[test]
+#[should_panic(expected = "the witness's record keeps a volume from being created")]
+fn known_issue_a_group_that_a_removed_thief_has_told_a_witness_of_blocks_new_volumes() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.witness = None;
+    lab.restart_manager(SHORT);
+    let mut changed = lab.world().witness_status();
+    let key = GroupKey([7; 16]);
+    let (group, config) = (group_id_of(key), largest_config(key));
+    changed.push(GroupStatus { group, config, ..changed[0].clone() });
+    lab.client.remove_stolen_node(&name("a-node-0")).unwrap();
+    lab.create_volume("w", MIB).unwrap();
+
+    let body = WitnessReport { groups: Changes { changed, gone: Vec::new() }, notices: Vec::new() };
+    assert_eq!(post(&lab, WITNESS, &report(&lab, WITNESS, WitnessId(7), body)).0, 200);
+    let created = lab.create_volume("x", MIB);
+    assert!(created.is_ok(), "the witness's record keeps a volume from being created");
+}
+
+/// The planted volume is adopted while neither its rightful group nor a gateway is heard. Returns its
+/// genuine listing, and the name that it was adopted under.
+fn with_adopted_false_claim() -> (Deployment, Listing, Name) {
     let mut lab = with_planted_volume();
-    let genuine = lab.world().directory.volumes[&name("v")].address;
+    let genuine = lab.world().directory.volumes[&name("v")].clone();
     lab.gateway = None;
     lab.manager = None;
-    lab.world().groups.remove(&genuine.group);
-    lab.world().layouts.values_mut().for_each(|it| drop(it.remove(&genuine.group)));
-    lab.lose_catalog(SHORT);
+    lab.world().groups.remove(&genuine.address.group);
+    lab.world().layouts.values_mut().for_each(|it| drop(it.remove(&genuine.address.group)));
+    lab.lose_catalog(LONG);
     assert_eq!(lab.client.adopt_unlisted().unwrap().volumes, 1);
-
     lab.start_gateway();
-    eventually(2, || lab.world().directory.volumes.len());
-    assert_eq!(lab.world().directory.volumes[&name("v")].address, genuine);
+    lab.await_roles();
+    let adopted = name(&format!("volume-{:016x}", genuine.address.volume.0));
+    (lab, genuine, adopted)
+}
+
+/// A gateway shares one open volume among the names that have its id, so it must list no second one.
+#[test]
+fn a_gateway_follows_no_volume_into_another_group() {
+    let (lab, genuine, adopted) = with_adopted_false_claim();
+    let group = lab.client.volume(&adopted).unwrap().group;
+    let later =
+        CreateVolume { name: name("w"), group, size_bytes: MIB, access: Default::default() };
+    lab.client.create_volume(&later).unwrap();
+    eventually(true, || lab.world().directory.volumes.contains_key("w"));
+    let mut volumes = lab.world().directory.volumes.clone();
+    volumes.remove("w");
+    assert_eq!(Vec::from_iter(volumes), [(name("v"), genuine)]);
+}
+
+/// See `journal/bugs/new-adoption-takes-another-groups-volume.md`.
+#[test]
+#[should_panic(expected = "the genuine volume has been withdrawn")]
+fn known_issue_the_deletion_of_an_adopted_false_claim_withdraws_the_genuine_volume() {
+    let (lab, genuine, adopted) = with_adopted_false_claim();
+    lab.client.delete_volume(&adopted).unwrap();
+    eventually(true, || lab.world().directory.deleted.contains(&genuine.address.volume));
+    let is_listed = lab.world().directory.volumes.contains_key("v");
+    assert!(is_listed, "the genuine volume has been withdrawn");
 }
