@@ -14,6 +14,6 @@ on an empty copy with the volume in its layout. So once a serving copy has repor
 
 **Cost.** A new field of the layout, on the wire and in a node's folder.
 
-**Review.** An independent review read how a volume that was given up passes through a restore and an adoption, reran the reproduction, and found nothing. Nobody else has reviewed the return of such a volume.
+**Review.** An independent review read how a volume that was given up passes through a restore and an adoption, reran the reproduction, and found nothing. A second read the return of such a volume, and ran 3,000 fresh seeds, half of them with crossed shards. It did not stage the return on real processes.
 
 **What remains.** Nothing is known.

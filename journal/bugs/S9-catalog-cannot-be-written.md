@@ -12,6 +12,6 @@ A promotion at first went ahead without the takeovers that could not be saved, s
 
 **Cost.** None.
 
-**Review.** An independent review read the change, reran the reproduction, and found nothing.
+**Review.** An independent review read the change, reran the reproduction, and found nothing. A second staged a takeover at a survivor and then a promotion on real processes, with a catalog that was full and one that hung. The replaced writer stayed fenced.
 
 **What remains.** A bad disk is noticed at the first write, and not before. While a commit hangs, `catalog backup` is refused. A takeover that could not be saved is forgotten if the manager restarts before a promotion.

@@ -17,4 +17,5 @@ If a shard has not been heard serving since the manager started, a gateway learn
 **What remains.** A gateway that still has the attachment from before the detachment lets the host read until it is told, as does any that is cut off from the manager. A detachment is promised to stop writes only.
 With an old catalog, the manager can tell that gateway once it has heard a member.
 
-**Review.** An independent review read the change and reran the case, and found nothing. Nobody has reviewed the withholding of listings.
+**Review.** An independent review read the change and reran the case, and found nothing. A second review staged the withholding of listings on real processes.
+Under a new manager that heard no node, open connections, restarted gateways and a failover all worked. Only a gateway that had also lost its folder served nothing until a node was heard, which is the cost above.

@@ -14,4 +14,4 @@ At first it kept only those with attachments, but a gateway may serve unattached
 
 **What remains.** A gateway [that was never heard](new-status-ok-where-doctor-failed.md) is not known.
 
-**Review.** An independent review only read the first fix. Nobody has reviewed the second.
+**Review.** An independent review only read the first fix. Another read the second. A name comes from a certificate, so a thief can add no other, and a gateway that is missed holds up no command.

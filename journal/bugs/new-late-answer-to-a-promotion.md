@@ -16,4 +16,4 @@ The manager's other requests were read for the same flaw, and none has it. An ex
 
 **What remains.** Nothing is known.
 
-**Review.** None yet.
+**Review.** An independent review read both changes, and ran promotions on real processes, but staged no late answer there. It found nothing.
