@@ -51,10 +51,10 @@ impl Directory {
         let mut changed = false;
         for order in orders {
             let (ordered_name, volume) = match &order {
-                GatewayOrder::Publish(name, listing) => (name, listing.address.volume),
-                GatewayOrder::Withdraw(name, volume) | GatewayOrder::Revoke(name, volume, _) => {
-                    (name, *volume)
+                GatewayOrder::Publish(name, listing) | GatewayOrder::Refresh(name, listing) => {
+                    (name, listing.address.volume)
                 }
+                GatewayOrder::Withdraw(name, volume) => (name, *volume),
             };
             // A volume never changes its group, so the catalog has adopted a false claim.
             let mut known = names.get(&volume).into_iter().flatten();
@@ -71,7 +71,7 @@ impl Directory {
                     let mut order = order.clone();
                     let (GatewayOrder::Publish(renamed, _)
                     | GatewayOrder::Withdraw(renamed, _)
-                    | GatewayOrder::Revoke(renamed, ..)) = &mut order;
+                    | GatewayOrder::Refresh(renamed, _)) = &mut order;
                     renamed.clone_from(name);
                     changed |= self.apply(order);
                 }
@@ -105,9 +105,9 @@ impl Directory {
                 self.volumes.insert(name, listing);
                 true
             }
-            GatewayOrder::Revoke(name, volume, revoked) => {
-                let known = self.volumes.get(&name).filter(|it| it.address.volume == volume);
-                let listing = known.map(|known| Listing { revoked, ..known.clone() });
+            GatewayOrder::Refresh(name, listing) => {
+                let known = self.volumes.get(&name).filter(|it| it.address == listing.address);
+                let listing = known.map(|known| Listing { hosts: known.hosts.clone(), ..listing });
                 listing.is_some_and(|listing| self.apply(GatewayOrder::Publish(name, listing)))
             }
             GatewayOrder::Withdraw(name, volume) => {

@@ -9,7 +9,6 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::fence::Revocations;
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
@@ -153,9 +152,9 @@ pub enum NodeOrder {
 pub enum GatewayOrder {
     Publish(Name, Listing),
     Withdraw(Name, VolumeId),
-    /// Ends attachments of a volume that the gateway has, and grants nothing. It stands in for a
-    /// listing while the manager cannot tell whether its catalog has forgotten a detachment.
-    Revoke(Name, VolumeId, Revocations),
+    /// Updates a volume that the gateway has, but attaches no host. It stands in for `Publish` while
+    /// the manager cannot tell whether its catalog has forgotten a detachment.
+    Refresh(Name, Listing),
 }
 
 /// An instruction from the manager to a witness.

@@ -61,17 +61,12 @@ impl Orders {
     }
 
     /// Sends `volumes` to the gateways. Only a copy in service shows that the catalog has forgotten no
-    /// detachment, so until one of its shard has been heard, they get only a volume's revocations.
+    /// detachment, so until one of its shard has been heard, they get no new volume or attachment.
     pub(super) fn list(&mut self, group: &Group, volumes: &[Volume]) {
         let placements = Vec::from_iter(group.holders().copied());
         for volume in volumes {
             let Some(size) = volume.committed else { continue };
             let (id, shard) = (volume.spec.id, volume.spec.shard);
-            if !self.is_listed(group.id, shard) {
-                let revoked = volume.fence.revoked.clone();
-                self.gateways.set(id, GatewayOrder::Revoke(volume.name.clone(), id, revoked));
-                continue;
-            }
             let address = VolumeAddress { group: group.id, shard, volume: id };
             let listing = Listing {
                 address,
@@ -82,7 +77,11 @@ impl Orders {
                 access: volume.fence.access,
                 revoked: volume.fence.revoked.clone(),
             };
-            self.gateways.set(id, GatewayOrder::Publish(volume.name.clone(), listing));
+            let order = match self.is_listed(group.id, shard) {
+                true => GatewayOrder::Publish(volume.name.clone(), listing),
+                false => GatewayOrder::Refresh(volume.name.clone(), listing),
+            };
+            self.gateways.set(id, order);
         }
     }
 

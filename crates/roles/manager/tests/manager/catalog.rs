@@ -172,6 +172,21 @@ fn a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_detachment() {
     });
 }
 
+/// A gateway names the size in its directory once the manager has answered.
+#[test]
+fn a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_growth() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.gateway = None;
+    lab.await_roles();
+    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    lab.nodes.clear();
+    lab.restart_manager(LONG);
+    lab.start_gateway();
+    eventually(2 * MIB, || lab.world().directory.volumes["v"].size);
+    assert!(lab.world().directory.volumes["v"].hosts.is_empty());
+}
+
 #[test]
 fn a_group_creation_cut_short_by_a_crash_is_cleared_up() {
     let mut lab = Deployment::new(1);
