@@ -57,6 +57,9 @@ const STOP_DELAY: Duration = Duration::from_millis(100);
 /// A proxy is presumed to leave a connection open for at least this long after its last request.
 const PROXY_IDLE_MIN: Duration = Duration::from_secs(5);
 
+/// A host that leaves a request sooner than this is presumed not to have left for lack of an answer.
+const HOST_PATIENCE_MIN: Duration = Duration::from_secs(2);
+
 /// The state that the NBD connections and the gateway's event loop share.
 pub(super) struct NbdBackend {
     volumes: Volumes,
@@ -94,6 +97,8 @@ struct Running {
     data_bytes: u64,
     /// How many probes its connection had had when it was submitted.
     probes_before: usize,
+    /// Whether it was abandoned so early that its failure says nothing about the service.
+    was_left_early: bool,
 }
 
 impl NbdBackend {
@@ -445,6 +450,7 @@ impl Backend for NbdBackend {
             writes,
             data_bytes,
             probes_before: handle.probes(),
+            was_left_early: false,
         };
         self.running.borrow_mut().insert(tag, running);
         self.queue.push(GatewayInput::Request(tag, volume.address, command, waited));
@@ -470,6 +476,13 @@ impl Environment<Gateway> for &NbdBackend {
         inputs: &mut Vec<GatewayInput>,
     ) -> Result<(), Infallible> {
         self.queue.drain_into(inputs, cx.waker());
+        for input in inputs {
+            if let GatewayInput::Abandon(tag) = input
+                && let Some(running) = self.running.borrow_mut().get_mut(tag)
+            {
+                running.was_left_early |= running.reply.waited() < HOST_PATIENCE_MIN;
+            }
+        }
         Ok(())
     }
 
@@ -498,7 +511,7 @@ impl Environment<Gateway> for &NbdBackend {
             self.release_stamp_after(&running);
         }
         running.permit.note_peer_wait(peer_wait);
-        if matches!(result, Err(twinsite_protocol::gateway::Failure::Unavailable)) {
+        if matches!(result, Err(Failure::Unavailable)) && !running.was_left_early {
             self.monitor.borrow_mut().vitals.unserved += 1;
         }
         let answer = translate::answer(result);

@@ -203,6 +203,22 @@ async fn a_rewrite_waits_for_the_write_of_the_dropped_connection() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_abandoned_request_counts_as_unserved_only_if_its_host_had_waited() {
+    for (patience, unserved) in [(0, 0), (3, 1)] {
+        with_backend(async |backend, _manager, mut client| {
+            client.send(WRITE).await;
+            let tag = next_request(&backend).await;
+            tokio::time::sleep(Duration::from_secs(patience)).await;
+            drop(client);
+            assert!(matches!(next_inputs(&backend).await[..], [GatewayInput::Abandon(_)]));
+            answer(&backend, tag, Err(Failure::Unavailable));
+            assert_eq!(backend.monitor.borrow().vitals.unserved, unserved);
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_first_write_waits_for_a_connection_whose_close_never_arrived() {
     with_backend(async |backend, _manager, mut old| {
         old.send(WRITE).await;
