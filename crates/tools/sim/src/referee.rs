@@ -173,6 +173,7 @@ impl Referee {
         }
         let reign = Reign { since: world.now, config: config.clone() };
         evidence.memberships[group.0 as usize].reigns.push(reign);
+        evidence.note_void_admissions(group);
         evidence.note_unreadable(world);
         for placement in &config.absent {
             let copies = world.copies(placement.node);

@@ -300,8 +300,12 @@ impl Simulation {
             Notice::Saved(node, diverged) => referee.diverged.on_saved(node, &diverged),
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
-            // If its admission is active, it is like a joiner whose disk has lost the seal.
-            Notice::Unsealed(node, group) => _ = evidence.harmed.insert((node, group)),
+            Notice::Sealed(node, group, seal) => _ = evidence.seals.insert((node, group, seal)),
+            Notice::Unsealed(node, group) => {
+                let given_up = evidence.seals.extract_if(.., |it| (it.0, it.1) == (node, group));
+                evidence.given_up_seals.extend(given_up);
+                evidence.note_void_admissions(group);
+            }
             Notice::Admitted(node, group) => {
                 referee.admissions.check(world, evidence, group, node)?
             }

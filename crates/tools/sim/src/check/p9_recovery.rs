@@ -80,12 +80,14 @@ impl Admissions {
             world.is_readable(node, ImageId { group, volume }, Extent { offset: 0, len })
         };
         if copy.volumes.iter().all(is_whole) {
+            self.scarred.remove(&(group, node));
             return Ok(());
         }
         self.scarred.insert((group, node));
         world.coverage.count(Mark::new("admission", "WithLostSectors"));
         // One that hears of its admission only after it is out again has missed writes since.
-        if is_excused || config != evidence.membership(group).newest() || !config.has(node) {
+        let mut later = evidence.membership(group).reigns.iter().map(|reign| &reign.config);
+        if is_excused || !config.has(node) || later.any(|it| it.id > config.id && !it.has(node)) {
             return Ok(());
         }
         // Its image, unlike its store, has the writes that came with the seal.

@@ -15,7 +15,7 @@ mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use twinsite_protocol::types::config::{Config, Timeline};
+use twinsite_protocol::types::config::{Config, Seal, Timeline};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::types::layout::{Layout, Placement};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
@@ -48,8 +48,13 @@ pub(crate) struct Evidence {
     pub(crate) copies: Vec<Vec<ReplicaStatus>>,
     /// The latest report of each living witness.
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
-    /// Copies whose disk was harmed or that gave up a seal, and which have not claimed to be serving since.
+    /// Copies whose disk was harmed or that were admitted by a seal which they gave up, and which have not
+    /// claimed to be serving since.
     pub(crate) harmed: BTreeSet<(NodeId, GroupId)>,
+    /// The seals that copies have recorded, until they give them up.
+    pub(crate) seals: BTreeSet<(NodeId, GroupId, Seal)>,
+    /// Those that were given up, until an admission names them.
+    pub(crate) given_up_seals: BTreeSet<(NodeId, GroupId, Seal)>,
     /// The witnesses that have been given an old or empty disk.
     pub(crate) harmed_witnesses: BTreeSet<WitnessId>,
     /// Members that another copy says it has gone on without, and which have not claimed to be serving
@@ -88,6 +93,8 @@ impl Evidence {
             copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
+            seals: BTreeSet::new(),
+            given_up_seals: BTreeSet::new(),
             harmed_witnesses: BTreeSet::new(),
             omitted: BTreeMap::new(),
             old_candidates: BTreeSet::new(),
@@ -147,6 +154,15 @@ impl Evidence {
         self.harmed.retain(|(_, harmed)| *harmed != group);
         let doomed = self.history.volumes.iter_mut().filter(|it| it.address.group == group);
         doomed.for_each(|volume| volume.deleted = true);
+    }
+
+    /// A member that has given up the seal of its admission is like one whose disk has lost it.
+    pub(crate) fn note_void_admissions(&mut self, group: GroupId) {
+        for (node, seal) in self.membership(group).newest().admissions.clone() {
+            if self.given_up_seals.remove(&(node, group, seal)) && !self.is_deleted(group) {
+                self.harmed.insert((node, group));
+            }
+        }
     }
 
     pub(crate) fn layout(&self, group: GroupId) -> &Layout {

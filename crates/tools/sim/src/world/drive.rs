@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record, Step};
+use twinsite_protocol::node::{
+    Node, NodeInput, NodeOptions, NodeOutput, Record, StagingStep, Step,
+};
 use twinsite_protocol::types::extent::{Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::types::log::Index;
@@ -123,11 +125,15 @@ impl World {
             NodeOutput::Journal(lsn, record) => {
                 trace!(self, "record", "{} {} {record:?}", Name::from(node), lsn.0);
                 self.notices.push_back(Notice::Did(Peer::Node(node), Mark::of("record", &record)));
-                if let Record::Step(group, Step::Acceptor(step)) = &record
-                    && **step == AcceptorStep::Unseal
-                {
-                    self.notices.push_back(Notice::Unsealed(node, *group));
-                }
+                self.notices.extend(match &record {
+                    Record::Step(group, Step::Staging(StagingStep::Seal(seal, _))) => {
+                        Some(Notice::Sealed(node, *group, *seal))
+                    }
+                    Record::Step(group, Step::Acceptor(step)) if **step == AcceptorStep::Unseal => {
+                        Some(Notice::Unsealed(node, *group))
+                    }
+                    _ => None,
+                });
                 engine.journal.append(lsn, &record);
                 engine.last_record = self.now;
                 watch.appended = Some(lsn);

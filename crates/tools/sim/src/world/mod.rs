@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::node::Diverged;
-use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::config::{Config, Seal};
 use twinsite_protocol::types::fence::WriterStamp;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::log::TailLimit;
@@ -89,7 +89,8 @@ pub(crate) enum Notice {
     Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),
-    /// A joiner has given up its seal.
+    Sealed(NodeId, GroupId, Seal),
+    /// A copy that is out has given up its seal, if it had one.
     Unsealed(NodeId, GroupId),
     Groups(WitnessId, Vec<GroupStatus>),
     Arbitration(WitnessId, Arbitration),
