@@ -18,6 +18,7 @@ checksum is ever saved as lost, once the volume has 1,024 overlays.
 
 A replaced copy is not dropped while it cannot read something that it should save. The store tells an export whether a sector failed to be read or failed its checksum. In the first case the copy saves the rest, and repeats the export
 after ten seconds, or after ten times as long as it took. What it then reads [is saved](new-diverged-sector-stays-lost.md).
+A copy that a resync is about to overwrite also saves the rest, and repeats such a read after a second, up to 20 times in all under one configuration. Its admission waits meanwhile, and the survivor's writes [do not](new-a-waiting-joiner-stalls-writes.md).
 A block that has been reported as lost stays so only until the scrub can read it.
 
 **Test.** `read_faults.rs` of the storage crate strikes every read of a checkpoint and of a query in turn, with a sector that fails up to nine times, an outage of three seconds, and an outage without end.
@@ -26,6 +27,7 @@ In the simulator, a fifth of the disks now fail reads in passing all the time, w
 through writes, resyncs, checkpoints and restarts, and finds every sector when they work again.
 `a_checkpoint_fails_rather_than_give_up_more_unreadable_places_than_it_can_keep` and `corrupt_blocks_stop_no_checkpoint_and_leave_room_for_1024_unreadable_ones` cover the limits.
 `lost_sectors/moves.rs` keeps a replaced copy through a failed read, and `an_export_is_told_of_a_read_that_fails_and_not_of_a_wrong_checksum` covers the store's part.
+`a_joiner_saves_a_sector_that_it_can_read_again_after_fifteen_seconds` and `a_sector_that_the_joiner_can_never_read_delays_its_admission_by_less_than_half_a_minute` cover a resync's repeats. The latter's reads take no time.
 `the_scrub_ends_the_report_of_a_lost_block_that_can_be_read_again` covers the report.
 `an_index_page_that_a_checkpoint_could_not_read_is_served_and_copied_later` fails a survivor's index for over ten seconds on real processes.
 
@@ -34,11 +36,12 @@ The checkpoint's format changes, and the journal has a new record. An overlay ke
 Each checkpoint that has a write to part of a block that is still unreadable waits two seconds, where only the first one did.
 A node on which hosts write to more than 1,024 to 2,048 unreadable places of one volume stops, and does not start until they can be read, or its folder has been copied to another disk.
 A drain does not end while the old copy has a bad sector that it should save. Its node logs that at each attempt.
+A joiner with such a sector is admitted up to about a minute later, since each repeat takes up to 3 s, and the group stays on one site meanwhile.
 
 **What remains.**
-- A copy that a resync is about to overwrite goes on without a sector that it should save and cannot read for two seconds. The sector is listed as `lost`.
-  An attempt had the joiner repeat the read before it acknowledged the chunk. In a staged history that saved the sector once it worked again. But until then the group stayed on one site, and the survivor's writes stalled
-  again and again, for up to 3.2 s. No wait tells a sector that will work again from one that never will, so one bad sector would do that for good, and the attempt was undone.
+- A copy that a resync is about to overwrite goes on without a sector that it should save and cannot read for about a minute, or for two seconds once it has used up its repeats. The sector is listed as `lost`.
+  An attempt had the joiner repeat the read before it acknowledged the chunk. In a staged history that saved the sector once it worked again. But until then the group stayed on one site.
+  No wait tells a sector that will work again from one that never will, so one bad sector would do that for good. The repeats are therefore bounded, which narrows the bug and does not fix it.
   A second attempt built the store's half of a fix without a wait: checkpoints do not fold the volume's layers, and a query reads the old image beneath the admitted one. The old block could be read after the admission and a restart.
   But nothing that is replaced is then freed. A volume of 14 blocks took 29 once hosts had rewritten it, 42 after another resync, and still 28 after a trim of all of it. One sector that never works would thus fill the node,
   and to free the old image for room would lose the sector again. So the attempt was not kept, and the member's retries were not built.
@@ -52,3 +55,4 @@ A further review read the limit on overlays, the replaced copy that is kept and 
 and that only waiting has been ruled out, where this file had said that no fix is possible.
 Another tried the limit on overlays on real processes: a survivor with 3,000 unreadable places stopped, refused to start, and had every write once they worked. It did not try the copy with zeros.
 A drain with a bad sector ended when the sector worked, when a host wrote the block, and when the node was removed. But [`node check` passed that node, and `status` did not name it](new-check-passes-a-replaced-copy.md), which is fixed.
+The repeats of a resync have had no independent review, and have not run on real processes.

@@ -197,16 +197,68 @@ fn diverged_data_is_the_survivors_image_with_its_write_in_doubt() {
     assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, value(sector)))));
 }
 
-/// Until the read works again, this is the history of a sector that never does.
-#[test]
-#[should_panic(expected = "the sector was saved")]
-fn known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it() {
+/// Returns how long each of a hundred writes took, in milliseconds, with 100 ms between them.
+fn write_times(cluster: &mut Cluster) -> Vec<u64> {
+    let time = |_| {
+        cluster.run_for(100);
+        let (tag, mut millis) = (cluster.submit(Site::A, 0..8, 3), 0);
+        while cluster.outcome(tag).is_none() {
+            cluster.run_for(100);
+            millis += 100;
+        }
+        assert_eq!(cluster.outcome(tag), Some(true));
+        millis
+    };
+    (0..100).map(time).collect()
+}
+
+/// Node a has lost the first block of [`OLD`] since it rewrote it, and node b is about to be told so.
+fn with_a_block_to_save() -> (Cluster, Range<u64>) {
     let (mut cluster, block) = (split(), OLD.start..OLD.start + 8);
     cluster.write(Site::A, block.clone(), 2);
     cluster.run_for(100);
     cluster.rot(A, block.clone());
-    cluster.fail_reads(B, block.clone());
     cluster.heal_link();
+    (cluster, block)
+}
+
+#[test]
+fn a_joiner_that_cannot_save_stalls_the_writes_only_once() {
+    let (mut cluster, _) = with_a_block_to_save();
+    cluster.held_saves = Some(Vec::new());
+    let stalls = Vec::from_iter(write_times(&mut cluster).into_iter().filter(|it| *it > 100));
+    assert!(stalls.len() <= 1, "{stalls:?}");
+    for save in cluster.held_saves.take().unwrap() {
+        cluster.tell(B, NodeInput::DivergedSaved(save));
+    }
+    cluster.await_whole(&[A, B]);
+}
+
+#[test]
+fn a_joiner_saves_a_sector_that_it_can_read_again_after_fifteen_seconds() {
+    let (mut cluster, block) = with_a_block_to_save();
+    cluster.fail_reads(B, block.clone());
+    cluster.run_for(15_000);
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+    cluster.mend(B, block.clone(), 1);
+    cluster.await_whole(&[A, B]);
+    assert_eq!(cluster.diverged(B), Vec::from_iter(block.map(|sector| (sector, Some(1)))));
+}
+
+#[test]
+fn a_sector_that_the_joiner_can_never_read_delays_its_admission_by_less_than_half_a_minute() {
+    let (mut cluster, block) = with_a_block_to_save();
+    cluster.fail_reads(B, block);
+    cluster.run_for(30_000);
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+}
+
+/// Until the read works again, this is the history of a sector that never does.
+#[test]
+#[should_panic(expected = "the sector was saved")]
+fn known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it() {
+    let (mut cluster, block) = with_a_block_to_save();
+    cluster.fail_reads(B, block.clone());
     cluster.await_whole(&[A, B]);
     cluster.run_for(25_000);
     let is_kept = cluster.diverged(B).contains(&(block.start, Some(1)));

@@ -53,6 +53,9 @@ const READ_BUDGET: u64 = 1 << 20;
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 const RETRY_FACTOR: u32 = 10;
 
+/// The pause before a single read that has failed is repeated.
+const REPEAT_PAUSE: Duration = Duration::from_secs(1);
+
 /// It is above every log index.
 const STAGED: u64 = 1 << 63;
 
@@ -79,6 +82,7 @@ pub(super) struct DivergedExport {
     pub(super) has_failed_read: bool,
     began: Option<Instant>,
     retry_at: Option<Instant>,
+    next_read_at: Instant,
 }
 
 /// Whether this replica served in one site alone, or an image older than its own may have been
@@ -235,6 +239,7 @@ impl DivergedExport {
         }
         if let Some(Batch { volume, extents, staged_by, .. }) = self.batches.front()
             && !cx.shared.diverged_saves.has_any_of(cx.group)
+            && cx.has_passed(self.next_read_at)
         {
             let (volume, extents, budget) = (*volume, extents.clone(), READ_BUDGET);
             let read = match staged_by {
@@ -247,10 +252,21 @@ impl DivergedExport {
         }
     }
 
-    pub(super) fn handle_read(&mut self, cx: &mut Cx, attempt: Attempt, mut pieces: Vec<Piece>) {
+    /// Saves what has been read. If it `repeats`, the sectors that were lost are read again later.
+    pub(super) fn handle_read(
+        &mut self,
+        cx: &mut Cx,
+        attempt: Attempt,
+        mut pieces: Vec<Piece>,
+        repeats: bool,
+    ) {
         // A source that begins one attempt twice leaves a read of the first export behind.
         let Some(batch) = self.batches.front_mut() else { return };
         batch.extents = unread_extents(&batch.extents, &pieces);
+        if repeats {
+            batch.extents.splice(..0, pieces.iter().filter(|it| it.is_lost()).map(Piece::extent));
+            self.next_read_at = cx.now + REPEAT_PAUSE;
+        }
         let (volume, log) = (batch.volume, &cx.durable.log);
         let images = if let Some(attempt) = batch.staged_by {
             pieces.retain(|piece| piece.payload() > 0);

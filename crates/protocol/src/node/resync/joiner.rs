@@ -31,6 +31,10 @@ const DELAY: Duration = Duration::from_secs(1);
 /// far smaller. Beyond it they are staged without one.
 const UNSTAGED_MAX: u64 = 64 << 20;
 
+/// How often a resync repeats its exports' failed reads, in all. Each repeat delays the admission,
+/// and nothing tells a sector that will work again from one that never will.
+const REPEATS_MAX: u32 = 20;
+
 struct Chunk {
     id: ChunkId,
     volume: VolumeId,
@@ -116,6 +120,8 @@ pub(in crate::node) struct Joiner {
     exported_timeline: Option<Timeline>,
     /// The surveys that the store has yet to answer.
     surveys: usize,
+    /// How many failed reads have been repeated under this configuration.
+    repeats: u32,
 }
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
@@ -125,7 +131,7 @@ fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
 impl Joiner {
     pub(in crate::node) fn stop(&mut self) {
         (self.current, self.postponed, self.discarding) = (None, None, None);
-        (self.salvage, self.staged_salvage) = Default::default();
+        (self.salvage, self.staged_salvage, self.repeats) = Default::default();
     }
 
     pub(in crate::node) fn is_current_attempt(&self, source: NodeId, attempt: Attempt) -> bool {
@@ -308,9 +314,13 @@ impl Joiner {
                 }
             }
             Answer::Read(pieces) | Answer::ReadInPart(pieces) => {
+                let is_resync =
+                    self.current.is_some() || self.postponed.is_some() || self.discarding.is_some();
+                let repeats = has_failed && is_resync && self.repeats < REPEATS_MAX;
+                self.repeats += u32::from(repeats);
                 if let Some(diverged_export) = self.diverged_export(attempt) {
                     diverged_export.has_failed_read |= has_failed;
-                    diverged_export.handle_read(cx, attempt, pieces);
+                    diverged_export.handle_read(cx, attempt, pieces, repeats);
                 }
             }
             Answer::Map(_) => unreachable!("the answer does not match the query"),

@@ -194,9 +194,11 @@ impl Source {
         matches!(self.phase, Phase::Sealing(_) | Phase::Sealed(_))
     }
 
-    /// Whether so little remains that the shard may be frozen and the layer sealed.
+    /// Whether so little remains that the shard may be frozen and the layer sealed. No freeze
+    /// begins while the joiner delays a chunk, but one that has begun runs its course.
     pub(super) fn is_converged(&self) -> bool {
         self.auto_converge.is_converged()
+            && (!self.is_delayed() || self.urgency == Urgency::Frozen)
             && self.blocked_by.is_none()
             && !self.has_unconfirmed
             && self.map_transfer.is_idle()
