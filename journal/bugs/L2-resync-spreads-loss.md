@@ -39,4 +39,6 @@ It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and
 Another review followed each message that can overtake a waiting chunk, and each way in which the export of a staged layer can be interrupted. It found no fault, and saw the three tests of the staged layer fail without the fix.
 A further review only read the new parts of a set. No data is left out, but a higher part need not have the newer data for a sector.
 An independent review of the setting aside of layers read the checkpoint, the freeing of space and the order of `AskRoom` and the seal, and ran the tests. It staged restarts between two new beginnings (`a_layer_that_was_set_aside_outlasts_restarts_and_is_never_served`), and found no way for such a layer to be served or leaked.
-The freeing block by block has had no independent review.
+A further review read the freeing block by block, and ran it on real processes, with a joiner that had 119 MiB of room. A resync of 80 MiB began anew five times, never took more than 80 MiB, and ended with the right data.
+One of 100 MiB that began anew near its end showed `no-room` for some seconds, and went on by itself. One of 112 MiB stayed at `no-room` and asked for 8 MiB more, which is the cost above.
+The eighth was kept, because a checkpoint writes the new blocks before it frees the old ones.

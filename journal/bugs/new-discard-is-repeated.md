@@ -21,4 +21,4 @@ Two more faults were found by reading, and lost nothing. If the files could not 
 
 **What remains.** Nothing that is known.
 
-**Review.** An independent review read the first fix, which only withdrew the order early. It found that the command still said to try again after a node had fallen silent, which is fixed. The revision has had no review.
+**Review.** An independent review read the first fix, which only withdrew the order early. It found that the command still said to try again after a node had fallen silent, which is fixed. Another only read the revision, the failed removal and the deletion of a group, and found no fault.

@@ -18,3 +18,4 @@ A copy accepts a proposal only while it has the proposer's active configuration,
 
 **Review.** An independent review found that the old check was wrong, but that the new one passed a promotion of both sites' copies after an overtaken one. Such a promotion is again judged against the whole history,
 which `a_promotion_of_both_sites_is_older_after_one_that_was_overtaken` tests.
+Another review read that change, and found that a promotion of both sites is judged exactly as it was before the fix.
