@@ -55,4 +55,4 @@ A further review read the limit on overlays, the replaced copy that is kept and 
 and that only waiting has been ruled out, where this file had said that no fix is possible.
 Another tried the limit on overlays on real processes: a survivor with 3,000 unreadable places stopped, refused to start, and had every write once they worked. It did not try the copy with zeros.
 A drain with a bad sector ended when the sector worked, when a host wrote the block, and when the node was removed. But [`node check` passed that node, and `status` did not name it](new-check-passes-a-replaced-copy.md), which is fixed.
-The repeats of a resync have had no independent review, and have not run on real processes.
+The repeats of a resync have had no independent review. On real processes, a block that failed for 20 s was saved only with them. With one that never worked, the copy was admitted after 66 s, and writes stalled once, for 0.85 s.
