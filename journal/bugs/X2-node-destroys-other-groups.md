@@ -26,3 +26,4 @@ group on any node. There it can use up disk space, journal bandwidth and the mem
 
 **Review.** An independent review compared the bounds with what honest senders can produce. It found that [a chunk of zeros could have too many pieces](new-chunk-with-too-many-pieces.md), which is fixed.
 In a lab with 12,000 groups and one more of 1,000 volumes, no message was refused through a failover, large trims, a resync, and the loss of the catalog and the witness's disk.
+A later review compared the randomised tests with the messages that had been added since. It added contending writes, every change of a session, more failures and optional fields, diverged sets, tail limits and answers to promotions.

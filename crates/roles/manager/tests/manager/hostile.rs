@@ -16,7 +16,8 @@ use twinsite_api::sync::wire::{
     self, Call, Changes, GatewayReport, NodeReport, Notice, Report, RunId, Stamp, WitnessReport,
 };
 use twinsite_api::sync::{
-    DiskUse, DivergedStatus, Listing, NodeOrder, ProcessMetrics, Removal, Removals, SignedRemovals,
+    DiskUse, DivergedSetId, DivergedSetStatus, DivergedStatus, Listing, NodeOrder, OrderId,
+    ProcessMetrics, Removal, Removals, SignedRemovals,
 };
 use twinsite_identity::{Authority, Credential, Role, group_id_of, server_name};
 use twinsite_protocol::types::config::Config;
@@ -25,9 +26,11 @@ use twinsite_protocol::types::ids::{
     GatewayId, GroupKey, NodeId, ShardIndex, Site, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, VolumeSpec, WhenStale};
+use twinsite_protocol::types::log::{Index, TailLimit};
 use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus, Rule};
 use twinsite_protocol::types::time::WallTime;
+use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;
 
@@ -344,6 +347,19 @@ fn calls_with_hostile_values_leave_the_manager_and_other_groups_working() {
     lab.nodes.remove(&A0);
     let (group, config) = (groups[0].group, groups[0].config.clone());
     let arbitration = Arbitration { group, at: WallTime(1), config, rule: Rule::Silence };
+    let (timeline, volume) = (groups[0].config.id.timeline, copies[0].volumes[0].0);
+    let set = DivergedSetId { group, timeline, salvaged_at: Some(Index(1)), volume, part: 1 };
+    let sets = vec![DivergedSetStatus { set, bytes: 512, extents: 1, path: "p".into() }; 2];
+    let diverged = DivergedStatus { group, key: copies[0].key, sets, revision: 1, trouble: None };
+    let mut limited = groups[0].clone();
+    limited.watermarks.push((ShardIndex(0), Index(1)));
+    limited.tail_limits.push(TailLimit {
+        node: B0,
+        timeline,
+        view: Default::default(),
+        index: Index(1),
+    });
+    let refusal = Err(PromotionRefused::ShardsWithoutImage(vec![ShardIndex(0)]));
     let own = format!("groups/{own}");
     let look = |lab: &Deployment| {
         for path in ["status", "vitals", "certificates", "events", "nodes", "resync", &own] {
@@ -361,6 +377,17 @@ fn calls_with_hostile_values_leave_the_manager_and_other_groups_working() {
         };
         post(&lab, WITNESS, &mutate_report(report(&lab, WITNESS, WitnessId(7), body), rng));
         post(&lab, GATEWAY, &mutate(&greeting::<_, GatewayReport>(GatewayId(7)), rng));
+        look(&lab);
+
+        let call = report(&lab, NODE, A0, node_report(Vec::new(), vec![diverged.clone()]));
+        post(&lab, NODE, &mutate_report(call, rng));
+        let body = WitnessReport {
+            groups: Changes { changed: vec![limited.clone()], gone: Vec::new() },
+            notices: vec![(1, Notice::Promotion(group, OrderId(1), refusal.clone()))],
+        };
+        // Notices are numbered anew in each run.
+        let call = Call { run: RunId(2), ..report(&lab, WITNESS, WitnessId(7), body) };
+        post(&lab, WITNESS, &mutate_report(call, rng));
         look(&lab);
     }
     lab.start_node(A0);

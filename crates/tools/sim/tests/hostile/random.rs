@@ -11,15 +11,17 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use twinsite_protocol::gateway::{Command, Tag};
+use twinsite_protocol::gateway::{Command, Failure, Tag};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
-use twinsite_protocol::types::fence::{Access, FencePolicy, SessionChange, SessionNumber};
+use twinsite_protocol::types::fence::{
+    Access, AccessEpoch, Ending, FencePolicy, SessionChange, SessionNumber, StampHold, WriterStamp,
+};
 use twinsite_protocol::types::ids::{Incarnation, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::types::layout::{Resume, VolumeSpec};
-use twinsite_protocol::types::log::{Index, TailLimit, View};
+use twinsite_protocol::types::log::{Index, Position, TailLimit, View};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{
-    CutOffIn, GroupMessage, HeardRun, Message, Reply, Request, ViewMessage,
+    CutOffIn, GroupMessage, HeardRun, Message, Preference, Reply, Request, Route, ViewMessage,
 };
 
 use crate::cluster::*;
@@ -69,6 +71,55 @@ fn a_hostile_process_harms_no_other_group_with_what_is_rarely_said() {
             attack.cluster.isolate(*[NODES[0], NODES[3]].choose(&mut attack.rng).unwrap());
             attack.cluster.run_for(attack.rng.random_range(0..2) * 1500);
         });
+    }
+}
+
+/// The hosts of the group also write the same sector at both sites, so that writes reserve their
+/// places, and change their sessions in every way.
+#[test]
+fn a_hostile_process_harms_no_other_group_through_one_whose_hosts_contend() {
+    for hostile in [NODES[0], NODES[3], GATEWAYS[0]] {
+        campaign_with(hostile, |attack| attack.has_contention = true);
+    }
+}
+
+fn any_session_change(rng: &mut StdRng) -> SessionChange {
+    let host = [None, Some("host"), Some("*")].choose(rng).unwrap().map(str::to_owned);
+    let (token, stamp) = (Default::default(), WriterStamp(*[0, 0, u32::MAX].choose(rng).unwrap()));
+    let endings = [Ending::ByClient, Ending::Lost, Ending::WithoutDisconnect, Ending::Unused];
+    match rng.random_range(0..10) {
+        0 => SessionChange::Open { host },
+        1 => {
+            let waited = rng.random_bool(0.5).then_some((stamp, StampHold::Short));
+            SessionChange::StartWriting { token, known: Some(stamp), stamp, waited }
+        }
+        2 => SessionChange::HoldStamp { token, hold: StampHold::Short },
+        3 => SessionChange::ReleaseStamp,
+        4..6 => SessionChange::Close(*endings.choose(rng).unwrap()),
+        _ => SessionChange::Register { host, since: AccessEpoch(0), writes: rng.random_bool(0.2) },
+    }
+}
+
+/// As [`make_rare`], for the failures, preferences and optional fields that it leaves out.
+fn make_contrary(message: &mut GroupMessage, rng: &mut StdRng) {
+    let index = Index(*[0, 1, 50, (1 << 62) - 1].choose(rng).unwrap());
+    let end =
+        Some(Position { view: View { number: rng.random_range(0..9), ..View::default() }, index });
+    let held = Failure::StampHeld(WriterStamp(1), StampHold::Long);
+    let failures =
+        [Failure::NotReserved, Failure::IdReused, Failure::OldStamp(WriterStamp(1)), held];
+    match message {
+        GroupMessage::Reply(_, reply, _) => *reply = Reply::Failed(*failures.choose(rng).unwrap()),
+        GroupMessage::Route(route, ..) => *route = Route::Open(Preference::SlowToRead),
+        GroupMessage::Report(_, report) => match rng.random_range(0..3) {
+            0 => report.final_log_end = end,
+            1 => report.offered_log_end = end,
+            _ => report.unheard_witnesses.push(WitnessId(rng.random_range(0..2))),
+        },
+        GroupMessage::PeerStatus { peer_status, .. } => {
+            peer_status.set_aside = peer_status.active_config.as_ref().map(|config| config.id);
+        }
+        _ => {}
     }
 }
 
@@ -130,6 +181,7 @@ struct Attack {
     /// The share of the hostile process's messages that are edited.
     rate: f64,
     says_rare_things: bool,
+    has_contention: bool,
     /// A sample of what has been said about the hostile process's group.
     overheard: Vec<GroupMessage>,
     /// What the other group's volume must hold, and the write to it that is under way.
@@ -151,6 +203,7 @@ impl Attack {
             cluster: Cluster::serving(shape.map(|&(shard, node)| placement(shard, node)).collect()),
             rate: *[0.01, 0.05, 0.3].choose(&mut rng).unwrap(),
             says_rare_things: false,
+            has_contention: false,
             rng,
             overheard: Vec::new(),
             expected: vec![0; (BLOCKS * BLOCK) as usize],
@@ -163,6 +216,9 @@ impl Attack {
         let honest_steps = self.rng.random_range(0..STEPS / 2);
         for step in 0..STEPS {
             self.use_own_group();
+            if self.has_contention {
+                self.contend();
+            }
             self.use_other_group();
             self.overhear();
             if step >= honest_steps {
@@ -237,6 +293,19 @@ impl Attack {
         }
     }
 
+    fn contend(&mut self) {
+        let Attack { rng, cluster, .. } = self;
+        for gateway in GATEWAYS {
+            let number = SessionNumber(rng.random_range(0..60_u64).wrapping_sub(1));
+            let command = match rng.random_range(0..10) {
+                0..3 => write(0, SECTOR as usize, FILLER),
+                3..5 => Command::Session(number, any_session_change(rng)),
+                _ => continue,
+            };
+            cluster.submit(gateway, OWN, command);
+        }
+    }
+
     /// Keeps one write to the other group under way, through an honest gateway.
     fn use_other_group(&mut self) {
         if self.has_finished_writing() && self.rng.random_bool(0.1) {
@@ -272,6 +341,14 @@ impl Attack {
             {
                 // The most frequent kinds would otherwise displace the others.
                 let kind = |message: &GroupMessage| match message {
+                    GroupMessage::InView(_, ViewMessage::Append(_, entry))
+                        if self.has_contention =>
+                    {
+                        format!("e{:?}", std::mem::discriminant(entry))
+                    }
+                    GroupMessage::Request(_, request) if self.has_contention => {
+                        format!("q{:?}", std::mem::discriminant(request))
+                    }
                     GroupMessage::InView(_, inner) => {
                         format!("{:?}", std::mem::discriminant(inner))
                     }
@@ -286,6 +363,7 @@ impl Attack {
     }
 
     fn tamper(&mut self) {
+        let has_contention = self.has_contention;
         let Attack { hostile, rng, cluster, rate, says_rare_things, overheard, .. } = self;
         let queues = cluster.in_flight.iter_mut().filter(|((from, _), _)| from == hostile);
         for queue in queues.map(|(_, queue)| queue) {
@@ -294,6 +372,9 @@ impl Attack {
                     Message::Group(group, message) if *group == OWN.group => {
                         if *says_rare_things && rng.random_bool(*rate) {
                             make_rare(message, cluster.now, rng);
+                        }
+                        if has_contention && rng.random_bool(*rate) {
+                            make_contrary(message, rng);
                         }
                         let is_rare =
                             matches!(message, GroupMessage::Resync(..) | GroupMessage::Open(_));
