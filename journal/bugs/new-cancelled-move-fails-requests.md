@@ -7,11 +7,13 @@ came just as a move at site a ended. A script that aimed at that moment saw 69 w
 The manager gives the placement back to the new copy within a report, but until then a gateway knows of no open route. It waits 2 s for one, but did so only if every copy was connected.
 
 **Fix.** A gateway also waits if the copies that are not connected were gone already while a route was open. Their absence does not explain why it has closed.
+And it waits if the route closes no later than 2 s after it was told to drop a copy, whatever has become of the others.
 
-**Test.** `a_replica_that_has_long_been_silent_does_not_shorten_the_grace_period`, in `crates/protocol/src/gateway/tests.rs`. The script now gets no error.
+**Test.** `a_replica_that_has_long_been_silent_does_not_shorten_the_grace_period`, in `crates/protocol/src/gateway/tests.rs`. `a_route_that_closes_as_a_replica_is_dropped_has_its_whole_grace_period` has the other copy go just before. The script now gets no error.
 
 **Cost.** If a survivor stops serving, errors begin up to 2 s later. Those at a site that loses a split begin as before.
 
-**What remains.** Hosts still get errors if the manager stops at that very moment too, or if the other site's copy has gone within the last 1.5 s.
+**What remains.** If the manager stops at that very moment, gateways do not know the new copy until another runs, and hosts get errors while the other site's copy is down.
+`known_issue_a_gateway_needs_the_manager_to_find_a_copy_whose_move_was_cancelled_too_late` shows it. The catalog would have to list a cancelled copy until no proposal can admit it, or gateways to keep it on disk. Neither has been built.
 
-**Review.** None yet.
+**Review.** An independent review read the first rule and found no fault. It staged the copy that goes just before, and added the second rule, which nobody else has reviewed.

@@ -13,4 +13,4 @@ from a count of zero. A release build only ranked the nodes wrongly in that pass
 
 **What remains.** Nothing is known.
 
-**Review.** None yet.
+**Review.** An independent review read every path that changes the counts, and found no fault. It staged no further history.

@@ -183,6 +183,8 @@ pub(super) struct Shard {
     held_since: Option<Instant>,
     /// The end of the [`CLOSED_GRACE`] period.
     grace_until: Instant,
+    /// When a replica last left the placements.
+    dropped_at: Option<Instant>,
     /// When a replica was last known to serve this gateway, or to be about to.
     reached_until: Instant,
     /// What a cut would be reported as. It is the absence that came with the last open route, if any.
@@ -210,6 +212,7 @@ impl Shard {
             routed_until: now,
             held_since: None,
             grace_until: now,
+            dropped_at: None,
             // A new connection is given as long as an open one takes to be found silent.
             reached_until: now + LEASE,
             absence: cut.or(Some(CutOffIn::Unknown)),
@@ -235,6 +238,7 @@ impl Shard {
             if placements.iter().all(|placement| placement.node != node) {
                 self.disconnect(now, context, node);
                 context.connections.release(now, Peer::Node(node));
+                self.dropped_at = Some(now);
             }
         }
         let known: BTreeMap<_, _> = std::mem::take(&mut self.routes).into_iter().collect();
@@ -431,7 +435,10 @@ impl Shard {
         };
         let refused =
             self.routes.iter().any(|(_, route)| closed(route)) && are_closed_or_gone_by(now);
-        let in_grace = now < self.grace_until && are_closed_or_gone_by(self.routed_until);
+        // The replica that was dropped may have been admitted all the same, and is then listed again.
+        let may_return = self.dropped_at.is_some_and(|at| self.routed_until < at + CLOSED_GRACE);
+        let in_grace =
+            now < self.grace_until && (may_return || are_closed_or_gone_by(self.routed_until));
         (refused && !in_grace)
             || now.since(self.routed_until.max(connections.awake_since())) > NO_ROUTE_TIMEOUT
     }

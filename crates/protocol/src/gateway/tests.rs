@@ -231,6 +231,39 @@ fn a_replica_that_has_long_been_silent_does_not_shorten_the_grace_period() {
     }
 }
 
+/// The gateway at site a has been told to drop node 2, whose move was cancelled too late. The copy
+/// that it has replaced is retired 1.3 s after the other site's has fallen silent.
+fn after_a_cancelled_move() -> Fixture {
+    let mut fixture = Fixture::new(IN_SYNC);
+    let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
+    let placements = [placement(Site::A, 0), placement(Site::B, 1), placement(Site::A, 2)];
+    fixture.tell(GatewayInput::Placements(GROUP, placements.into()));
+    fixture.run([IN_SYNC[0], None], 1200);
+    fixture.tell(GatewayInput::Placements(GROUP, placements[..2].into()));
+    fixture.run([IN_SYNC[0], None], 100);
+    fixture.run(CUT_OFF, 50);
+    fixture.read();
+    fixture
+}
+
+#[test]
+fn a_route_that_closes_as_a_replica_is_dropped_has_its_whole_grace_period() {
+    assert_eq!(after_a_cancelled_move().run(CUT_OFF, 1800), None);
+    assert_eq!(after_a_cancelled_move().run(CUT_OFF, 2100), Some(false));
+}
+
+/// See `journal/bugs/new-cancelled-move-fails-requests.md`. The manager has stopped, so it does not
+/// list node 2 again.
+#[test]
+#[should_panic(expected = "the only copy that serves is not asked")]
+fn known_issue_a_gateway_needs_the_manager_to_find_a_copy_whose_move_was_cancelled_too_late() {
+    let mut fixture = after_a_cancelled_move();
+    let has_failed = fixture.run(CUT_OFF, 2100) == Some(false);
+    let shard = fixture.gateway.shards.get_mut((GROUP, ShardIndex(0))).unwrap();
+    let is_asked = shard.has_replica_on(NodeId(2));
+    assert!(is_asked || !has_failed, "the only copy that serves is not asked");
+}
+
 #[test]
 fn a_shard_that_was_never_open_has_no_grace_period() {
     assert_eq!(Fixture::new(REFUSED).run(REFUSED, 0), Some(false));
