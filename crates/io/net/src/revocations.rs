@@ -20,7 +20,7 @@ impl Revocations {
         self.0.borrow().contains(&peer)
     }
 
-    pub(crate) fn subscribe(&self) -> watch::Receiver<BTreeSet<Peer>> {
+    pub fn subscribe(&self) -> watch::Receiver<BTreeSet<Peer>> {
         self.0.subscribe()
     }
 

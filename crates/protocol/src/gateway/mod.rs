@@ -171,6 +171,9 @@ pub enum GatewayInput {
     /// The nodes to stay connected to although no request needs them, so that a path that is broken
     /// shows before a host depends on it. It replaces the previous set.
     KeepConnected(BTreeSet<NodeId>),
+    /// The nodes that the operator has removed, of which the driver delivers no more messages. The
+    /// gateway forgets the commits that they have named, since a thief may have forged those.
+    Removed(BTreeSet<NodeId>),
     /// A request, and how long it has already waited in the driver. One [`GatewayOutput::Done`]
     /// answers it within 10 seconds, including that wait. The driver bounds the number of
     /// outstanding requests.
@@ -368,6 +371,10 @@ impl Gateway {
                     connections.release(now, Peer::Node(node));
                 }
             }
+            GatewayInput::Removed(nodes) => {
+                self.shards.all().for_each(|(_, shard)| shard.forget_commits_of(&nodes));
+                self.points.forget_commits_of(&nodes);
+            }
             GatewayInput::Request(tag, address, command, waited) => {
                 let id = (address.group, address.shard);
                 let shard = self.shards.get_or_insert_with(id, || {
@@ -375,7 +382,9 @@ impl Gateway {
                         self.placements.get(&address.group).map_or(&[][..], Vec::as_slice);
                     self.cuts.watch(id);
                     let mut shard = Shard::new(now, id, self.cuts.all.get(&id).copied());
-                    shard.acknowledged = self.points.all.get(&id).copied();
+                    if let Some(&(point, node)) = self.points.all.get(&id) {
+                        shard.note_commit(point, node);
+                    }
                     shard.set_placements(
                         now,
                         &mut self.context,
@@ -469,8 +478,8 @@ impl Machine for Gateway {
         self.context.connections.flush(effects);
         let cuts = self.cuts.scan(now, &mut self.shards);
         effects.extend(cuts.map(GatewayOutput::SaveCuts).map(Effect::Local));
-        let known = |group| self.placements.contains_key(&group);
-        let points = self.points.scan(now, &mut self.shards, known);
+        let is_gone = |group| self.placements.get(&group).is_some_and(Vec::is_empty);
+        let points = self.points.scan(now, &mut self.shards, is_gone);
         effects.extend(points.map(GatewayOutput::SaveAcknowledged).map(Effect::Local));
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }

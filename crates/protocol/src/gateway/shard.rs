@@ -19,6 +19,7 @@ use crate::types::layout::Placement;
 use crate::types::log::{Fingerprint, Index, Origin, RequestId, SessionUpdate, Write};
 use crate::types::reservations::Reservation;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
+use crate::util::tables::SmallMap;
 use crate::window::{Window, cost};
 use crate::wire::message::{
     Absence, CutOffIn, GroupMessage, PART_MAX, Preference, Reply, Request, Route,
@@ -169,9 +170,8 @@ fn is_slow_to_read(preference: Preference) -> bool {
 pub(super) struct Shard {
     group: GroupId,
     index: ShardIndex,
-    /// The furthest write that has been acknowledged. It shows a member that its disk has gone back, even
-    /// if every other disk has too.
-    pub(super) acknowledged: Option<LogPoint>,
+    /// The furthest write that each node has acknowledged. They are kept apart because one may be forged.
+    commits: SmallMap<NodeId, LogPoint, 1>,
     /// The route that each replica last reported on its current connection. Replicas in the
     /// gateway's own site come first.
     routes: Vec<(NodeId, Option<Route>)>,
@@ -206,7 +206,7 @@ impl Shard {
         Shard {
             group,
             index,
-            acknowledged: None,
+            commits: SmallMap::default(),
             routes: Vec::new(),
             local_replicas: 0,
             routed_until: now,
@@ -241,6 +241,12 @@ impl Shard {
                 self.dropped_at = Some(now);
             }
         }
+        let furthest = self.acknowledged();
+        for (node, point) in self.commits.clone().iter() {
+            if Some((*point, node)) < furthest && placements.iter().all(|it| it.node != node) {
+                self.commits.remove(node);
+            }
+        }
         let known: BTreeMap<_, _> = std::mem::take(&mut self.routes).into_iter().collect();
         if placements.iter().all(|placement| !known.contains_key(&placement.node)) {
             // All the replicas are new, so they get the full timeout to open a route.
@@ -259,9 +265,25 @@ impl Shard {
         self.routes.iter().any(|(replica, _)| *replica == node)
     }
 
+    /// The furthest write that has been acknowledged. It shows a member that its disk has gone back, even
+    /// if every other disk has too.
+    pub(super) fn acknowledged(&self) -> Option<(LogPoint, NodeId)> {
+        self.commits.iter().map(|(node, point)| (*point, node)).max()
+    }
+
+    pub(super) fn note_commit(&mut self, point: LogPoint, node: NodeId) {
+        let furthest = self.commits.get_or_insert_with(node, || point);
+        *furthest = point.max(*furthest);
+    }
+
+    pub(super) fn forget_commits_of(&mut self, removed: &BTreeSet<NodeId>) {
+        let nodes = Vec::from_iter(self.commits.keys().filter(|node| removed.contains(node)));
+        nodes.into_iter().for_each(|node| self.commits.remove(node));
+    }
+
     /// The newest timeline in which a write has been acknowledged.
     pub(super) fn timeline(&self) -> Timeline {
-        self.acknowledged.unwrap_or_default().timeline
+        self.acknowledged().map(|(point, _)| point.timeline).unwrap_or_default()
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -273,7 +295,7 @@ impl Shard {
     /// The replica may have seen no cut, because it has restarted or the connection was reset.
     pub(super) fn watch(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         if self.has_replica_on(node) {
-            if let Some(point) = self.acknowledged {
+            if let Some((point, _)) = self.acknowledged() {
                 let message = GroupMessage::Acknowledged(self.index, point);
                 context.connections.send(Peer::Node(node), self.group, message);
             }
@@ -620,8 +642,8 @@ impl Shard {
                 self.pending.remove(&id);
             }
             Reply::Committed(point) => {
-                self.acknowledged = self.acknowledged.max(Some(point));
                 jobs.commit_part(pending.part.tag, point.timeline);
+                self.note_commit(point, from);
                 self.pending.remove(&id);
             }
             // The log refuses every duplicate of this write too, so there is no need to wait for

@@ -38,6 +38,7 @@ struct Fixture {
     host_checks: usize,
     /// How many promotions the timeline of each next commit has had. After these it has had none.
     promotions: Vec<u32>,
+    saved: Acknowledged,
 }
 
 impl Fixture {
@@ -63,6 +64,7 @@ impl Fixture {
             to_confirm: None,
             host_checks: 0,
             promotions: Vec::new(),
+            saved: Acknowledged::new(),
         };
         fixture.apply(Entry::Resize { volume: VolumeId(0), size: 1 << 20 });
         fixture.read();
@@ -127,6 +129,7 @@ impl Fixture {
                 Effect::Local(GatewayOutput::Done(_, answer, _)) => self.answer = Some(answer),
                 Effect::Local(GatewayOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
                 Effect::Local(GatewayOutput::CheckHost(_)) => self.host_checks += 1,
+                Effect::Local(GatewayOutput::SaveAcknowledged(points)) => self.saved = points,
                 Effect::Send(Peer::Node(NodeId(node)), message) => {
                     self.deliver(node as usize, Event::Message(GATEWAY, message));
                 }
@@ -394,6 +397,47 @@ fn a_gateway_that_knows_of_a_promotion_acknowledges_no_write_of_an_older_timelin
     for succeeds in [true, false] {
         fixture.write(1, 512);
         assert_eq!(fixture.run(IN_SYNC, 2000), Some(succeeds));
+    }
+}
+
+#[test]
+fn a_timeline_is_forgotten_only_with_the_removal_of_the_node_that_named_it() {
+    let mut fixture = writable();
+    fixture.promotions = vec![1];
+    fixture.write(1, 512);
+    fixture.run(IN_SYNC, 100);
+    let placement = Placement { shard: ShardIndex(0), site: Site::B, node: NodeId(1) };
+    fixture.tell(GatewayInput::Placements(GROUP, vec![placement]));
+    for (removed, succeeds) in [(2, false), (0, true)] {
+        fixture.tell(GatewayInput::Removed([NodeId(removed)].into()));
+        fixture.run([None, IN_SYNC[0]], 100);
+        fixture.write(1, 512);
+        assert_eq!(fixture.run([None, IN_SYNC[0]], 2000), Some(succeeds));
+    }
+}
+
+/// A gateway that has saved a point of another group, which node 5 gave it, and has made a write since.
+fn with_saved_point() -> (Fixture, ShardId) {
+    let (mut fixture, other) = (writable(), (GroupId(1), ShardIndex(0)));
+    fixture.gateway.points.all.insert(other, (LogPoint::default(), NodeId(5)));
+    fixture.write(1, 512);
+    fixture.run(IN_SYNC, 1200);
+    (fixture, other)
+}
+
+#[test]
+fn the_saved_point_of_a_group_that_no_host_has_used_since_a_restart_is_kept() {
+    let (fixture, other) = with_saved_point();
+    assert_eq!(Vec::from_iter(fixture.saved.into_keys()), [(GROUP, ShardIndex(0)), other]);
+}
+
+#[test]
+fn the_points_of_a_removed_node_are_taken_off_the_disk() {
+    let (mut fixture, _) = with_saved_point();
+    for (node, left) in [(0, 1), (5, 0)] {
+        fixture.tell(GatewayInput::Removed([NodeId(node)].into()));
+        fixture.run(IN_SYNC, 1200);
+        assert_eq!(fixture.saved.len(), left);
     }
 }
 

@@ -70,6 +70,7 @@ async fn serve(
     let (removals, revocations) = removals::load(&settings.dir, &credential);
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
     let (volumes, _manager) = Volumes::follow(&settings, &manager);
+    let revoked = revocations.subscribe();
     let network = Network::start(Options {
         credential,
         listener: None,
@@ -87,6 +88,7 @@ async fn serve(
         Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
     started.get_or_init(|| backend.clone());
     spawn_local(backend.clone().follow_directory());
+    spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now())

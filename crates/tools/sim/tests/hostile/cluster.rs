@@ -207,6 +207,15 @@ impl Cluster {
         self.disconnect(peer);
     }
 
+    /// Does what `node remove` does, if there is no node to move its copies to.
+    pub(crate) fn remove(&mut self, node: Peer) {
+        self.isolate(node);
+        for gateway in &mut self.gateways {
+            let removed = GatewayInput::Removed([NodeId(index(node) as u32)].into());
+            gateway.handle(self.now, Event::Local(removed));
+        }
+    }
+
     fn disconnect(&mut self, peer: Peer) {
         all_peers().for_each(|other| self.close((peer, other)));
     }

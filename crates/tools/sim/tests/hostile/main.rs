@@ -8,3 +8,4 @@ mod forgeries;
 mod honest;
 mod mutate;
 mod random;
+mod removal;

@@ -30,7 +30,7 @@ use twinsite_protocol::gateway::{
     Acknowledged, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
-use twinsite_protocol::types::ids::{GroupId, Site, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, Peer, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
@@ -163,6 +163,20 @@ impl NbdBackend {
                 !volume.deleted.get()
             });
             self.update_idle_placements(idle, &directory);
+        }
+    }
+
+    /// The network closes the connections of the `revoked` peers before it next reads from any.
+    pub(super) async fn follow_removals(
+        self: Rc<NbdBackend>,
+        mut revoked: watch::Receiver<BTreeSet<Peer>>,
+    ) {
+        let node = |peer: &Peer| if let Peer::Node(node) = peer { Some(*node) } else { None };
+        // The points on disk may be from before the last removal.
+        revoked.mark_changed();
+        while revoked.changed().await.is_ok() {
+            let nodes = revoked.borrow_and_update().iter().filter_map(node).collect();
+            self.queue.push(GatewayInput::Removed(nodes));
         }
     }
 
