@@ -6,7 +6,7 @@
 An `fstrim` of a fragmented file system during a cut stages very many runs and no entries. One checkpoint could then rewrite the volume's whole index, which is about 6 GB for each TB.
 The journal gets no room back until a checkpoint ends, so the node's writes would stall.
 
-**Fix.** A run of zeros counts against the budget as an entry does. Trims of an upper layer raise the budget as writes do, so folding still outruns them.
+**Fix.** A checkpoint folds at most as many runs of zeros as it may fold entries. Trims of an upper layer raise the budget as writes do, so folding still outruns them.
 
 **Test.** `the_trims_that_a_resync_has_staged_are_folded_a_few_at_a_time`, and `folding_outruns_the_trims_of_the_layer_that_it_empties` for the second half.
 
@@ -14,4 +14,5 @@ The journal gets no room back until a checkpoint ends, so the node's writes woul
 
 **What remains.** Each checkpoint saves all the runs that are still to be folded, at a few bytes each.
 
-**Review.** None yet. The stall was not measured on a real disk.
+**Review.** An independent review found that runs got only the budget that entries had left. Writes that split a staged trim then added runs faster than they were folded, and no trim was folded before the last entry.
+That is fixed, and `folding_outruns_the_writes_that_split_a_staged_trim` fails without the fix, which nobody else has reviewed. The stall was not measured on a real disk.

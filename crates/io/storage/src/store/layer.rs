@@ -141,14 +141,16 @@ impl Layer {
         leaves.iter().map(|leaf| leaf.page).collect()
     }
 
-    /// Removes whole leaves and runs of zeros from the front of the layer until `budget` entries are
-    /// used up, and returns them as edits for the layer below. A run counts as an entry, since it too
-    /// may have a page rewritten there.
+    /// Removes whole leaves from the front of the layer until `budget` entries are used up, and
+    /// returns them as edits for the layer below. It takes at most as many runs of zeros, since each
+    /// may have a page rewritten there. The leaves do not reduce that number, because a write that
+    /// adds an entry may also split a run.
     pub(super) fn take_front<D: Disk>(
         &mut self,
         context: &mut CheckpointContext<D>,
         budget: &mut u64,
     ) -> Result<Edits, DiskError> {
+        let runs_max = *budget as usize;
         let affordable = self.leaves.iter().take_while(|leaf| {
             std::mem::replace(budget, budget.saturating_sub(leaf.entries.into())) > 0
         });
@@ -160,9 +162,9 @@ impl Layer {
             edits.entries.extend(entries.unwrap_or_default());
         }
         let end = self.leaves.first().map_or(u64::MAX, |leaf| leaf.blocks().start);
-        let runs = self.zeros.iter().take_while(|run| run.start < end).take(*budget as usize);
+        let runs = self.zeros.iter().take_while(|run| run.start < end).take(runs_max);
         for run in runs.collect::<Vec<_>>() {
-            *budget -= 1;
+            *budget = budget.saturating_sub(1);
             self.zeros.remove(run.clone());
             edits.zeros.insert(run);
         }

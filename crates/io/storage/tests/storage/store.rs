@@ -211,7 +211,6 @@ fn the_blocks_of_damaged_pages_are_freed_even_if_the_search_is_interrupted() {
     }
 }
 
-/// A quarter of every segment stays, so none is ever empty enough to be used by choice.
 /// Half of the volume has been repaired, and the other half has yet to be.
 #[test]
 #[should_panic(expected = "the repair takes more space")]
@@ -227,6 +226,7 @@ fn known_issue_the_repair_of_a_lost_index_needs_room_for_a_second_copy() {
     assert!(used < sectors * SECTOR * 5 / 4, "the repair takes more space: {used} bytes");
 }
 
+/// A quarter of every segment stays, so none is ever empty enough to be used by choice.
 #[test]
 fn gaps_are_filled_before_the_heap_grows_far() {
     let store = Shape { segment_blocks: 16, ..GEOMETRY.store };
@@ -287,6 +287,21 @@ fn folding_outruns_the_trims_of_the_layer_that_it_empties() {
     rig.run(trims(1).map(|sectors| stage(sectors, Sector::Zero)).chain([Op::Admit { group: 0 }]));
     for round in 2..12 {
         rig.run(trims(round).map(|sectors| write(sectors, Sector::Zero)));
+        rig.checkpoint();
+    }
+    assert!(!rig.store.has_cleanup_work());
+}
+
+/// Each write is an entry to fold, and also splits a run of zeros in two.
+#[test]
+fn folding_outruns_the_writes_that_split_a_staged_trim() {
+    let mut rig = Rig::new(Geometry { journal_bytes: 1 << 20, ..GEOMETRY });
+    rig.run([write(0..8, Sector::Data(1)), stage(8..16_000, Sector::Zero)]);
+    rig.checkpoint();
+    rig.run([Op::Admit { group: 0 }]);
+    for round in 1..12 {
+        let blocks = (20 * round..20 * round + 20).map(|at| 16 * at..16 * at + 8);
+        rig.run(blocks.map(|sectors| write(sectors, Sector::Data(2))));
         rig.checkpoint();
     }
     assert!(!rig.store.has_cleanup_work());
