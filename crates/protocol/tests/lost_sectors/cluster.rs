@@ -570,6 +570,13 @@ impl Cluster {
         }
     }
 
+    /// Whether the node's staged layer has `value` in all these sectors.
+    pub(crate) fn has_staged(&self, node: NodeId, mut sectors: Range<u64>, value: u8) -> bool {
+        let mut layer = Sectors::new();
+        self.hosts[node.0 as usize].store.staged.iter().for_each(|it| store::write(&mut layer, it));
+        sectors.all(|sector| layer.get(&sector) == Some(&Some(value)))
+    }
+
     pub(crate) fn has_set_aside(&self, node: NodeId) -> bool {
         !self.hosts[node.0 as usize].store.set_aside.is_empty()
     }

@@ -295,3 +295,27 @@ fn a_layer_that_was_set_aside_outlasts_restarts_and_is_never_served() {
         assert!(!cluster.has_set_aside(B));
     }
 }
+
+/// The resync compares the images, and so sends node b the sectors that it cannot read.
+#[test]
+#[should_panic(expected = "the last good sectors are gone")]
+fn known_issue_a_promotion_discards_a_staged_sector_that_the_promoted_image_has_lost() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    cluster.run_for(100);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 8..16_384, 2);
+    cluster.rot(B, 0..8);
+    begin_anew(&mut cluster);
+    let copied = |it: &Cluster| it.status(A).unwrap().resyncs[0].copied_bytes;
+    cluster.run_until("some chunks are staged", |it| copied(it) > 1 << 20);
+    assert!(cluster.has_staged(B, 0..8, 1));
+
+    cluster.stop(A);
+    cluster.run_for(3000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+    let is_kept = cluster.holds(B, 0..8, 1) || cluster.has_staged(B, 0..8, 1);
+    assert!(is_kept || !cluster.diverged(B).is_empty(), "the last good sectors are gone");
+}

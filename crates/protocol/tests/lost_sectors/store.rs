@@ -14,7 +14,7 @@ pub(crate) type Sectors = BTreeMap<u64, Option<u8>>;
 #[derive(Default)]
 pub(crate) struct Store {
     pub(crate) image: Sectors,
-    staged: Vec<Piece>,
+    pub(crate) staged: Vec<Piece>,
     pub(crate) set_aside: Vec<Piece>,
 }
 
