@@ -15,4 +15,5 @@ That would turn a wrong read that [does not last](L4-passing-read-error.md) into
 
 **What remains.** The groups have one copy fewer until the disk is enlarged, or the node is [started on an empty folder](../../docs/runbook.md#a-node-or-its-disk). `status` advises only to make room.
 
-**Review.** None.
+**Review.** An independent review staged this with 170 MiB on a disk of 256 MiB. Once the node was stopped `node check` passed, and on an empty folder it returned to sync and served all the data alone.
+The old folder has to leave that disk first. The review did not attempt a fix.

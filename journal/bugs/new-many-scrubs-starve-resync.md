@@ -15,4 +15,4 @@ Members now often read different amounts, so a block is compared again for each 
 
 **What remains.** A step has at least 8 blocks, so at that speed the queue passes 3.2 s with about 2,300 groups on one node. A repair still fetches up to 256 KiB for each group at once.
 
-**Review.** None yet. It was not tried on a real slow disk.
+**Review.** An independent review read the count of waiting steps and the tally of steps of unequal length, and ran the tests. It found no fault. The fix was not tried on a real slow disk.

@@ -16,4 +16,4 @@ With one copy a site the old copy waits for that, because it is the site's last 
 To close this, the manager would have to keep such a copy as vacating and give it its placement back, as it does with one copy a site. That has not been tried.
 `known_issue_a_copy_whose_replacement_is_out_of_reach_is_dropped_before_the_rot_is_read` shows it.
 
-**Review.** None yet.
+**Review.** An independent review found that a copy which waits in this way [saved nothing after a promotion](new-kept-copy-misses-a-promotion.md). That is fixed.
