@@ -7,7 +7,7 @@ Its sibling was then lost, and site b was promoted. The replaced copy had the on
 
 **Fix.** It decides again whenever the group's timeline has changed. That replaces a special case for shards that have started again.
 
-**Test.** `a_replaced_copy_saves_its_writes_after_a_promotion_that_comes_while_it_is_kept`, which fails without the fix.
+**Test.** `a_replaced_copy_saves_its_writes_after_a_promotion_that_comes_while_it_is_kept`, which fails without the fix. A copy now waits for its replacement as a vacating one, which decides nothing, so the test keeps it by a failed read.
 
 **Cost.** A second promotion makes a copy that is saving its whole image read it again from the start.
 

@@ -6,14 +6,18 @@ Afterwards the blocks gave errors, and there was no diverged data. A scenario th
 **Cause.** A replaced copy [saves what the members have lost](L3-replaced-copy-erased.md) before it is dropped, and the members learn what they have lost when the replacement's resync reads it.
 With one copy a site the old copy waits for that, because it is the site's last image. With two, the group has no use for it while its sibling is a member, so it was dropped at once.
 
-**Fix.** A replaced copy also waits while a copy of its shard in its site is within reach and not yet a member. It does not wait if its node is wanted for another placement, since two nodes could then wait for each other.
+**Fix.** The manager lists a replaced copy that has been a member as vacating, until every wanted copy of its shard in its site is a member. That is the rule by which a member is retired.
+If one of those is lost or drained first, the vacating copy gets that placement.
 
-**Test.** `a_copy_whose_sibling_is_a_member_is_kept_until_its_replacement_has_been_built`, and `two_copies_last_good_copy_replaced` in the promise check.
+**Test.** `a_replaced_sibling_is_kept_and_gets_its_placement_back_if_its_replacement_is_lost`, `a_replaced_sibling_does_not_hold_up_the_drain_of_its_unfinished_replacement`,
+the tests `a_vacating_copy_whose_sibling_is_a_member_*`, and the scenarios `two_copies_last_good_copy_*` of the promise check.
 
-**Cost.** Such a copy keeps its space until the resync ends, and its node cannot be removed as empty before then.
+**Cost.** Such a copy keeps its space, and the members keep its dirty map, until then. Meanwhile its node's drain does not end, and the node can be removed only if it is lost.
+In a crossed group, two former members that both lack room may pass a placement back and forth until one has room. That was found by reading, and was not staged.
 
-**What remains.** It is still dropped if its replacement is out of reach. The manager places no copy on a node that keeps a former one, so waiting could leave the site with one copy for good.
-To close this, the manager would have to keep such a copy as vacating and give it its placement back, as it does with one copy a site. That has not been tried.
-`known_issue_a_copy_whose_replacement_is_out_of_reach_is_dropped_before_the_rot_is_read` shows it.
+**What remains.** Nothing is known.
 
-**Review.** An independent review found that a copy which waits in this way [saved nothing after a promotion](new-kept-copy-misses-a-promotion.md). That is fixed.
+**Review.** The first fix had the old copy itself wait while its replacement was within reach. An independent review broke it, and replaced it with the fix above.
+The blocks were still lost if the replacement was down. They were also lost if the old node had the higher id, because neither node then dials the other. Both were staged with real processes.
+By reading, the waiting copy also kept its node from being given the placement, so a drain of an unfinished replacement had nowhere to go.
+Another review found that it [saved nothing after a promotion](new-kept-copy-misses-a-promotion.md), which is fixed. The second fix has had no independent review.

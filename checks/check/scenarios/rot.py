@@ -151,26 +151,54 @@ async def rot_and_cut_in_drain(s):
     await must_keep(s, old)
 
 
-@scenario(lab="--nodes-per-site 3 --repair-after 4s", group="--copies-per-site 2", load="later")
-async def two_copies_last_good_copy_replaced(s):
+async def replace_last_good_copy(s, choose, replacement_is_down):
     """Blocks rot on three copies. The fourth is away until it is replaced, and returns before any member has read them."""
-    old, good = await write_old_blocks(s), await s.node_of("b")
 
     async def holders():
-        return [copy["node"] for copy in (await s.groups())["g"]["copies"]]
+        return {copy["node"] for copy in (await s.groups())["g"]["copies"] if not copy["leaving"]}
 
-    async def is_replaced():
-        return good not in await holders()
+    async def replacements():
+        return await holders() - before
 
-    for node in set(await holders()) - {good}:
+    before = await holders()
+    old, good = await write_old_blocks(s), choose(node for node in before if node.startswith("b-"))
+    for node in before - {good}:
         await rot_write(s, node, old)
     s.load.start()
     await s.command("resync", "pause")
     await s.lab.kill(good)
-    await until(is_replaced, "the copy has been replaced")
+    (replacement,) = await until(replacements, "the copy has been replaced")
+    if replacement_is_down:
+        await s.lab.kill(replacement)
     await s.lab.start(good)
-    await sleep(3)
+    await sleep(6)
     await s.command("resync", "resume")
     await s.recover(wait="settled")
     await s.command("group", "verify", "g", expect=None)
     await must_keep(s, old)
+
+
+TWO_COPIES = dict(lab="--nodes-per-site 3 --repair-after 4s", group="--copies-per-site 2", load="later")
+
+
+@scenario(**TWO_COPIES)
+async def two_copies_last_good_copy_replaced(s):
+    """The last good copy of some blocks returns while its replacement is being built."""
+    await replace_last_good_copy(s, min, replacement_is_down=False)
+
+
+@scenario(**TWO_COPIES)
+async def two_copies_last_good_copy_replaced_by_lower_id(s):
+    """The same on a node whose id is above its replacement's, so that neither dials the other."""
+    spare = {f"b-node-{n}" for n in range(3)} - {copy["node"] for copy in (await s.groups())["g"]["copies"]}
+    if spare == {"b-node-2"}:
+        await s.command("node", "drain", "b-node-0")
+        await s.command("wait", "settled", "--timeout", "60s")
+        await s.command("node", "undrain", "b-node-0")
+    await replace_last_good_copy(s, max, replacement_is_down=False)
+
+
+@scenario(**TWO_COPIES)
+async def two_copies_last_good_copy_replacement_down(s):
+    """The same while the replacement is down."""
+    await replace_last_good_copy(s, min, replacement_is_down=True)

@@ -40,37 +40,33 @@ fn rotten_but_for_an_absent_sibling() -> Cluster {
     cluster
 }
 
-#[test]
-fn a_copy_whose_sibling_is_a_member_is_kept_until_its_replacement_has_been_built() {
+/// Node a returns as a vacating copy, while its replacement is down.
+fn vacating_while_its_replacement_is_down() -> Cluster {
     let mut cluster = rotten_but_for_an_absent_sibling();
+    cluster.stop(THIRD_A);
     cluster.restart(A);
-    cluster.delay_queries(B, 200);
-    cluster.delay_queries(SPARE_A, 200);
+    cluster.place(&[B, SPARE_A, THIRD_A], &[A]);
+    cluster.run_for(10_000);
+    cluster
+}
+
+#[test]
+fn a_vacating_copy_whose_sibling_is_a_member_saves_what_its_replacement_finds_lost() {
+    let mut cluster = vacating_while_its_replacement_is_down();
+    cluster.restart(THIRD_A);
+    cluster.place(&[B, SPARE_A, THIRD_A], &[A]);
+    cluster.await_members(&[B, SPARE_A, THIRD_A]);
     cluster.place(&[B, SPARE_A, THIRD_A], &[]);
     cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
     assert_eq!(cluster.diverged(A), Vec::from_iter((8..16).map(|sector| (sector, Some(1)))));
 }
 
-fn dropped_while_its_replacement_is_down() -> Cluster {
-    let mut cluster = rotten_but_for_an_absent_sibling();
-    cluster.stop(THIRD_A);
-    cluster.restart(A);
-    cluster.place(&[B, SPARE_A, THIRD_A], &[]);
-    cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
-    cluster
-}
-
-/// The manager can then give its node the placement.
 #[test]
-fn a_replaced_copy_does_not_wait_for_a_replacement_that_is_out_of_reach() {
-    dropped_while_its_replacement_is_down();
-}
-
-#[test]
-#[should_panic(expected = "the last good sectors are gone")]
-fn known_issue_a_copy_whose_replacement_is_out_of_reach_is_dropped_before_the_rot_is_read() {
-    let cluster = dropped_while_its_replacement_is_down();
-    assert!(!cluster.diverged(A).is_empty(), "the last good sectors are gone");
+fn a_vacating_copy_whose_sibling_is_a_member_keeps_its_sectors_if_it_gets_its_placement_back() {
+    let mut cluster = vacating_while_its_replacement_is_down();
+    cluster.place(&[A, B, SPARE_A], &[]);
+    cluster.await_whole(&[A, B, SPARE_A]);
+    assert!(cluster.holds(A, 0..64, 1));
 }
 
 #[test]

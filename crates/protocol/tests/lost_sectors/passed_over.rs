@@ -174,10 +174,10 @@ fn a_copy_saves_its_writes_although_the_promoted_log_is_longer() {
     assert!(has_saved_the_write(&cluster));
 }
 
-/// The copy had nothing to save when it began to wait for its replacement.
-#[test]
-fn a_replaced_copy_saves_its_writes_after_a_promotion_that_comes_while_it_is_kept() {
+/// Leaves [`A`] stopped. It has a write that [`B`] lacks, and its sibling is the only member.
+fn leave_only_the_sibling_of_a() -> Cluster {
     let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 64..72, 1);
     cluster.place(&[A, B, SPARE_A], &[]);
     cluster.await_members(&[A, B, SPARE_A]);
     cluster.stop(B);
@@ -185,17 +185,51 @@ fn a_replaced_copy_saves_its_writes_after_a_promotion_that_comes_while_it_is_kep
     cluster.write(Site::A, 0..8, 1);
     cluster.stop(A);
     cluster.await_members(&[SPARE_A]);
-    cluster.delay_queries(THIRD_A, 20_000);
-    cluster.place(&[B, SPARE_A, THIRD_A], &[]);
-    cluster.restart(A);
-    cluster.run_for(3000);
-    assert!(cluster.status(A).is_some());
+    cluster
+}
 
+fn promote_b_without_the_siblings_of_a(cluster: &mut Cluster) {
+    assert!(cluster.status(A).is_some());
     cluster.stop(SPARE_A);
+    cluster.stop(THIRD_A);
     cluster.restart(B);
     cluster.run_for(3000);
     cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+}
+
+fn expect_a_to_save_its_write_and_go(mut cluster: Cluster) {
     cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
     assert!(!cluster.holds(B, 0..8, 1));
-    assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
+    let saved = cluster.diverged(A);
+    assert!((0..8).all(|sector| saved.contains(&(sector, Some(1)))), "{saved:?}");
+}
+
+/// Its image was not unique when it began to wait for sectors that it cannot read.
+#[test]
+fn a_replaced_copy_saves_its_writes_after_a_promotion_that_comes_while_it_is_kept() {
+    let mut cluster = leave_only_the_sibling_of_a();
+    cluster.rot(SPARE_A, 64..72);
+    cluster.fail_reads(A, 64..72);
+    cluster.place(&[B, SPARE_A, THIRD_A], &[]);
+    cluster.await_members(&[SPARE_A, THIRD_A]);
+    cluster.restart(A);
+    cluster.run_for(10_000);
+
+    promote_b_without_the_siblings_of_a(&mut cluster);
+    cluster.mend(A, 64..72, 1);
+    expect_a_to_save_its_write_and_go(cluster);
+}
+
+#[test]
+fn a_vacating_copy_saves_its_writes_after_a_promotion_that_comes_before_its_replacement_is_built() {
+    let mut cluster = leave_only_the_sibling_of_a();
+    cluster.delay_queries(THIRD_A, 20_000);
+    cluster.place(&[B, SPARE_A, THIRD_A], &[A]);
+    cluster.restart(A);
+    cluster.run_for(3000);
+
+    promote_b_without_the_siblings_of_a(&mut cluster);
+    cluster.place(&[B, SPARE_A, THIRD_A], &[]);
+    expect_a_to_save_its_write_and_go(cluster);
 }

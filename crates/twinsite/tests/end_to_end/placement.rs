@@ -201,6 +201,45 @@ fn a_node_that_returns_gets_its_placement_back_if_its_replacement_is_lost() {
     scene.expect_identical_copies();
 }
 
+/// A group with two copies a site. The first node returned was away until the second got its
+/// placement, and is still down. Resyncs are paused.
+fn scene_with_a_replaced_sibling() -> (Scene, String, &'static str) {
+    let scene = Scene::start("--nodes-per-site 3 --repair-after 3s", 1, 2);
+    let (before, old) = (scene.holders(), scene.holder());
+    let is_spare = |node: &&str| before.iter().all(|holder| holder != node);
+    let spare = ["a-node-0", "a-node-1", "a-node-2"].into_iter().find(is_spare).unwrap();
+    scene.lab.admin("resync pause").succeeds();
+    scene.lab.control(&format!("kill {old}")).succeeds();
+    eventually("the spare has the placement", || scene.copies_on(spare) == 1);
+    (scene, old, spare)
+}
+
+#[test]
+fn a_replaced_sibling_is_kept_and_gets_its_placement_back_if_its_replacement_is_lost() {
+    let (scene, old, spare) = scene_with_a_replaced_sibling();
+    assert_eq!(scene.node(&old).unwrap()["leaving_copies"], 1);
+    scene.lab.control(&format!("kill {spare}")).succeeds();
+    scene.lab.control(&format!("start {old}")).succeeds();
+    eventually("it has its placement back", || scene.node(&old).unwrap()["copies"] == 1);
+    scene.lab.admin("resync resume").succeeds();
+    scene.wait_until_settled();
+    scene.expect_identical_copies();
+}
+
+#[test]
+fn a_replaced_sibling_does_not_hold_up_the_drain_of_its_unfinished_replacement() {
+    let (scene, old, spare) = scene_with_a_replaced_sibling();
+    scene.lab.control(&format!("start {old}")).succeeds();
+    let drain = format!("node drain {spare}");
+    eventually("it is no longer lost", || {
+        scene.lab.admin(&drain).output().unwrap().status.success()
+    });
+    eventually("the drain has finished", || scene.copies_on(spare) == 0);
+    scene.lab.admin("resync resume").succeeds();
+    scene.wait_until_settled();
+    scene.expect_identical_copies();
+}
+
 #[test]
 fn undrain_cancels_a_move_that_has_not_finished() {
     let (scene, old, spare) = scene_with_a_full_spare();

@@ -367,20 +367,7 @@ impl Replica {
         let announcement =
             self.proposer_client.announcement().filter(|_| self.is_redundant(cx.durable));
         let Some(lost) = announcement.and_then(|it| it.lost.as_ref()) else { return false };
-        self.joiner.save_before_drop(cx, lost) && !self.awaits_replacement(cx)
-    }
-
-    /// Whether a copy of the shard is being built in this site. Its resync may be the first to read a
-    /// sector that only this copy still has. A node that is wanted for another placement does not wait,
-    /// or two could wait for each other.
-    fn awaits_replacement(&self, cx: &Cx) -> bool {
-        let (me, layout) = (cx.durable.placement, &cx.durable.layout);
-        let Some(config) = &cx.durable.acceptor.active_config else { return false };
-        let joiners = self.peers.within_reach(cx.now, cx.shared, config);
-        !layout.wants(me.node)
-            && layout
-                .placements_in(me.shard)
-                .any(|it| it.site == me.site && joiners.contains(&it.node))
+        self.joiner.save_before_drop(cx, lost)
     }
 
     /// Whether the copy has lost its placement, and the witness agrees that the group has no use for it.

@@ -36,7 +36,7 @@ pub(crate) struct Group {
     /// still being added.
     pub options: GroupOptions,
     pub placements: Vec<Placement>,
-    /// Placements that have been replaced, but whose copies the newest configuration still needs.
+    /// Placements that have been replaced, but whose copies the group may still need.
     #[serde(default)]
     pub vacating: Vec<Placement>,
     /// Whether creation has finished: every copy has reported a configuration.

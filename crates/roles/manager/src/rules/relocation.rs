@@ -80,16 +80,20 @@ fn is_needed(config: &Config, placement: &Placement) -> bool {
     config.has(placement.node) || config.falls_back_on(placement.node)
 }
 
-/// The copies that the group still has a use for, though they are not among `placements`. One that was
-/// vacating `before` also stays while it may be its site's last image of its shard.
+/// The copies that the group still has a use for, though they are not among `placements`.
+///
+/// One that was vacating `before` also stays, as a member would, until all its replacements are members.
+/// Their resyncs may be the first to read a block that only it still has, or a promotion may need its image.
 fn vacating(placements: &[Placement], before: &[Placement], config: &Config) -> Vec<Placement> {
-    let needed = |placement: &Placement| {
-        is_needed(config, placement)
-            || before.contains(placement) && config.may_need_for_promotion(*placement)
+    let needed = config.placements().filter(|placement| is_needed(config, placement));
+    let awaits_replacement = |old: &Placement| {
+        !is_needed(config, old)
+            && placements.iter().any(|it| same_shard_and_site(it, old) && !config.has(it.node))
     };
     let unwanted =
         |placement: &Placement| placements.iter().all(|wanted| wanted.node != placement.node);
-    let mut vacating: Vec<_> = config.placements().filter(needed).filter(unwanted).collect();
+    let waiting = before.iter().copied().filter(awaits_replacement);
+    let mut vacating: Vec<_> = needed.chain(waiting).filter(unwanted).collect();
     vacating.sort();
     vacating
 }
@@ -124,12 +128,18 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         let Some(step) = step else { continue };
         let (group, steps) =
             moved.entry(original.id).or_insert((revisions::raised(original), Vec::new()));
-        group.replace_placement(step.from, step.to);
         let config = state.config(group.id).expect("only a group with members has moves");
-        group.vacating = vacating(&group.placements, &group.vacating, config);
+        start_move(group, config, step.from, step.to);
         steps.push(step);
     }
     moved.into_values().collect()
+}
+
+/// Gives the placement `from` to node `to`. If its copy has been a member it may have data, and is kept.
+fn start_move(group: &mut Group, config: &Config, from: Placement, to: NodeId) {
+    group.replace_placement(from, to);
+    group.vacating.extend(config.absent.iter().filter(|it| **it == from));
+    group.vacating = vacating(&group.placements, &group.vacating, config);
 }
 
 /// Returns the group's next revision, in which `node` gets back the placement that it is vacating.
@@ -143,8 +153,7 @@ pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<
     let replacement =
         unfilled.min_by_key(|placement| config.placements().any(|known| known == **placement))?;
     let mut group = revisions::is_current(state, group).then(|| revisions::raised(group))?;
-    group.replace_placement(*replacement, node);
-    group.vacating = vacating(&group.placements, &group.vacating, config);
+    start_move(&mut group, config, *replacement, node);
     Some(group)
 }
 
@@ -152,20 +161,25 @@ pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<
 /// still has a copy, so it is a better choice than any other, and may be the only one.
 fn predecessor(state: &State, group: &Group, placement: Placement) -> Option<NodeId> {
     let config = state.config(group.id).filter(|config| !config.has(placement.node))?;
-    let may_return = |node: &NodeId| match state.fleet.duty(*node) {
-        AdminState::InService => true,
-        // Getting its site back in sync comes before the drain, which then starts again.
-        AdminState::Draining => is_site_out(config, placement),
-        AdminState::Removed => false,
+    let may_return = |old: &&Placement| {
+        // Any other copy takes over only from a node that leaves, or two full nodes could swap for ever.
+        let is_last_image = is_needed(config, old) || config.may_need_for_promotion(**old);
+        match state.fleet.duty(old.node) {
+            AdminState::InService => is_last_image || is_leaving(state, placement.node),
+            // Getting its site back in sync comes before the drain, which then starts again.
+            AdminState::Draining => is_last_image && is_site_out(config, placement),
+            AdminState::Removed => false,
+        }
     };
-    let nodes = group
-        .vacating
-        .iter()
-        .filter(|old| same_shard_and_site(old, &placement))
-        .map(|old| old.node);
-    nodes
-        .filter(may_return)
-        .find(|node| GroupHealth::of(state, group).is_up_with_working_disk(*node))
+    let olds = group.vacating.iter().filter(|old| same_shard_and_site(old, &placement));
+    olds.filter(may_return)
+        .filter(|old| GroupHealth::of(state, group).is_up_with_working_disk(old.node))
+        .min_by_key(|old| !is_needed(config, old))
+        .map(|old| old.node)
+}
+
+fn is_leaving(state: &State, node: NodeId) -> bool {
+    state.fleet.duty(node) != AdminState::InService || state.failure_detector.is_lost(node)
 }
 
 /// Whether the placement's site has no current copy of its shard. The site may still have current
@@ -203,15 +217,12 @@ fn same_shard_and_site(one: &Placement, other: &Placement) -> bool {
 /// Lists the placements that should move, each with the reason.
 fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
     let mut move_candidates = Vec::new();
-    let is_leaving = |node| {
-        state.fleet.duty(node) != AdminState::InService || state.failure_detector.is_lost(node)
-    };
-    let any_is_leaving = state.fleet.nodes().iter().any(|node| is_leaving(node.id));
+    let any_is_leaving = state.fleet.nodes().iter().any(|node| is_leaving(state, node.id));
     let may_move = |group: &&Group| {
         state.rebalancing
             || group.is_moving()
             || group.placements.iter().any(|placement| shares_host(state, group, *placement))
-            || any_is_leaving && group.placements.iter().any(|placement| is_leaving(placement.node))
+            || any_is_leaving && group.placements.iter().any(|it| is_leaving(state, it.node))
     };
     for group in state.wanted.groups().filter(|group| group.founded).filter(may_move) {
         let Some(config) = state.config(group.id) else { continue };
@@ -315,6 +326,23 @@ mod tests {
         assert!(follow(&group, &config).is_none());
 
         config.members.insert(1, new);
+        assert_eq!(follow(&group, &config).unwrap().vacating, []);
+    }
+
+    #[test]
+    fn a_vacating_copy_whose_sibling_is_a_member_stays_until_its_replacement_is_one() {
+        let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
+        let [a0, a1] = [0, 1].map(|node| placement(Site::A, node));
+        let [sibling, new, old] = [2, 3, 4].map(|node| placement(Site::B, node));
+        let options = GroupOptions { copies_per_site: 2, ..GroupOptions::default() };
+        let placements = vec![a0, a1, sibling, new];
+        let mut group = Group::new("g".parse().unwrap(), Site::A, options, placements);
+        group.vacating = vec![old];
+        let mut config = Config::first(&group.layout());
+        config.members.retain(|member| *member != new);
+        assert!(follow(&group, &config).is_none());
+
+        config.members.push(new);
         assert_eq!(follow(&group, &config).unwrap().vacating, []);
     }
 }
