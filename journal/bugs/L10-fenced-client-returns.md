@@ -47,3 +47,5 @@ Two more stay, because a complete fix would break a promise.
 
 **Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. A second read the registration of readers,
 reran four of the cases, and moved QEMU between the sites on a volume that `nbdcopy`, `fio` and QEMU had used while it was shared. No rightful host was fenced. `fio` closes without `NBD_CMD_DISC`, so it counts as lost on an exclusive volume.
+A third read the session without a name, and found that a reader which was registered twice could stay in it after its close, and so have its gateway's clients fenced (`nor_does_a_reader_that_took_the_last_room_and_was_registered_twice`).
+That is fixed. It ran the migrations of guests and the audit's `fenced_writers`, and moved a writer to a gateway that `nbdinfo`, `nbdcopy`, `qemu-img` or `fio` had used. None was refused.

@@ -211,7 +211,8 @@ impl Fences {
                 let writer =
                     Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
                 let may_crowd = *writes || self.policy.access.access() == Access::Exclusive;
-                if may_crowd || self.sessions.has_ample_room_for(id.gateway) {
+                let is_listed = self.sessions.contains(id);
+                if may_crowd || is_listed || self.sessions.has_ample_room_for(id.gateway) {
                     let fenced = self.check_sessionless(writer, *since).err();
                     self.sessions.register(id, host, fenced, *writes);
                 } else {

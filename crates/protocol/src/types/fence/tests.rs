@@ -760,6 +760,20 @@ fn such_readers_leave_no_trace_if_they_close_or_get_sessions_of_their_own() {
     assert_eq!(scene.try_open(A, Some("vm20")).1, Ok(()));
 }
 
+/// A gateway registers a connection again if it has had no answer.
+#[test]
+fn nor_does_a_reader_that_took_the_last_room_and_was_registered_twice() {
+    let mut scene = Scene::new(Access::Shared);
+    readers(&mut scene, GATEWAY_SESSIONS_MAX / 4);
+    for reader in readers(&mut scene, GATEWAY_SESSIONS_MAX / 4) {
+        scene.close(reader, Ending::ByClient);
+    }
+    scene.boots[A] += 1;
+    scene.set(Access::Exclusive);
+    scene.writer(B);
+    assert_eq!(scene.try_open(A, Some("new")).1, Ok(()));
+}
+
 /// See `journal/bugs/L10-fenced-client-returns.md`. Its gateway died during an outage.
 #[test]
 #[should_panic(expected = "it has taken the volume back")]
