@@ -13,7 +13,7 @@ A refusal carries a fresh mark, with which the gateway sends the write again if 
 Nearly every write to a shared journal is overtaken in that sense, again and again. Such volumes were at first written with no mark, which left the bug open for them. Now a write that has been refused twice
 **reserves its place** (`types/reservations.rs`). Its gateway has an entry logged that names its sectors, and sends the write once that has committed. The write then counts as made at that entry: it leaves out the sectors
 of every write with a later place. The place lies after every write that was answered before this one was issued, and before every write that is issued after its error. So it needs no mark and no clock, it is not overtaken again,
-and no other write waits for it. A reservation counts as a write for the marks of others. The log may drop a reservation at any time, and then refuses its write, which reserves again.
+and no other write waits for it. A reservation counts as a write for the marks of others. The log may drop a reservation at any time, and then refuses its write, which reserves again. It drops those that their gateway has given up, since each adds to the cost of every write.
 
 These designs were not built:
 

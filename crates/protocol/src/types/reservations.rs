@@ -58,6 +58,7 @@ pub(crate) struct Reservations(VecDeque<Place>);
 
 impl Reservations {
     pub(crate) fn add(&mut self, index: Index, reservation: Reservation) {
+        self.drop_given_up(reservation.origin);
         self.0.push_back(Place { index, reservation, left: vec![reservation.extent] });
         self.drop_oldest(index);
     }
@@ -71,6 +72,7 @@ impl Reservations {
 
     /// Takes the sectors of a write that is applied at `index` from all that have an earlier place.
     pub(crate) fn note_write(&mut self, index: Index, write: &Write) {
+        self.drop_given_up(write.origin);
         let (place, written) = (write.place.unwrap_or(index), write.piece.extent());
         for earlier in self.0.iter_mut().take_while(|it| it.index < place) {
             let Reservation { volume, extent, .. } = earlier.reservation;
@@ -79,6 +81,15 @@ impl Reservations {
             }
         }
         self.drop_oldest(index);
+    }
+
+    /// Drops those for which the gateway of `origin` no longer waits. Each adds to the cost of every
+    /// write, and a host leaves some behind whenever it closes with writes under way.
+    fn drop_given_up(&mut self, origin: Origin) {
+        self.0.retain(|it| {
+            let Origin { gateway, incarnation, id, .. } = it.reservation.origin;
+            gateway != origin.gateway || incarnation == origin.incarnation && id >= origin.low_water
+        });
     }
 
     fn items(&self) -> usize {
@@ -191,6 +202,22 @@ mod tests {
         let renewed = shard.reserve(dropped.clone());
         assert_eq!(shard.apply(&dropped), Err(Failure::NotReserved));
         assert_eq!(shard.apply(&renewed), Ok([1; 4]));
+    }
+
+    #[test]
+    fn reservations_that_their_gateway_has_given_up_are_not_kept() {
+        let mut table = Reservations::default();
+        (0..600).for_each(|id| table.add(Index(id), Reservation::of(&write(id, 0..1))));
+        let mut next = write(600, 9..10);
+        (next.origin.gateway, next.origin.low_water) = (GatewayId(1), RequestId(590));
+        table.note_write(Index(600), &next);
+        assert_eq!(table.0.len(), 600);
+        next.origin.gateway = GatewayId(0);
+        table.note_write(Index(601), &next);
+        assert_eq!(table.0.len(), 10);
+        (next.origin.incarnation.0, next.origin.low_water) = (1, RequestId(0));
+        table.add(Index(602), Reservation::of(&next));
+        assert_eq!(table.0.len(), 1);
     }
 
     #[test]
