@@ -27,7 +27,7 @@ These designs were not built:
 | Let a write count as made at its mark, which needs no second round trip | The members' logs end at different entries. A write that is issued after the error can get an earlier mark at the other site than the failed one had at the sequencer. |
 | Judge expiry by the highest bound on the node's time that any gateway has sent | It fails when the second gateway is paused along with the node, or connects afterwards. |
 
-**Test.** `a_write_that_has_failed_does_not_land_at_a_node_whose_clock_stood_still`, `a_failed_write_to_a_contended_volume_does_not_land_at_a_node_whose_clock_stood_still`, `a_write_of_a_block_that_both_sites_keep_rewriting_is_sent_at_most_three_times`,
+**Test.** `a_write_that_has_failed_does_not_land_at_a_node_whose_clock_stood_still`, `a_failed_write_to_a_contended_volume_does_not_land_at_a_node_whose_clock_stood_still`, `a_write_of_a_block_that_both_sites_keep_rewriting_is_sent_at_most_three_times`, `a_block_that_one_site_keeps_rewriting_takes_no_longer_than_any_other`,
 and the unit tests of `recent_writes.rs` and `reservations.rs`. The simulator excuses no such write any more. A script stops every clock but one gateway's, and catches the planted bug `ExpireByClockAlone`. It seldom fails a write between its reservation and the log, so the second test does that at every step.
 
 **Cost.** A write is about 8 bytes longer. Each member keeps about 100 bytes for each block written in the last 1.5 s, and at most 131,072 blocks for a shard. Only the rate of writes bounds the sum over a node's shards. A write is sent to its node twice if another gateway wrote one of its blocks in the 0.1 s before, or if a view began then.
@@ -44,6 +44,11 @@ We ran `twinsite bench --rate 500 --volumes 2 --journal-rate 20000 --duration 4s
 
 The link carried 1.7 times the journal's payload, and 1.05 times before.
 
-**What remains.** Nothing that we know of. A write that is partly overlapped by a concurrent one takes effect sector by sector, so a read may see the other write before any of this one, although this one is ordered first.
+**What remains.** A shared journal was meant to take one round trip, as any other block does, and no longer does. `known_issue_a_block_that_both_sites_keep_rewriting_takes_longer_than_any_other` keeps that bound.
+On a link that is full, such writes took up to 2.3 times as long as others, so they reach the limit of 10 s sooner.
+The reservations of a gateway that has died stay until 262,144 further entries have been logged, or it writes again.
+A write that is partly overlapped by a concurrent one takes effect sector by sector, so a read may see the other write before any of this one, although this one is ordered first.
 
 **Review.** An independent review read the marks and ran 3,000 fresh seeds of `stopped-clocks`. It found no fault.
+A second saw the tests of reservations fail when a reserved write leaves nothing out, and ran 1,500 fresh seeds of `stopped-clocks` and 700 of `failovers`. With real processes it wrote overlapping sectors from both sites, up to 2,000 deep on
+each connection, while a gateway hung or died and one node or both restarted. No write failed, and no sector was stale at the end. Promotions and hostile gateways were only read and simulated. By reading, it found that reservations which had been given up were kept.

@@ -16,4 +16,5 @@ connections that are open stay open. QEMU tries again by itself, and the kernel'
 
 **What remains.** If the catalog has gone back to before the growth too, the manager vouches for the old size until it hears the volume's nodes. No request is served under it. All that answer that gateway then know the same as if the volume had never grown.
 
-**Review.** An independent review read the question to the shard and reran both cases, and found nothing.
+**Review.** An independent review read the question to the shard and reran both cases, and found nothing. A second found, with real processes, that a manager which had restarted during the outage
+vouched for the old size, because it [withheld the listing](X8-detachment-goes-back.md). It now sends the size (`a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_growth`). That review also ran the promise check's isolations and its scenario with QEMU, which passed.

@@ -113,3 +113,5 @@ There is [no such check any more](#checks-that-passed-too-easily).
 
 A fourth review ran `nbdcopy`, `fio`, `qemu-io` and a client of simple replies against that change, with and without TLS, beside new writers and while a node was killed and restarted. It also ran the guests, the kernel's client among them.
 None had an error or read wrong data. It only read the change of the stamp at a promotion.
+
+A fifth saw the two tests of [writes on their way to the log](#writes-on-their-way-to-the-log) fail without that change. It sent bursts of contended writes over links of 5 to 40 Mb/s, to use up a connection's checks. No write failed.

@@ -30,16 +30,22 @@ fn a_write_that_has_failed_does_not_land_at_a_node_whose_clock_stood_still() {
     deliver_a_failed_write_late(cluster);
 }
 
-/// Has both sites write one block in every step. Returns how many steps the slowest write took.
-fn contend(cluster: &mut Cluster) -> usize {
-    let (mut open, mut slowest) = (Vec::new(), 0);
+/// Every `period` steps, has each of `sites` write the first block, and one of its own. Returns the steps
+/// of each site's slowest write of the first block, and then of its own.
+fn rewrite(cluster: &mut Cluster, sites: &[Site], period: usize) -> [[usize; 2]; 2] {
+    let (mut open, mut slowest) = (Vec::new(), [[0; 2]; 2]);
     for step in 0..200 {
-        if step < 100 {
-            open.extend(Site::BOTH.map(|site| (step, cluster.submit(site, 0..8, 9))));
+        for site in sites.iter().filter(|_| step < 100 && step % period == 0) {
+            let own = 8 + 8 * site.index() as u64;
+            for (kind, sectors) in [0..8, own..own + 8].into_iter().enumerate() {
+                open.push((step, kind, site.index(), cluster.submit(*site, sectors, 9)));
+            }
         }
         cluster.step();
-        open.retain(|(_, tag)| cluster.outcome(*tag) != Some(true));
-        slowest = open.first().map_or(slowest, |(since, _)| slowest.max(step + 2 - since));
+        open.retain(|&(since, kind, site, tag)| {
+            slowest[kind][site] = slowest[kind][site].max(step + 1 - since);
+            cluster.outcome(tag) != Some(true)
+        });
     }
     assert!(open.is_empty());
     slowest
@@ -61,14 +67,42 @@ fn steps_of_a_lone_write(cluster: &mut Cluster) -> usize {
     steps_until_answered(cluster, tag)
 }
 
-/// At worst it is refused twice by the sequencer, reserves its place, and is then logged.
+/// Returns the steps of a lone write, and what [`rewrite`] returns.
+fn time_rewrites(sites: &[Site], period: usize) -> (usize, [[usize; 2]; 2]) {
+    let mut cluster = Cluster::in_sync();
+    Site::BOTH.into_iter().for_each(|site| cluster.write(site, 0..8, 1));
+    let alone = steps_of_a_lone_write(&mut cluster);
+    cluster.run_for(200);
+    let slowest = rewrite(&mut cluster, sites, period);
+    assert_eq!(steps_of_a_lone_write(&mut cluster), alone);
+    (alone, slowest)
+}
+
+#[test]
+fn a_block_that_one_site_keeps_rewriting_takes_no_longer_than_any_other() {
+    for site in Site::BOTH {
+        let (alone, slowest) = time_rewrites(&[site], 1);
+        assert_eq!(slowest.map(|it| it[site.index()]), [alone; 2]);
+    }
+}
+
+/// At worst it is refused twice, reserves its place, and is then logged. A refusal takes two steps at the
+/// sequencer's site, and four at the other.
 #[test]
 fn a_write_of_a_block_that_both_sites_keep_rewriting_is_sent_at_most_three_times() {
-    let mut cluster = Cluster::in_sync();
-    cluster.write(Site::B, 0..8, 1);
-    let alone = steps_of_a_lone_write(&mut cluster);
-    assert!(contend(&mut cluster) <= 4 * alone);
-    assert_eq!(steps_of_a_lone_write(&mut cluster), alone);
+    for period in 1..=8 {
+        let (alone, [[near, far], others]) = time_rewrites(&Site::BOTH, period);
+        assert!(near < 2 * alone + 2 * 2 && far < 2 * alone + 2 * 4, "{near}, {far}");
+        assert_eq!(others, [alone; 2]);
+    }
+}
+
+/// See `journal/bugs/L13-failed-write-lands-late.md`.
+#[test]
+#[should_panic(expected = "it has taken more than one round trip")]
+fn known_issue_a_block_that_both_sites_keep_rewriting_takes_longer_than_any_other() {
+    let (alone, [shared, _]) = time_rewrites(&Site::BOTH, 1);
+    assert!(shared == [alone; 2], "it has taken more than one round trip");
 }
 
 /// Runs a write of site a for so many steps, in each of which site b rewrites its block. Returns it if
@@ -80,7 +114,7 @@ fn begin_a_contended_write(cluster: &mut Cluster, steps: usize) -> Option<Tag> {
             cluster.step();
         }
     };
-    contend(cluster);
+    rewrite(cluster, &Site::BOTH, 1);
     run(cluster, 10);
     let tag = cluster.submit(Site::A, 0..8, 2);
     run(cluster, steps);
