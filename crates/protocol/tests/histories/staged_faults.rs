@@ -129,6 +129,30 @@ fn a_site_with_two_shards_and_two_copies_goes_on_after_all_have_restarted_withou
     assert_eq!(restart_all_without_the_link(&mut cluster), [A0, A1]);
 }
 
+/// Three disks have lost an entry of which no witness has heard. Their logs corroborate each other.
+#[test]
+fn no_log_is_chosen_after_a_restart_without_the_link_if_a_newer_one_is_offered() {
+    for intact in NODES {
+        let mut cluster = Cluster::serving(1);
+        cluster.run_for(2000);
+        let before = NODES.map(|node| cluster.disk(node));
+        let placements = cluster.newest_config().members.to_vec();
+        let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
+        let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
+        cluster.cut(&NODES, &[WITNESS, STANDBY]);
+        cluster.tell_node(A0, NodeInput::Layout(layout));
+        let has_it = |it: &Cluster, node| it.status(node).unwrap().volumes.len() == 1;
+        cluster.run_until("the entry has committed", |it| has_it(it, A0));
+        for (node, disk) in NODES.into_iter().zip(before).filter(|(node, _)| *node != intact) {
+            cluster.restart(node, disk);
+        }
+        cluster.heal(&NODES, &[WITNESS, STANDBY]);
+        let serving = restart_all_without_the_link(&mut cluster);
+        assert!(serving.iter().all(|node| has_it(&cluster, *node)), "the entry is lost");
+        assert!(serving.contains(&intact));
+    }
+}
+
 /// Only site b has the first shard's last entry, and only site a has the second's.
 #[test]
 #[should_panic = "a site goes on"]

@@ -54,6 +54,26 @@ impl Scene {
 }
 
 #[test]
+fn one_site_goes_on_after_both_have_restarted_without_the_link() {
+    let lab = Lab::with_volume("8MiB");
+    let data = lab.fill("a", "v", 0, 4096);
+    lab.wait_in_sync();
+    // Without the witness neither node is removed when the other stops.
+    let steps = ["pause witness-0", "kill a-node-0", "kill b-node-0", "cut a b"];
+    for step in steps.into_iter().chain(["resume witness-0", "start a", "start b"]) {
+        lab.control(step).succeeds();
+    }
+    let mut group = lab.group("g");
+    eventually("one site has the group", || {
+        group = lab.group("g");
+        group["state"] == "single-site" && group["serving_sites"][0].is_string()
+    });
+    let winner = group["serving_sites"][0].as_str().unwrap();
+    lab.expect_contents(winner, "v", &data);
+    lab.fill(winner, "v", 0, 4096);
+}
+
+#[test]
 fn after_a_cut_each_group_carries_on_at_its_preferred_site() {
     let scene = Scene::start();
     for _ in 0..2 {

@@ -134,12 +134,19 @@ impl Proposer {
 }
 
 /// The reports of the members whose offered log is as new as one at the other site, each marked as
-/// trusted. Such a log has every acknowledged write unless both sites' disks are old.
+/// trusted. Such a log has every acknowledged write unless both sites' disks are old. Even then a newer
+/// log may have the rest, so none is marked while a member reports a newer one.
 fn corroborated<'a>(config: &Config, answer: impl Fn(NodeId) -> Option<&'a Report>) -> Vec<Report> {
     let end = |placement: Placement| answer(placement.node)?.offered_log_end;
     let is_corroborated = |ours: &&Placement| {
-        let others = config.members_of(ours.shard).filter(|it| it.site != ours.site);
-        others.filter_map(end).any(|theirs| Some(theirs) <= end(**ours))
+        let Some(our_end) = end(**ours) else { return false };
+        let is_newer = |theirs: &Report| match theirs.offered_log_end {
+            Some(their_end) => their_end > our_end,
+            None => !theirs.is_out() && theirs.log_point.index > our_end.index,
+        };
+        let members = || config.members_of(ours.shard);
+        members().any(|it| it.site != ours.site && end(it).is_some())
+            && !members().filter_map(|it| answer(it.node)).any(is_newer)
     };
     let reports = config.members.iter().filter(is_corroborated).filter_map(|it| answer(it.node));
     reports.map(|report| Report { fitness: Fitness::Trusted, ..report.clone() }).collect()
