@@ -7,9 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::shards::Shards;
+use crate::connections::Connections;
 use crate::types::config::LogPoint;
-use crate::types::ids::{GroupId, NodeId, ShardIndex};
+use crate::types::ids::{GroupId, NodeId, Peer, ShardIndex};
+use crate::types::layout::Placement;
 use crate::types::time::Instant;
+use crate::wire::message::GroupMessage;
 
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -21,9 +24,45 @@ pub(super) struct SavedPoints {
     pub(super) all: Acknowledged,
     has_changed: bool,
     next_scan: Instant,
+    /// The copies that are kept connected and are told the points, whether or not a host uses their shard.
+    copies: BTreeMap<GroupId, Vec<Placement>>,
 }
 
 impl SavedPoints {
+    pub(super) fn set_placements(
+        &mut self,
+        now: Instant,
+        connections: &mut Connections,
+        group: GroupId,
+        placements: &[Placement],
+    ) {
+        let has_point = |it: &Placement| self.all.contains_key(&(group, it.shard));
+        let copies = Vec::from_iter(placements.iter().copied().filter(has_point));
+        for copy in &copies {
+            connections.dial(now, Peer::Node(copy.node));
+            self.tell(connections, group, *copy);
+        }
+        for copy in self.copies.insert(group, copies).unwrap_or_default() {
+            connections.release(now, Peer::Node(copy.node));
+        }
+    }
+
+    /// Called when `node` has connected.
+    pub(super) fn greet(&self, connections: &mut Connections, node: NodeId) {
+        for (group, copies) in &self.copies {
+            for copy in copies.iter().filter(|it| it.node == node) {
+                self.tell(connections, *group, *copy);
+            }
+        }
+    }
+
+    fn tell(&self, connections: &mut Connections, group: GroupId, copy: Placement) {
+        if let Some(&(point, _)) = self.all.get(&(group, copy.shard)) {
+            let message = GroupMessage::Acknowledged(copy.shard, point);
+            connections.send(Peer::Node(copy.node), group, message);
+        }
+    }
+
     pub(super) fn forget_commits_of(&mut self, removed: &BTreeSet<NodeId>) {
         let count = self.all.len();
         self.all.retain(|_, (_, node)| !removed.contains(node));

@@ -271,7 +271,8 @@ impl Gateway {
         self
     }
 
-    /// Takes the last [`GatewayOutput::SaveAcknowledged`] of an earlier run.
+    /// Takes the last [`GatewayOutput::SaveAcknowledged`] of an earlier run. A group's copies are told its
+    /// points as soon as the driver has given its placements.
     pub fn with_acknowledged(mut self, points: Acknowledged) -> Gateway {
         self.points.all = points;
         self
@@ -300,6 +301,9 @@ impl Gateway {
     }
 
     fn handle_change(&mut self, now: Instant, change: Change) {
+        if let Change::Up(Peer::Node(node)) = change {
+            self.points.greet(&mut self.context.connections, node);
+        }
         for (id, shard) in self.shards.all() {
             match change {
                 Change::Up(Peer::Node(node)) => shard.watch(now, &mut self.context, node),
@@ -362,6 +366,7 @@ impl Gateway {
                 for (id, shard) in self.shards.of(group) {
                     shard.set_placements(now, &mut self.context, placements_in(&placements, id.1));
                 }
+                self.points.set_placements(now, &mut self.context.connections, group, &placements);
                 self.placements.insert(group, placements);
             }
             GatewayInput::KeepConnected(nodes) => {

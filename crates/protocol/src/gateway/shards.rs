@@ -1,4 +1,4 @@
-//! The shards that a gateway has had requests for. It opens no connection for any other shard.
+//! The shards that a gateway has had requests for. It follows the routes of no other shard.
 
 use super::ShardId;
 use super::shard::Shard;

@@ -81,6 +81,49 @@ fn a_gateway_that_restarts_remembers_all_but_its_last_second() {
     promote_a(&mut cluster);
 }
 
+#[test]
+fn a_gateway_that_has_restarted_speaks_although_no_host_uses_it() {
+    for restarts_first in [true, false] {
+        let mut cluster = Cluster::in_sync();
+        cluster.write(Site::A, 0..8, 1);
+        forget(&mut cluster, &[A, B], |it| {
+            it.write(Site::B, 0..8, 2);
+            it.run_for(1100);
+            it.restart_gateway(Site::B);
+            if restarts_first {
+                it.run_for(500);
+            }
+        });
+        assert_wait_for_a_promotion(&mut cluster, &[A, B]);
+    }
+}
+
+/// The gateway has written at the promoted site, which is then lost together with the witness's disk.
+#[test]
+fn a_former_survivor_stops_when_a_gateway_knows_of_a_promotion() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..8, 1);
+    cluster.stop(A);
+    cluster.restart(B);
+    cluster.run_for(3000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+    cluster.write(Site::A, 0..8, 2);
+    cluster.run_for(1100);
+    cluster.stop(B);
+    cluster.restart_gateway(Site::A);
+    cluster.restart_witness_on_an_empty_disk();
+    cluster.restart(A);
+    cluster.submit(Site::A, 8..16, 3);
+    assert_wait_for_a_promotion(&mut cluster, &[A]);
+    // The first promotion may rank below the one that has been forgotten.
+    cluster.promote(Site::A);
+    cluster.run_for(3000);
+    promote_a(&mut cluster);
+}
+
 /// The members are trusted before the gateway that knows better reaches them.
 #[test]
 fn a_survivor_stops_when_a_gateway_that_was_cut_off_returns() {

@@ -100,3 +100,37 @@ fn both_sites_lose_a_write_that_the_witness_has_not_heard_of() {
     control(&lab, "start", &["witness-0"]);
     expect_a_wait_for_the_operator(&lab);
 }
+
+/// The gateway restarts, and its hosts then use only another group.
+#[test]
+fn a_gateway_that_has_restarted_speaks_for_a_group_that_none_of_its_hosts_use() {
+    let lab = lab();
+    lab.add_volume("w", "other", "a", "8MiB");
+    lab.wait_in_sync();
+    let points = format!("{}/acknowledged-1", folder(&lab, "a-gateway-0"));
+    // The first save may be of a point from before the first of these writes.
+    let write_until_saved = |volume| {
+        for _ in 0..2 {
+            let before = std::fs::read(&points).ok();
+            eventually("the gateway saves its points", || {
+                lab.fill("a", volume, 0, BLOCK);
+                std::fs::read(&points).ok() != before
+            });
+        }
+    };
+    control(&lab, "pause", &["witness-0"]);
+    back_up(&lab, &["a-node-0", "b-node-0"]);
+    // The members must not have logged as many entries again by the time that the gateway connects.
+    (0..20).for_each(|_| drop(lab.fill("a", "v", 0, BLOCK)));
+    write_until_saved("v");
+    control(&lab, "kill", &["a-gateway-0"]);
+    control(&lab, "start", &["a-gateway-0"]);
+    write_until_saved("w");
+    control(&lab, "kill", &["witness-0"]);
+    restore(&lab, &["a-node-0", "b-node-0"]);
+    control(&lab, "start", &["witness-0"]);
+    eventually("the copies of g wait for the operator", || {
+        lab.group("g")["copies"].as_array().unwrap().iter().all(|it| it["condition"] == "old-disk")
+    });
+    expect_no_read(&lab);
+}

@@ -28,7 +28,7 @@
 //! it long enough, but it is then only as good as the log that the entries came from.
 //!
 //! A gateway says how far it has had writes acknowledged whenever it connects. Nobody waits for that, but
-//! a member whose log is shorter is not trusted, or no longer.
+//! a member whose log is shorter, or of an earlier timeline, is not trusted, or no longer.
 //!
 //! If the sites cannot reach each other, the witness compares their logs, and leaves the group to one
 //! that the other corroborates. That site then has no other member to wait for.
@@ -75,8 +75,14 @@ impl Replica {
         self.is_promoted(cx) || self.unheard_recorders(cx.durable, cx.shared).is_empty()
     }
 
-    /// Whether a gateway knows of a write that this member lacks. That says nothing about the disk of
-    /// one that may have been omitted.
+    /// Whether a gateway knows of a write that followed a promotion of which this member has not heard.
+    fn has_missed_a_promotion(&self, cx: &Cx) -> bool {
+        let known = self.acknowledged.zip(cx.membership());
+        known.is_some_and(|(point, config)| point.timeline > config.id.timeline)
+    }
+
+    /// Whether a gateway knows of a write that this member lacks. A write of its own timeline says nothing
+    /// about the disk of one that may have been omitted.
     pub(super) fn lacks_an_acknowledged_write(&self, cx: &Cx) -> bool {
         // This rule would hide those planted bugs, since either rule prevents their histories.
         let hidden = [
@@ -85,10 +91,10 @@ impl Replica {
             Mutant::IgnoreRecall,
             Mutant::SkipRecallWait,
         ];
-        self.acknowledged.zip(cx.membership()).is_some_and(|(point, config)| {
+        let is_short = self.acknowledged.zip(cx.membership()).is_some_and(|(point, config)| {
             point.timeline == config.id.timeline && point.index > cx.durable.log.end().index
-        }) && cx.durable.quorum() == QuorumState::All
-            && !hidden.into_iter().any(mutants::active)
+        }) && cx.durable.quorum() == QuorumState::All;
+        (is_short || self.has_missed_a_promotion(cx)) && !hidden.into_iter().any(mutants::active)
     }
 
     /// The end of this member's log, if it lacks only corroboration, and could give that too.
@@ -128,6 +134,7 @@ impl Replica {
         }
         // A member that was removed unawares lacks writes too, but it does not hear those that went on.
         let has_lost_a_write = lacks_a_write
+            && !self.has_missed_a_promotion(cx)
             && matches!(evidence, Evidence::Corroborated | Evidence::Unrivalled { .. });
         if (!long_enough || has_lost_a_write) && !cx.durable.damage.exists() {
             cx.record(Step::FellShort);

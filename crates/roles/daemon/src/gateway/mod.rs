@@ -91,9 +91,11 @@ async fn serve(
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
+    let points = saved::keep(&settings.dir, saved::ACKNOWLEDGED, backend.acknowledged());
+    backend.follow_groups_of(&points);
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now())
         .with_host_checks()
-        .with_acknowledged(saved::keep(&settings.dir, saved::ACKNOWLEDGED, backend.acknowledged()))
+        .with_acknowledged(points)
         .with_cuts(saved::keep(&settings.dir, saved::CUTS, backend.cuts()));
     match drive(gateway, network, &*backend).await? {}
 }

@@ -131,6 +131,12 @@ impl NbdBackend {
         self.acknowledged.subscribe()
     }
 
+    /// Passes on the placements of the groups that an earlier run has written to.
+    pub(super) fn follow_groups_of(&self, points: &Acknowledged) {
+        let groups = points.keys().map(|(group, _)| *group).collect();
+        self.update_idle_placements(groups, &self.volumes.current());
+    }
+
     /// The cuts that are to be saved.
     pub(super) fn cuts(&self) -> watch::Receiver<Cuts> {
         self.cuts.subscribe()
@@ -219,8 +225,9 @@ impl NbdBackend {
             }
         }
         for emptied in idle {
-            self.placements.borrow_mut().remove(&emptied);
-            self.queue.push(GatewayInput::Placements(emptied, Vec::new()));
+            if self.placements.borrow_mut().remove(&emptied).is_some() {
+                self.queue.push(GatewayInput::Placements(emptied, Vec::new()));
+            }
         }
     }
 

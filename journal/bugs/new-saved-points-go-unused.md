@@ -1,0 +1,21 @@
+# A gateway that had saved how far it had written did not always stop a group that had gone back
+
+**How it showed.** An independent review of [L24](L24-survivor-and-witness-both-old.md) found two ways in which old data was served although a gateway that knew better was running.
+
+1. The gateway had restarted, and the hosts of that group used another gateway.
+2. The gateway had written at a promoted site. That site and the witness's disk were lost while the manager was down, and the former survivor returned. It served reads, while every write through that gateway failed.
+   Since the point was on disk, a restart of the gateway no longer ended that, and a promotion was refused as needless.
+
+**Cause.** A gateway was given a group's placements only when a host opened one of its volumes. It spoke only to those copies. And a member ignored a point of any timeline but its own.
+
+**Fix.** A gateway that starts looks up the groups of its saved points in its directory, connects to their copies, and tells them the points. A member that hears of a write in a later timeline is not trusted, so the group waits for a promotion.
+Its log is not marked as damaged, because it has lost nothing of its own timeline.
+
+**Test.** `a_gateway_that_has_restarted_speaks_although_no_host_uses_it` and `a_former_survivor_stops_when_a_gateway_knows_of_a_promotion`. `a_gateway_that_has_restarted_speaks_for_a_group_that_none_of_its_hosts_use` stages the first on real processes.
+
+**Cost.** A gateway keeps more connections. If the manager has forgotten a promotion too, the next one may rank below it, and must then be repeated.
+A thief with a gateway's credential can name a timeline that no promotion reaches, and one with a node's can have a gateway name it for that node's group. The members must then be restarted once the thief is out.
+
+**What remains.** A gateway that has lost its copy of the directory speaks only when a host uses the shard. The rest is L24.
+
+**Review.** The fix has had no independent review.
