@@ -146,10 +146,13 @@ impl Nemesis {
         let stranded: Vec<_> =
             evidence.groups().filter(|group| newest(*group).has_site(site)).collect();
         let is_candidate = |node| site_of(Peer::Node(node)) != Some(site);
+        let is_only_harm_at_other_site = !evidence.harmed.is_empty()
+            && evidence.harmed.iter().all(|(node, _)| is_candidate(*node));
         match off_since {
             // An admission that was under way has let it recover, and the next harm has struck the
-            // other site. Switching it off for good would now leave nothing to promote.
-            None if evidence.harmed.iter().any(|(node, _)| is_candidate(*node)) => {
+            // other site. Switching it off for good would now leave nothing to promote. A joiner that
+            // gives up its seal counts as harmed too, but does not show that the site has recovered.
+            None if is_only_harm_at_other_site => {
                 self.siege = None;
                 return;
             }
