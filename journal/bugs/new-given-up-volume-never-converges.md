@@ -13,4 +13,4 @@ That promotion was not carried out. The image then returned, and a later promoti
 
 **What remains.** Nothing is known.
 
-**Review.** None yet.
+**Review.** An independent review read the change. The operator deletes only a volume that no check followed any longer, and only once the group is in sync, so the simulator is as strict as before.

@@ -22,4 +22,4 @@ The tests are `a_copy_that_left_before_its_sibling_has_a_limit_before_the_member
 **What remains.** The members may set the removal aside, write on with that copy, and only then leave it behind. If no witness hears their limits after that, the copy has none, as under [L13](L13-late-write-is-promoted.md).
 
 **Review.** An independent review found the second way. Another read its fix, saw its test fail without it, and ran 600 fresh seeds of `stopped-clocks`, of which none failed.
-It found that taking no limit had widened L13. The remedy for that has not been reviewed.
+It found that taking no limit had widened L13. A third read the remedy for that, and the limits that the manager keeps, against old catalogs, readmissions and promotions. It found no way to discard an acknowledged write that the promotion does not give up.

@@ -16,4 +16,4 @@ That is just what the author itself relies on when it finds its own proposal voi
 
 **What remains.** The group still waits if that member cannot reach the author, which may have made the proposal active.
 
-**Review.** An independent review found it. The fix has not been reviewed.
+**Review.** An independent review found it. Another read the fix against early denials, clones, a third witness and one old disk, ran the whole model, and found nothing.

@@ -14,4 +14,4 @@ The witness [said that it could not decide](H6-witness-with-a-hung-disk.md) only
 
 **What remains.** Saves that take seconds, but end, still stall a change.
 
-**Review.** None yet.
+**Review.** An independent review read the fix, and found nothing.
