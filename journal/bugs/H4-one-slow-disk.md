@@ -12,7 +12,7 @@ Its peers time their own disks too, since an idle one would look quick however s
 
 At first a sync was allowed 0.15 s and the time for its bytes as well. A full window of writes then put the removal off until 12 s, and requests failed before it. A sync is now allowed the longer of the two.
 
-The nearer a disk was to the limit, the longer it took to fail: 16 s with syncs of 0.2 s. So a disk has also failed once it has been given 40 records a second for 7 s, and has not once been without a deficit.
+The nearer a disk was to the limit, the longer it took to fail: 16 s with syncs of 0.2 s. So a disk has also failed once it has been given 40 records or 1 MiB a second for 7 s, and has not once been without a deficit.
 The others count as quick only if their syncs take under 0.1 s, so that of two disks near the limit neither leaves.
 
 Two earlier rules ignored the load, and the simulator refused both as needless splits: under its light load a disk whose syncs take 0.08 to 0.3 s fails no request. The first failed a disk whose deficit had grown for 6 s.
@@ -25,7 +25,7 @@ The second failed one [whose every sync for 7 s was late](new-late-disk-hurried-
 The site leaves as it does at a cut, so `--resume manual` holds its hosts afterwards.
 
 **What remains.** A disk whose syncs take less than 0.15 s stays in, and so does any beside one that takes over 0.1 s. A load that they cannot carry is an overload.
-One with fewer than 40 records a second leaves only when its deficit is reached. A disk that is [slow only to read](new-slow-to-read.md) has a rule of its own.
+One with a lighter load than that leaves only when its deficit is reached. A disk that is [slow only to read](new-slow-to-read.md) has a rule of its own.
 `events` describes the removal as that of a node that was shutting down, as it does for a full disk.
 
 **Review.** An independent review found that [the only whole copy could leave](new-whole-copy-left-for-being-slow.md). It added `the_last_member_stays_however_slow_it_is`, and

@@ -4,11 +4,12 @@
 
 **Cause.** The fix of [H4](H4-one-slow-disk.md) removed a disk whose every sync for 7 s was late, before its deficit was reached. That haste is needed only where a queue builds up, but the rule did not ask for any load.
 
-**Fix.** The 7 s count only while the journal is given at least 40 records a second. They no longer need every sync to be late, only the deficit to last.
+**Fix.** The 7 s count only while the journal is given at least 40 records or 1 MiB a second. They no longer need every sync to be late, only the deficit to last.
 
-**Test.** `a_late_disk_that_carries_a_light_load_is_not_hurried_out` and `a_disk_with_little_to_do_fails_only_at_its_deficit`. The seed passes, and so do 1,700 fresh ones that were forced to have slow disks
+**Test.** `a_late_disk_that_cannot_carry_large_writes_is_left_behind_before_they_fail`, `a_late_disk_that_carries_a_light_load_is_not_hurried_out` and `a_disk_with_little_to_do_fails_only_at_its_deficit`. The seed passes, and so do 1,700 fresh ones that were forced to have slow disks
 of 0.25 to 0.3 s at most, 200 of them with bulk. With real processes, a disk whose writes took 0.08 to 0.27 s left within 8 s at 60, 200 and 1,000 writes a second, and no request failed.
 
 **Cost.** Under a light load, a disk whose syncs take 0.2 s stays for 16 s, and its hosts are that slow meanwhile.
 
-**Review.** None yet.
+**Review.** An independent review found that the rule at first counted only records. A full window lets through fewer than 40 large writes a second, so a disk that could not carry them stayed for 16 s as well.
+It made bytes count too, and a burst count for the next sync. Nobody else has seen that change.

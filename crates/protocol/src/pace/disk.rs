@@ -25,9 +25,13 @@ const SLOW_FOR: Duration = Duration::from_secs(5);
 /// that is just above the limit would otherwise take any length of time to reach [`DEFICIT_MAX`].
 const LATE_FOR_MAX: Duration = Duration::from_secs(7);
 
-/// It is busy while records come at least this often. Fewer fill no window, so no request fails
-/// before the deficit has been reached.
+/// It is busy while records come at least this often, or bring this many bytes a second. Less fills
+/// no window, so no request fails before the deficit has been reached.
 const BUSY_INTERVAL: Duration = Duration::from_millis(25);
+const BUSY_RATE: u64 = 1 << 20;
+
+/// A full window lets records through in bursts, so those of one sync count for this much of the next.
+const BUSY_CARRY_MAX: Duration = Duration::from_millis(300);
 
 /// A disk also counts as slow if it has a deficit against syncs of this length, so that of two disks
 /// near the limit neither leaves.
@@ -57,8 +61,8 @@ pub(crate) struct DiskPace {
     unsynced: VecDeque<(Lsn, u64)>,
     /// How long the present sync has taken so far.
     spent: Duration,
-    /// How many records have come during it.
-    new_records: u32,
+    /// For how long the latest records keep the disk busy.
+    load: Duration,
     /// For how much longer the disk has been busy than not, since it last had no deficit.
     late_for: Duration,
     /// The deficit against [`SYNC_QUICK`].
@@ -90,7 +94,7 @@ impl DiskPace {
     pub(crate) fn note_record(&mut self, lsn: Lsn, bytes: u64) {
         self.awaited = lsn;
         self.new_bytes += bytes;
-        self.new_records = self.new_records.saturating_add(1);
+        self.load += time_for(bytes, BUSY_RATE).max(BUSY_INTERVAL);
     }
 
     pub(crate) fn note_synced(&mut self, now: Instant, lsn: Lsn) {
@@ -105,7 +109,9 @@ impl DiskPace {
         if self.lag == SLOW_DEFICIT {
             self.slow_until = now + SLOW_FOR;
         }
-        self.late_for = match BUSY_INTERVAL * std::mem::take(&mut self.new_records) >= spent {
+        let is_busy = self.load >= spent;
+        self.load = self.load.saturating_sub(spent).min(BUSY_CARRY_MAX);
+        self.late_for = match is_busy {
             _ if self.pace.deficit.is_zero() => Duration::ZERO,
             true => (self.late_for + spent).min(LATE_FOR_MAX),
             false => self.late_for.saturating_sub(spent),

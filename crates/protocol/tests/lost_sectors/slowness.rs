@@ -368,3 +368,22 @@ fn reads_that_wait_at_a_slow_disk_are_moved_although_no_more_follow() {
     cluster.run_for(4000);
     assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read is late");
 }
+
+/// The gateway's window lets only a few of these writes through with each sync.
+#[test]
+fn a_late_disk_that_cannot_carry_large_writes_is_left_behind_before_they_fail() {
+    for (millis, kib) in [(165, 256), (200, 256), (200, 128), (200, 64), (200, 16)] {
+        let mut cluster = Cluster::in_sync();
+        cluster.set_sync_time(B, millis);
+        let mut writes = Vec::new();
+        for _ in 0..100 {
+            let piece = Piece { offset: 0, content: Content::Data(vec![1; kib << 10].into()) };
+            let write = || Command::Write(piece.clone(), <_>::default());
+            writes.extend((0..1024 / kib).map(|_| cluster.request(Site::A, write())));
+            cluster.run_for(100);
+        }
+        assert_eq!(cluster.serving_members(), Some([A].into()), "{millis} ms and {kib} KiB");
+        cluster.run_for(5000);
+        assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
+    }
+}
