@@ -28,3 +28,5 @@ A disk cannot be known to be slow before it has been given reads, and to move no
 With all disks slow, queues of 5.1 s gave no errors, and queues of 6.4 s gave the errors of the second bug. It also found that a nearly full copy counted as better than a slow one, so that writes got `ENOSPC`,
 and fixed that (`a_copy_that_is_slow_to_read_is_not_left_for_one_that_refuses_data`).
 Another review only read that fix, and found no fault.
+A third found that the reads stopped moving if the host had abandoned the one whose turn it was, since no answer followed. Those that have waited for 5 s now move at a tick
+(`reads_that_wait_at_a_slow_disk_are_moved_although_the_newest_were_abandoned`).

@@ -334,7 +334,7 @@ impl Gateway {
                 if matches!(route, Route::Open(_)) {
                     shard.set_absence(absence);
                     self.cuts.note_open_route(id, absence.is_some());
-                    shard.recall_reads(now, &mut self.context, None);
+                    shard.recall_reads(now, &mut self.context, |_| true);
                 }
             }
             GroupMessage::Reply(request, reply, peer_wait) => {
@@ -352,7 +352,7 @@ impl Gateway {
                 let reply = (reply, peer_wait);
                 shard.handle_reply(now, &mut self.context, &mut self.jobs, node, request, reply);
                 if !is_of_write {
-                    shard.recall_reads(now, &mut self.context, Some(node));
+                    shard.recall_reads(now, &mut self.context, |better| better == node);
                 }
             }
             _ => return,
@@ -430,6 +430,7 @@ impl Gateway {
         self.busy.visit(|id| {
             let shard = self.shards.get_mut(id).expect("a busy shard is in use");
             shard.fail_overdue(now, &mut self.context, &mut self.jobs);
+            shard.recall_reads(now, &mut self.context, |_| false);
             self.ready.extend(queues_of(id, shard));
             shard.is_busy()
         });

@@ -357,14 +357,14 @@ impl Shard {
         }
     }
 
-    /// Queues a read that waits at a copy that is slow to read for resending, if another is better.
-    /// One more follows whenever that one has `replied` to a read, so if it proves to be as slow it says
-    /// so before it has a long queue. The newest goes, and any that has waited for [`RECALL_ALL_AFTER`].
+    /// Queues reads that wait at a copy that is slow to read for resending, if another is better: the newest
+    /// if that one `takes_one`, and any that has waited for [`RECALL_ALL_AFTER`]. It takes one for each read
+    /// that it answers, so if it proves to be as slow it says so before it has a long queue.
     pub(super) fn recall_reads(
         &mut self,
         now: Instant,
         context: &mut Context,
-        replied: Option<NodeId>,
+        takes_one: impl Fn(NodeId) -> bool,
     ) {
         let slowness = |node| {
             self.routes.iter().find_map(|entry| match *entry {
@@ -381,10 +381,10 @@ impl Shard {
         }
         let Some(target) = self.target(&context.connections) else { return };
         let is_worse = |node| slowness(node) > slowness(target);
-        if replied.is_some_and(|by| by != target) || !self.routes.iter().any(|it| is_worse(it.0)) {
+        if !self.routes.iter().any(|it| is_worse(it.0)) {
             return;
         }
-        let mut is_newest = true;
+        let mut is_newest = takes_one(target);
         for (id, pending) in self.pending.iter_mut().rev() {
             let is_due = is_newest || now.since(pending.arrived) >= RECALL_ALL_AFTER;
             if is_due

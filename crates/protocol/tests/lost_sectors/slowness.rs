@@ -387,3 +387,17 @@ fn a_late_disk_that_cannot_carry_large_writes_is_left_behind_before_they_fail() 
         assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
     }
 }
+
+#[test]
+fn reads_that_wait_at_a_slow_disk_are_moved_although_the_newest_were_abandoned() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.delay_queries(A, 1000);
+    let read = || Command::Read(Extent::of_blocks(0..1));
+    let reads = Vec::from_iter((0..30).map(|_| cluster.request(Site::A, read())));
+    cluster.run_for(100);
+    let (wanted, abandoned) = reads.split_at(20);
+    abandoned.iter().for_each(|tag| cluster.abandon(Site::A, *tag));
+    cluster.run_for(6000);
+    assert!(wanted.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read is late");
+}
