@@ -21,3 +21,4 @@ read ahead keeps its permit only if its payload is there at once. Otherwise it r
 **What remains.** Slow hosts can still keep the permits for about one second in six.
 
 **Review.** An independent review repeated the slow hosts, and the other hosts had no error. A second review read the second part, and found no fault.
+A third read the last part, and ran 40 and 64 hosts that sent half of each large payload quickly and the rest slowly, with real processes. None of another host's 1,128 requests failed, or waited for over 2.3 s.

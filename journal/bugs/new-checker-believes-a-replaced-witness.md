@@ -11,4 +11,4 @@ called itself ready. A witness that has been replaced does so once a member repo
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** An independent review only read the change. The checker now also excuses that wait after a witness has decided without hearing a member, but such a witness soon removes that member.
