@@ -8,10 +8,12 @@ The witness [said that it could not decide](H6-witness-with-a-hung-disk.md) only
 
 **Fix.** The witness remembers the announcement, and notes separately that it is to be sent again.
 
-**Test.** `a_witness_whose_disk_hangs_does_not_stop_a_group_whose_copy_is_moved`. The runs with real processes have not been repeated.
+**Test.** `a_witness_whose_disk_hangs_does_not_stop_a_group_whose_copy_is_moved`.
 
 **Cost.** None.
 
-**What remains.** Saves that take seconds, but end, still stall a change.
+**What remains.** Saves that take seconds, but end, still stall a change. With saves of 3.5 s, writes fail for 22 s (`known_issue_saves_of_just_under_four_seconds_stop_a_group_whose_copy_is_moved`).
+The likely cause is that the members set the admission aside after 3 s, while the witness stays aside only after a save of 4 s. So it announces the admission, and the joiner has to catch up again through more such saves.
+No fix has been tried. To stay aside after a shorter save would also stop a slow witness from arbitrating.
 
-**Review.** An independent review read the fix, and found nothing.
+**Review.** An independent review read the fix, and found nothing. Another repeated the drain three times with real processes, and no request failed. It found what remains on a simulated clock.

@@ -354,7 +354,9 @@ impl Witness {
                 for group in self.disk.handle_saved(now, self.connections.awake_since(), saved) {
                     self.pending.push(group);
                     if let Some(state) = self.groups.get_mut(&group).filter(|it| it.save <= saved) {
-                        state.shown = None;
+                        let before = state.shown.take().flatten();
+                        state.is_unannounced |=
+                            before.is_some_and(|it| !it.active_config().exposed.is_empty());
                     }
                 }
             }
@@ -431,6 +433,15 @@ impl Witness {
         state.proposer.hold_admissions(is_slow || has_hung);
         let is_mirrored = state.proposer.active_config().is_some_and(|it| it.exposed.is_empty());
         if is_mirrored && (is_slow || has_hung) {
+            // The members cannot set the return of a site aside, so they must hear of it. Any other
+            // change they may have set aside, and its joiner would need the witness to catch up again.
+            if state.is_unannounced {
+                self.save_group_record(now, group, None);
+            }
+            let state = self.groups.get_mut(&group)?;
+            if state.is_unannounced && state.shown.is_none() {
+                state.announce(group, &mut self.connections);
+            }
             if has_hung || state.shown.is_some() {
                 state.step_aside(group, &mut self.connections);
             }

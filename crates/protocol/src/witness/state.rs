@@ -34,6 +34,8 @@ pub(super) struct GroupState {
     /// Set until `save` is durable. Meanwhile no announcement goes out, and status shows this older
     /// group record.
     pub(super) shown: Option<Option<GroupRecord>>,
+    /// Whether a change of an exposed group has become durable since the last announcements.
+    pub(super) is_unannounced: bool,
     /// The last health check, and the save that is this witness's own answer to it.
     pub(super) probe: Option<((Term, HealthCheck), SaveId)>,
     /// The health check or proposal that is being timed, and when it began.
@@ -156,6 +158,7 @@ impl GroupState {
     }
 
     pub(super) fn announce(&mut self, group: GroupId, connections: &mut Connections) {
+        self.is_unannounced = false;
         for node in self.proposer.audience() {
             let connected = &|node| connections.is_up(Peer::Node(node));
             let announcement =

@@ -22,7 +22,9 @@ use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus}
 use twinsite_protocol::types::store::{Answer, Asker, StoreOp};
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message, Request};
-use twinsite_protocol::witness::{Promotion, Recollection, Witness, WitnessInput, WitnessOutput};
+use twinsite_protocol::witness::{
+    Promotion, Recollection, SaveId, Witness, WitnessInput, WitnessOutput,
+};
 use twinsite_protocol::{Effect, Event, Machine};
 
 use crate::common::{layout, poll};
@@ -64,6 +66,10 @@ pub(crate) struct Cluster {
     /// What each block that a query fingerprints adds to that.
     pub(crate) block_time: Duration,
     pub(crate) witness_disk_hangs: bool,
+    /// How long the witness's disk takes for each batch of saves.
+    pub(crate) witness_save_time: Duration,
+    /// When the present batch ends, with its last save, and the last save of the next.
+    witness_saves: (Option<(Instant, SaveId)>, Option<SaveId>),
     /// The witness's messages arrive only once in so many steps.
     pub(crate) witness_period: u64,
     /// Whether a copy has told the witness that its exit would be clean.
@@ -138,6 +144,8 @@ impl Cluster {
             query_time: Duration::ZERO,
             block_time: Duration::ZERO,
             witness_disk_hangs: false,
+            witness_save_time: Duration::ZERO,
+            witness_saves: (None, None),
             witness_period: 1,
             has_claimed_clean_exit: false,
             isolated: None,
@@ -552,8 +560,17 @@ impl Cluster {
             if let Some(WitnessOutput::Save(save, ..)) = self.carry_out(WITNESS, effect)
                 && !self.witness_disk_hangs
             {
-                self.witness.handle(self.now, Event::Local(WitnessInput::Saved(save)));
+                match self.witness_save_time {
+                    Duration::ZERO => self.tell_witness(WitnessInput::Saved(save)),
+                    _ => self.witness_saves.1 = Some(save),
+                }
             }
+        }
+        if let Some((_, save)) = self.witness_saves.0.take_if(|(end, _)| *end <= self.now) {
+            self.tell_witness(WitnessInput::Saved(save));
+        }
+        if let (present @ None, next) = &mut self.witness_saves {
+            *present = next.take().map(|save| (self.now + self.witness_save_time, save));
         }
         for id in 0..2 {
             for effect in poll(&mut self.gateways[id], self.now) {

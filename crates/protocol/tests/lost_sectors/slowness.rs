@@ -9,7 +9,7 @@ use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site};
 use twinsite_protocol::types::scrub::Completeness;
 
-use crate::cluster::{A, B, Cluster, WITNESS};
+use crate::cluster::{A, B, Cluster, SPARE_B, WITNESS};
 
 const BLOCK: Range<u64> = 0..8;
 const GATEWAYS: [Peer; 2] = [Peer::Gateway(GatewayId(0)), Peer::Gateway(GatewayId(1))];
@@ -400,4 +400,55 @@ fn reads_that_wait_at_a_slow_disk_are_moved_although_the_newest_were_abandoned()
     abandoned.iter().for_each(|tag| cluster.abandon(Site::A, *tag));
     cluster.run_for(6000);
     assert!(wanted.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read is late");
+}
+
+/// The disk turns slow at each step of the resync and the admission in turn.
+#[test]
+fn a_witness_whose_saves_take_seconds_still_announces_an_admission() {
+    for (millis, steps) in
+        [1500, 3000, 4500].into_iter().flat_map(|it| (0..25).map(move |n| (it, n)))
+    {
+        let mut cluster = Cluster::in_sync();
+        cluster.stop(B);
+        cluster.await_members(&[A]);
+        cluster.write(Site::A, BLOCK, 1);
+        cluster.restart(B);
+        (0..steps).for_each(|_| cluster.step());
+        cluster.witness_save_time = Duration::from_millis(millis);
+        keep_writing(&mut cluster, Site::A, 1);
+        cluster.run_for(20_000);
+        for site in Site::BOTH {
+            assert!(is_served(&mut cluster, site), "saves of {millis} ms from step {steps}");
+        }
+    }
+}
+
+/// Writes once a second while a copy is moved, and each of the witness's saves takes `millis`.
+fn move_a_copy_beside_a_slow_witness(millis: u64) {
+    for steps in (0..20).step_by(4) {
+        let mut cluster = Cluster::in_sync();
+        cluster.write(Site::A, BLOCK, 1);
+        cluster.place(&[A, SPARE_B], &[B]);
+        (0..steps).for_each(|_| cluster.step());
+        cluster.witness_save_time = Duration::from_millis(millis);
+        let writes = [(); 30].map(|()| {
+            let tag = cluster.submit(Site::A, BLOCK, 2);
+            cluster.run_for(1000);
+            tag
+        });
+        cluster.run_for(10_000);
+        assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a write has failed");
+    }
+}
+
+#[test]
+fn a_witness_whose_saves_take_seconds_does_not_stop_a_group_whose_copy_is_moved() {
+    [1500, 2500, 4500, 8000].into_iter().for_each(move_a_copy_beside_a_slow_witness);
+}
+
+/// See `journal/bugs/new-slow-witness-during-a-change.md`.
+#[test]
+#[should_panic(expected = "a write has failed")]
+fn known_issue_saves_of_just_under_four_seconds_stop_a_group_whose_copy_is_moved() {
+    move_a_copy_beside_a_slow_witness(3500);
 }
