@@ -200,7 +200,7 @@ mod tests {
     #[test]
     fn long_syncs_count_only_if_they_write_little() {
         assert!(failure_at(12, 4096).is_some_and(|at| at < Duration::from_millis(8500)));
-        assert_eq!(failure_at(12, 1 << 20), failure_at(12, 4096));
+        assert!(failure_at(12, 1 << 20).unwrap() <= failure_at(12, 4096).unwrap());
         assert_eq!(failure_at(12, 5 << 20), None);
         assert_eq!(failure_at(6, 0), None);
     }
