@@ -201,8 +201,8 @@ fn promote_b_without_the_siblings_of_a(cluster: &mut Cluster) {
 fn expect_a_to_save_its_write_and_go(mut cluster: Cluster) {
     cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
     assert!(!cluster.holds(B, 0..8, 1));
-    let saved = cluster.diverged(A);
-    assert!((0..8).all(|sector| saved.contains(&(sector, Some(1)))), "{saved:?}");
+    let whole_image = (0..8).chain(64..72).map(|sector| (sector, Some(1)));
+    assert_eq!(cluster.diverged(A), Vec::from_iter(whole_image));
 }
 
 /// Its image was not unique when it began to wait for sectors that it cannot read.
