@@ -13,11 +13,15 @@ If one of those is lost or drained first, the vacating copy gets that placement.
 the tests `a_vacating_copy_whose_sibling_is_a_member_*`, and the scenarios `two_copies_last_good_copy_*` of the promise check.
 
 **Cost.** Such a copy keeps its space, and the members keep its dirty map, until then. Meanwhile its node's drain does not end, and the node can be removed only if it is lost.
-In a crossed group, two former members that both lack room may pass a placement back and forth until one has room. That was found by reading, and was not staged.
 
 **What remains.** Nothing is known.
 
 **Review.** The first fix had the old copy itself wait while its replacement was within reach. An independent review broke it, and replaced it with the fix above.
 The blocks were still lost if the replacement was down. They were also lost if the old node had the higher id, because neither node then dials the other. Both were staged with real processes.
 By reading, the waiting copy also kept its node from being given the placement, so a drain of an unfinished replacement had nowhere to go.
-Another review found that it [saved nothing after a promotion](new-kept-copy-misses-a-promotion.md), which is fixed. The second fix has had no independent review.
+Another review found that it [saved nothing after a promotion](new-kept-copy-misses-a-promotion.md), which is fixed.
+
+A third review took the second fix. It staged [two ways in which full nodes swapped a placement for ever](new-full-nodes-swap-a-placement.md), which are fixed. The three scenarios then passed with seed 79000001,
+and so did the end-to-end tests of placement with the catalog on etcd. The rest was only read. The vacating list holds each node at most once, and only former members. It is in the layout, so a restarted manager
+or an old catalog gets it back. A vacating node that returns with an empty disk can still get its placement back, and a lost one can be removed unless its shard has lost blocks or no other copy in sync.
+The replaced tests are as strict as before, except that the test of a promotion had come to accept extra saved sectors. It expects the exact set again.

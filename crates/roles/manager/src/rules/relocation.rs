@@ -80,6 +80,15 @@ fn is_needed(config: &Config, placement: &Placement) -> bool {
     config.has(placement.node) || config.falls_back_on(placement.node)
 }
 
+/// Whether the copy is needed, or was the last to leave its shard at its site in a crossed group.
+fn has_last_image(config: &Config, placement: Placement) -> bool {
+    let left_at = |it: &Placement| config.removed_replica(it.node).map(|removed| removed.at);
+    let mut others = config.absent.iter().filter(|it| same_shard_and_site(it, &placement));
+    is_needed(config, &placement)
+        || config.may_need_for_promotion(placement)
+            && others.all(|other| left_at(other) <= left_at(&placement))
+}
+
 /// The copies that the group still has a use for, though they are not among `placements`.
 ///
 /// One that was vacating `before` also stays, as a member would, until all its replacements are members.
@@ -163,7 +172,7 @@ fn predecessor(state: &State, group: &Group, placement: Placement) -> Option<Nod
     let config = state.config(group.id).filter(|config| !config.has(placement.node))?;
     let may_return = |old: &&Placement| {
         // Any other copy takes over only from a node that leaves, or two full nodes could swap for ever.
-        let is_last_image = is_needed(config, old) || config.may_need_for_promotion(**old);
+        let is_last_image = has_last_image(config, **old);
         match state.fleet.duty(old.node) {
             AdminState::InService => is_last_image || is_leaving(state, placement.node),
             // Getting its site back in sync comes before the drain, which then starts again.
@@ -297,10 +306,10 @@ fn would_lose_blocks(config: &Config, health: &GroupHealth, placement: Placement
 }
 
 /// Whether `placement` is a new copy with no room for its data, in a site that is out of sync. A copy
-/// from before the site dropped out never counts, or two full nodes would swap the placement for ever.
+/// with the site's last image never counts, or two full nodes would swap the placement for ever.
 fn blocks_its_site(config: &Config, health: &GroupHealth, placement: Placement) -> bool {
     is_site_out(config, placement)
-        && !is_needed(config, &placement)
+        && !has_last_image(config, placement)
         && health.has_no_room(placement.node)
 }
 

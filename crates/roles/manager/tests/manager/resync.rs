@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use twinsite_api::admin::*;
 use twinsite_api::sync::{
@@ -9,12 +10,14 @@ use twinsite_api::sync::{
 };
 use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
+use twinsite_protocol::types::config::RemovedReplica;
 use twinsite_protocol::types::ids::{NodeId, Site, VolumeId};
-use twinsite_protocol::types::layout::ResyncPolicy;
+use twinsite_protocol::types::layout::{Placement, ResyncPolicy};
 use twinsite_protocol::types::log::Index;
 use twinsite_protocol::types::status::{
     ReplicaState, ReplicaStatus, ResyncState, ResyncStatus, Rule, VerifyStatus,
 };
+use twinsite_protocol::types::time::WallTime;
 
 use crate::deployment::*;
 
@@ -146,6 +149,70 @@ fn a_copy_goes_back_to_its_predecessor_while_the_other_sites_copy_has_nowhere_to
     drain(&lab, "b-node-1");
     drain(&lab, "a-node-1");
     eventually("a-node-0".to_owned(), || staying_at_a(&lab));
+}
+
+/// A copy is being moved when it drops out and leaves its group crossed. Neither node has room to
+/// catch up. The placement must go back to the copy with the newer image, and stay there.
+fn expect_one_move_back_in_a_crossed_group(old_is_draining: bool, new_was_member: bool) {
+    let lab = Deployment::new(3);
+    lab.create_group("g", GroupOptions { shards: 2, ..GroupOptions::default() }).unwrap();
+    let members = lab.world().only_group().config.members.clone();
+    let old = members[0];
+    let mut at_its_site = (0..6).map(NodeId).filter(|it| it.0 % 2 == old.node.0 % 2);
+    let spare = at_its_site.find(|node| members.iter().all(|it| it.node != *node)).unwrap();
+    let old_name = format!("{}-node-{}", old.site, old.node.0 / 2);
+    let is_leaving = || lab.group().copies.iter().any(|it| it.node == old_name && it.leaving);
+    lab.client.drain_node(&name(&old_name)).unwrap();
+    eventually(true, is_leaving);
+    if !old_is_draining {
+        // A node that is added again is in service, and its move is not cancelled.
+        let (name, id, site) = (name(&old_name), old.node, old.site);
+        lab.client.remove_stolen_node(&name).unwrap();
+        lab.client.add_node(&AddNode { name, id, site, rack: None, host: None }).unwrap();
+    }
+
+    {
+        let world = &mut *lab.world();
+        let group = world.only_group();
+        let config = &mut *group.config;
+        config.id.epoch += 1;
+        (config.members, config.absent) = members
+            .iter()
+            .copied()
+            .partition(|it| (it.shard == old.shard) != (it.site == old.site));
+        config.absent.extend(new_was_member.then_some(Placement { node: spare, ..old }));
+        config.absent.sort();
+        let removed = |placement: &Placement| RemovedReplica {
+            node: placement.node,
+            at: WallTime(if placement.node == spare { 1 } else { 2 }),
+            log_point: Default::default(),
+            omitted: false,
+            passed_over: false,
+            deposed: false,
+        };
+        config.removed_replicas = config.absent.iter().map(removed).collect();
+        let state = ResyncState::NoRoom { needed: 2, free: 1 };
+        let resync = |joiner| ResyncStatus { joiner, state, remaining_bytes: 2, copied_bytes: 0 };
+        group.resyncs = vec![resync(old.node), resync(spare)];
+    }
+    let moves = || {
+        let events = lab.client.events(None).unwrap();
+        events.iter().filter(|event| event.message.contains(" moves to ")).count()
+    };
+    eventually(true, || moves() >= 2);
+    // The manager plans moves twice a second.
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!((moves(), is_leaving()), (2, false));
+}
+
+#[test]
+fn two_full_former_members_of_a_crossed_group_do_not_swap_a_placement() {
+    expect_one_move_back_in_a_crossed_group(false, true);
+}
+
+#[test]
+fn a_full_draining_node_of_a_crossed_group_does_not_swap_a_placement_with_a_full_spare() {
+    expect_one_move_back_in_a_crossed_group(true, false);
 }
 
 #[test]
