@@ -55,4 +55,7 @@ A further review read the limit on overlays, the replaced copy that is kept and 
 and that only waiting has been ruled out, where this file had said that no fix is possible.
 Another tried the limit on overlays on real processes: a survivor with 3,000 unreadable places stopped, refused to start, and had every write once they worked. It did not try the copy with zeros.
 A drain with a bad sector ended when the sector worked, when a host wrote the block, and when the node was removed. But [`node check` passed that node, and `status` did not name it](new-check-passes-a-replaced-copy.md), which is fixed.
-The repeats of a resync have had no independent review. On real processes, a block that failed for 20 s was saved only with them. With one that never worked, the copy was admitted after 66 s, and writes stalled once, for 0.85 s.
+On real processes, a block that failed for 20 s was saved only with the repeats of a resync. With one that never worked, the copy was admitted after 66 s, and writes stalled once, for 0.85 s.
+An independent review staged the repeats with reads of 2 s. With 1,024 unreadable blocks the copy was admitted after 78 s and had saved all the others (`a_thousand_unreadable_blocks_share_the_joiners_repeats`).
+Cuts of the link and restarts of the source or the witness did not renew the repeats. By its reading, a new configuration or a restart of the joiner does, and every further query that fails still takes its 2 s.
+It found that [writes to an unreadable block could keep the copy out](new-writes-outrun-a-joiners-saves.md), which is fixed.

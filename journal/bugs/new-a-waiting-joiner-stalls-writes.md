@@ -8,8 +8,10 @@
 
 **Test.** `a_joiner_that_cannot_save_stalls_the_writes_only_once`.
 
-**Cost.** None.
+**Cost.** A joiner whose saves take over a second is offered less often, so under load it may be admitted later.
 
 **What remains.** The first freeze still stalls writes, for 0.8 s in that history.
 
-**Review.** None yet.
+**Review.** An independent review read that a seal still needs every chunk to be acknowledged, so the change cannot admit a joiner without a block. It staged 54 histories under load, with a diverged joiner whose every read takes 1.2 to 3 s,
+with and without the change. The admission came sooner in some and later in others. Three had not ended after ten minutes with the change, and eight after five or ten without it.
+[Repeated reads of one block](new-writes-outrun-a-joiners-saves.md) were a cause of that. It staged no group with several shards.

@@ -253,6 +253,44 @@ fn a_sector_that_the_joiner_can_never_read_delays_its_admission_by_less_than_hal
     assert_eq!(cluster.serving_members(), Some([A, B].into()));
 }
 
+/// Node a has diverged, and cannot read every other one of its first `blocks`. It is about to return.
+fn with_unreadable_diverged_blocks(blocks: u64) -> Cluster {
+    let mut cluster = split();
+    cluster.write(Site::A, 0..blocks * 8, 2);
+    cluster.stop(A);
+    cluster.run_for(5000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+    (0..blocks).step_by(2).for_each(|block| cluster.fail_reads(A, block * 8..block * 8 + 8));
+    // That is how long the store tries a read that fails.
+    cluster.delay_queries(A, 2000);
+    cluster.heal_link();
+    cluster.restart(A);
+    cluster
+}
+
+#[test]
+fn a_thousand_unreadable_blocks_share_the_joiners_repeats() {
+    let mut cluster = with_unreadable_diverged_blocks(2048);
+    cluster.run_for(50_000);
+    cluster.await_members(&[A, B]);
+    let saved = |sector: u64| (sector, (sector / 8 % 2 == 1).then_some(2));
+    assert_eq!(cluster.diverged(A), Vec::from_iter((0..2048 * 8).map(saved)));
+}
+
+#[test]
+fn a_joiner_is_admitted_while_hosts_keep_writing_a_block_that_it_cannot_read_to_save_it() {
+    let mut cluster = with_unreadable_diverged_blocks(2);
+    cluster.witness_period = 20;
+    for _ in 0..1800 {
+        cluster.submit(Site::B, 0..16, 3);
+        cluster.run_for(50);
+    }
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+    let saved = |sector| (sector, (sector >= 8).then_some(2));
+    assert_eq!(cluster.diverged(A), Vec::from_iter((0..16).map(saved)));
+}
+
 /// Until the read works again, this is the history of a sector that never does.
 #[test]
 #[should_panic(expected = "the sector was saved")]

@@ -72,6 +72,8 @@ struct Batch {
 #[derive(Default)]
 pub(super) struct DivergedExport {
     batches: VecDeque<Batch>,
+    /// What the batches have yet to read for chunks.
+    queued: ExtentSet,
     /// How many reads or saves of part of the first batch are under way.
     pending: usize,
     /// The old blocks of this chunk and all earlier ones have been saved.
@@ -211,9 +213,12 @@ impl DivergedExport {
         chunk <= self.saved
     }
 
+    /// Queues what a chunk replaces, unless that is queued for an earlier chunk, which is saved first.
+    /// Otherwise each write to a block that is slow to read would add a read of it.
     pub(super) fn add(&mut self, id: ChunkId, volume: VolumeId, pieces: &[Piece]) {
         let replaced = pieces.iter().filter(|piece| piece.is_lost() || !self.salvages);
-        let extents = Vec::from_iter(replaced.map(Piece::extent));
+        let extents = Vec::from_iter(replaced.flat_map(|it| self.queued.gaps(volume, it.extent())));
+        extents.iter().for_each(|extent| self.queued.insert(volume, *extent));
         let start = extents.first().map(|extent| extent.offset);
         let begun = usize::from(self.pending > 0);
         let follows = |batch: &&mut Batch| {
@@ -263,6 +268,9 @@ impl DivergedExport {
         // A source that begins one attempt twice leaves a read of the first export behind.
         let Some(batch) = self.batches.front_mut() else { return };
         batch.extents = unread_extents(&batch.extents, &pieces);
+        for piece in pieces.iter().filter(|it| !(repeats && it.is_lost())) {
+            self.queued.remove(batch.volume, piece.extent());
+        }
         if repeats {
             batch.extents.splice(..0, pieces.iter().filter(|it| it.is_lost()).map(Piece::extent));
             self.next_read_at = cx.now + REPEAT_PAUSE;
