@@ -29,4 +29,4 @@ A status has a new field and the journal a new record, so the wire's version is 
 **Review.** An independent review read the rules against restarts, old disks, omissions, standbys, drains and promotions, and found no lost write. It reran the script that first showed the bug, on real processes.
 It added `a_joiner_that_has_given_up_its_seal_is_promoted_only_as_an_older_image`, which catches the planted bug `PromoteUnsealed`. The simulator let a removed copy outlast a change that keeps only two of four, and no longer does.
 A further review found that the simulator took any copy that was asked for its seal to be harmed, which excused it from most checks. It now does so only for a copy that is admitted by a seal which it gave up.
-Another read that change and found no case that it excuses anew. The simulator keeps the seal of a finished admission, so a copy that was admitted before, and is later asked for its seal, is still excused until it serves.
+Another read that change and found no case that it excuses anew. The simulator keeps the seal of a finished admission, so a copy that was admitted before, and is later asked for its seal, is still excused until it serves. The simulator's tests of the promises and 2,000 fresh seeds raised no false alarm.
