@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
-use twinsite_protocol::types::fence::{Access, FenceStatus};
+use twinsite_protocol::types::fence::{Access, FenceStatus, Revocations};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
@@ -46,7 +46,12 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
                 &mut changed.get_or_insert_with(|| group.clone()).volumes[at];
             fence.merge(policy);
             hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
-            if confirms {
+            if !detaching.is_empty() {
+                // The log may spare an attachment that was unknown when the detachment was recorded.
+                let bound = fence.revoked.bound();
+                fence.revoked.merge(&Revocations::below(bound, hosts.values().copied()));
+            }
+            if confirms && policy.includes(fence) {
                 *fence_pending = false;
                 detaching.clear();
             }

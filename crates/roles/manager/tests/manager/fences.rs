@@ -3,7 +3,7 @@
 use twinsite_api::admin::{GroupOptions, SetVolume};
 use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, NameHash,
+    Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, NameHash, Revocations,
 };
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
@@ -292,6 +292,22 @@ fn a_change_of_access_outranks_those_that_were_given_up_although_the_clock_has_g
     lab.start_gateway();
     lab.await_roles();
     assert_still_fenced(&lab);
+}
+
+#[test]
+fn a_detachment_revokes_a_forgotten_attachment_that_a_log_which_is_heard_later_spares() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let id = lab.world().directory.volumes["v"].address.volume;
+    let forgotten = AttachmentEpoch(FAR_AHEAD);
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    lab.nodes.clear();
+    lab.restart_manager(SHORT);
+    lab.world().only_group().fences.entry(id).or_default().policy.revoked =
+        Revocations::below(AttachmentEpoch(FAR_AHEAD + 1), [forgotten].into_iter());
+    assert_refused(lab.client.detach(&name("v"), &name("h")), "recorded, but is not yet in force");
+    [A0, B0].into_iter().for_each(|node| lab.start_node(node));
+    eventually(false, || lab.client.volume(&name("v")).unwrap().pending);
+    assert!(committed(&lab).revoked.contains(forgotten));
 }
 
 /// See `journal/bugs/new-epochs-rest-on-the-clock.md`.
