@@ -6,13 +6,15 @@ and the other site was promoted. `volume set --access exclusive` then succeeded,
 **Cause.** [Only the clock](new-restore-drops-what-the-backup-knew.md) put a new epoch of access above those that a promotion had given up.
 
 **Fix.** The high bits of the epoch are the group's number of promotions, and the clock fills only the low ones. Both are capped, so neither a member nor a clock can use up the counter that way.
+The first `volume set --access exclusive` after a promotion takes a new epoch even if the volume is exclusive already, since a gateway may have a later sharing that was given up.
 
 A detachment revokes the epochs up to the present time, so it can miss a forgotten attachment from a later time. That is no regression: the epochs of attachments were chosen in the same way in `74beba3` and `6d1d9181`.
 A detachment is now not confirmed while the log spares one that the catalog lacks.
 
-**Test.** `a_change_of_access_outranks_those_that_were_given_up_although_the_clock_has_gone_back`, and `a_detachment_revokes_a_forgotten_attachment_that_a_log_which_is_heard_later_spares`.
+**Test.** `a_change_of_access_outranks_those_that_were_given_up_although_the_clock_has_gone_back`, `a_volume_that_is_made_exclusive_again_after_a_promotion_outranks_a_given_up_sharing` and `a_detachment_revokes_a_forgotten_attachment_that_a_log_which_is_heard_later_spares`.
 
 **Cost.** Once a volume's access has changed after a promotion, a write's token is one to three bytes longer.
+That repeated command makes the open connections equally old, as any change of access does.
 A catalog that goes back to a time when a detachment was pending revokes the later attachments that the log spares, as the next detachment would have. Their hosts must be attached again, and reconnect.
 
 **What remains.** Two things that no node has ever known of are still ordered by the clock, once the catalog has forgotten them too.
@@ -23,4 +25,8 @@ A catalog that goes back to a time when a detachment was pending revokes the lat
   If a detachment revoked epochs ahead of the clock, an old catalog would give out revoked ones although its clock is right. A complete fix would commit each attachment to the log before a gateway hears of it,
   and have the log accept no other, so that no host could be attached while its group is down. That has not been built.
 
-**Review.** Nobody else has reviewed this fix.
+Until that command is run or the gateway is heard, an exclusive volume stays behind such a sharing: `known_issue_a_promotion_alone_does_not_outrank_a_sharing_that_an_unheard_gateway_has`.
+To raise the epoch in every promotion would make all connections equally old each time, so that an old host could fence its successor. That has not been built.
+
+**Review.** An independent review read the use of promotions and ran the manager's tests, with no real processes. It found that the command did nothing for a volume that the promotion had left exclusive.
+It fixed that and narrowed the case of attachments. Nobody else has reviewed those two changes.

@@ -20,7 +20,9 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         check_new(state, &volume, size_bytes)?;
         names::require_unused(state, [&volume].into_iter())?;
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
-        group.add_volume(volume.clone(), lightest_shard(&group), size_bytes).set_access(access, 0);
+        let promotions = state.config(group.id).map_or(0, |it| it.id.timeline.promotions);
+        let added = group.add_volume(volume.clone(), lightest_shard(&group), size_bytes);
+        added.set_access(access, promotions);
         Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;

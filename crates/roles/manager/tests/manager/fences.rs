@@ -321,3 +321,34 @@ fn known_issue_a_detachment_misses_a_forgotten_attachment_if_the_clock_has_gone_
     let is_revoked = committed(&lab).revoked.revokes(forgotten, Some(NameHash::of("h")));
     assert!(is_revoked, "the forgotten attachment is not revoked");
 }
+
+/// The volume is exclusive after a promotion. Returns the epoch in which a gateway that is not heard
+/// has it as shared.
+fn with_given_up_sharing() -> (Deployment, AccessEpoch) {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    set(&lab, Access::Exclusive);
+    lab.gateway = None;
+    let given_up = committed(&lab).access.with(Access::Shared);
+    lab.world().only_group().config.id.timeline.promotions += 1;
+    lab.restart_manager(COMMAND_TIMEOUT);
+    (lab, given_up)
+}
+
+#[test]
+fn a_volume_that_is_made_exclusive_again_after_a_promotion_outranks_a_given_up_sharing() {
+    let (lab, given_up) = with_given_up_sharing();
+    set(&lab, Access::Exclusive);
+    let raised = committed(&lab).access;
+    assert!(raised > given_up);
+    set(&lab, Access::Exclusive);
+    assert_eq!(committed(&lab).access, raised);
+}
+
+/// See `journal/bugs/new-epochs-rest-on-the-clock.md`.
+#[test]
+#[should_panic(expected = "the hosts of the unheard gateway are not fenced")]
+fn known_issue_a_promotion_alone_does_not_outrank_a_sharing_that_an_unheard_gateway_has() {
+    let (lab, given_up) = with_given_up_sharing();
+    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
+    assert!(committed(&lab).access > given_up, "the hosts of the unheard gateway are not fenced");
+}
