@@ -12,4 +12,4 @@
 
 **What remains.** A host that always leaves within 2 s does not reveal a gateway that cannot serve it.
 
-**Review.** Nobody else has reviewed this fix.
+**Review.** An independent review read the change and ran its test, but not the seed. It found no fault in it, and fixed [a relative](new-unsent-requests-escape-doctor.md).

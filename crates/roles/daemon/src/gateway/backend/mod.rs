@@ -449,6 +449,9 @@ impl Backend for NbdBackend {
             return reply.send(translate::answer(Err(Failure::Fenced(Fenced::Detached))));
         }
         if let Some(failure) = handle.unready.take() {
+            if failure == Failure::Unavailable {
+                self.monitor.borrow_mut().vitals.unserved += 1;
+            }
             self.monitor.borrow_mut().answered(
                 translate::work(&command).0,
                 clock::now().before(reply.waited()),

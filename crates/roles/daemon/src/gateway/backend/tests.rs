@@ -219,6 +219,32 @@ async fn an_abandoned_request_counts_as_unserved_only_if_its_host_had_waited() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_fails_before_it_is_sent_counts_as_unserved_unless_it_is_fenced() {
+    let fenced = Failure::Fenced(Fenced::Detached);
+    for (failure, unserved) in [(Failure::Unavailable, 1), (fenced, 0)] {
+        with_backend(async |backend, _manager, mut client| {
+            client.send(WRITE).await;
+            let refuse = async {
+                loop {
+                    for input in take_inputs(&backend).await {
+                        if let GatewayInput::Request(tag, _, command, _) = input {
+                            assert!(matches!(command, Command::Describe | Command::Session(..)));
+                            answer(&backend, tag, Err(failure));
+                        }
+                    }
+                }
+            };
+            tokio::select! {
+                () = refuse => {}
+                errno = client.errno() => assert_ne!(errno, 0),
+            }
+            assert_eq!(backend.monitor.borrow().vitals.unserved, unserved);
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_first_write_waits_for_a_connection_whose_close_never_arrived() {
     with_backend(async |backend, _manager, mut old| {
         old.send(WRITE).await;
