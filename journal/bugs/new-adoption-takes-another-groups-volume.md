@@ -13,8 +13,9 @@ had the victim's name pointing at the invented group, so its hosts would have re
 
 **What remains.** If the catalog is lost, and neither a gateway nor a node of the rightful group is heard, a false claim cannot be told from a true one and is adopted, under its id. Start the gateways before you adopt.
 A gateway that knows the volume used to follow that claim and send its hosts to the thief's data. It now keeps a volume in its group: `a_gateway_follows_no_volume_into_another_group`.
-If the false volume is then deleted, the gateways withdraw the genuine one, because that order names no group. The data stays. `known_issue_the_deletion_of_an_adopted_false_claim_withdraws_the_genuine_volume` shows it.
+Deleting the false volume used to withdraw the genuine one, because that order named no group. The order and a gateway's list of deleted volumes now do: `the_deletion_of_an_adopted_false_claim_leaves_the_genuine_volume`.
+That changed the format of the gateways' cache, and an old cache counts as empty.
 
 **Review.** An independent review only read the change, and found no other way to adopt a volume into a second group.
 A second review found that the gateway still listed the false volume under a second name. A gateway keeps one open volume for each id, so by its reading a connection to that name would have taken later ones to the genuine name to the thief's data.
-The gateway now drops the claim under every name. Nobody else has reviewed that.
+The gateway now drops the claim under every name. A third review read that and ran its test, and made the deletion name its group, which nobody else has reviewed.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch, Revocations};
-use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 
 use super::wire::GatewayOrder;
@@ -18,8 +18,8 @@ use crate::Name;
 pub struct Directory {
     pub volumes: BTreeMap<Name, Listing>,
     /// The deleted volumes. Without them, a stale catalog could list one again and so hide a newer
-    /// volume of the same name.
-    pub deleted: BTreeSet<VolumeId>,
+    /// volume of the same name. Each has its group, since it may have been a false claim.
+    pub deleted: BTreeSet<(GroupId, VolumeId)>,
 }
 
 /// What a gateway needs to know to serve one volume.
@@ -43,25 +43,27 @@ pub struct Listing {
 impl Directory {
     /// Applies the orders, and returns whether the directory changed. A catalog that has lost a
     /// volume's name gives it another, so an order applies under every name that its volume has here.
-    pub(super) fn apply_all(&mut self, orders: Vec<GatewayOrder>) -> bool {
+    pub(super) fn apply_all(&mut self, mut orders: Vec<GatewayOrder>) -> bool {
+        // A false claim must be gone before the genuine volume can be listed.
+        orders.sort_by_key(|order| !matches!(order, GatewayOrder::Withdraw(..)));
         let mut names = BTreeMap::<VolumeId, Vec<Name>>::new();
         for (name, listing) in &self.volumes {
             names.entry(listing.address.volume).or_default().push(name.clone());
         }
         let mut changed = false;
         for order in orders {
-            let (ordered_name, volume) = match &order {
+            let (ordered_name, group, volume) = match &order {
                 GatewayOrder::Publish(name, listing) | GatewayOrder::Refresh(name, listing) => {
-                    (name, listing.address.volume)
+                    (name, listing.address.group, listing.address.volume)
                 }
-                GatewayOrder::Withdraw(name, volume) => (name, *volume),
+                GatewayOrder::Withdraw(name, group, volume) => (name, *group, *volume),
             };
             // A volume never changes its group, so the catalog has adopted a false claim.
             let mut known = names.get(&volume).into_iter().flatten();
-            if let GatewayOrder::Publish(_, Listing { address: new, .. }) = &order
+            if matches!(order, GatewayOrder::Publish(..))
                 && known.any(|name| {
                     let old = self.volumes.get(name).map(|it| it.address);
-                    old.is_some_and(|old| old.volume == volume && old.group != new.group)
+                    old.is_some_and(|old| old.volume == volume && old.group != group)
                 })
             {
                 continue;
@@ -70,7 +72,7 @@ impl Directory {
                 if self.volumes.get(name).is_some_and(|known| known.address.volume == volume) {
                     let mut order = order.clone();
                     let (GatewayOrder::Publish(renamed, _)
-                    | GatewayOrder::Withdraw(renamed, _)
+                    | GatewayOrder::Withdraw(renamed, ..)
                     | GatewayOrder::Refresh(renamed, _)) = &mut order;
                     renamed.clone_from(name);
                     changed |= self.apply(order);
@@ -83,7 +85,9 @@ impl Directory {
 
     fn apply(&mut self, order: GatewayOrder) -> bool {
         match order {
-            GatewayOrder::Publish(_, listing) if self.deleted.contains(&listing.address.volume) => {
+            GatewayOrder::Publish(_, Listing { address, .. })
+                if self.deleted.contains(&(address.group, address.volume)) =>
+            {
                 false
             }
             GatewayOrder::Publish(name, mut listing) => {
@@ -110,13 +114,13 @@ impl Directory {
                 let listing = known.map(|known| Listing { hosts: known.hosts.clone(), ..listing });
                 listing.is_some_and(|listing| self.apply(GatewayOrder::Publish(name, listing)))
             }
-            GatewayOrder::Withdraw(name, volume) => {
-                let is_listed =
-                    self.volumes.get(&name).is_some_and(|it| it.address.volume == volume);
+            GatewayOrder::Withdraw(name, group, volume) => {
+                let known = self.volumes.get(&name).map(|it| (it.address.group, it.address.volume));
+                let is_listed = known == Some((group, volume));
                 if is_listed {
                     self.volumes.remove(&name);
                 }
-                self.deleted.insert(volume) || is_listed
+                self.deleted.insert((group, volume)) || is_listed
             }
         }
     }

@@ -151,7 +151,7 @@ pub enum NodeOrder {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GatewayOrder {
     Publish(Name, Listing),
-    Withdraw(Name, VolumeId),
+    Withdraw(Name, GroupId, VolumeId),
     /// Updates a volume that the gateway has, but attaches no host. It stands in for `Publish` while
     /// the manager cannot tell whether its catalog has forgotten a detachment.
     Refresh(Name, Listing),

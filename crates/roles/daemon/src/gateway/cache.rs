@@ -9,7 +9,7 @@ use crate::checksummed;
 
 /// The cache's file name. It ends in the format's version, so a cache in another format is not
 /// found and counts as empty.
-const FILE: &str = "directory-5";
+const FILE: &str = "directory-6";
 
 /// A cache that is missing or damaged counts as empty. The manager fills it again.
 pub(super) fn load(dir: &Path) -> Directory {

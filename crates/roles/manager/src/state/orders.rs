@@ -28,7 +28,7 @@ pub(super) enum Subject {
 #[derive(Default)]
 pub(crate) struct Orders {
     pub(super) nodes: HashMap<NodeId, Feed<Subject, NodeOrder>>,
-    pub(super) gateways: Feed<VolumeId, GatewayOrder>,
+    pub(super) gateways: Feed<(GroupId, VolumeId), GatewayOrder>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
     /// The shards of which this manager has heard a copy in service.
@@ -57,7 +57,7 @@ impl Orders {
         {
             self.tell(node, Subject::Group(group.id), NodeOrder::Layout(layout.clone()));
         }
-        self.withdraw(&group.deleted_volumes);
+        self.withdraw(group.id, &group.deleted_volumes);
     }
 
     /// Sends `volumes` to the gateways. Only a copy in service shows that the catalog has forgotten no
@@ -81,7 +81,7 @@ impl Orders {
                 true => GatewayOrder::Publish(volume.name.clone(), listing),
                 false => GatewayOrder::Refresh(volume.name.clone(), listing),
             };
-            self.gateways.set(id, order);
+            self.gateways.set((group.id, id), order);
         }
     }
 
@@ -93,7 +93,7 @@ impl Orders {
     /// Takes back the orders about a group from the nodes and gateways that have yet to fetch them.
     pub(super) fn unpublish(&mut self, group: &Group) {
         self.nodes.values_mut().for_each(|feed| drop(feed.remove(&Subject::Group(group.id))));
-        group.volumes.iter().for_each(|volume| self.unlist(volume.spec.id));
+        group.volumes.iter().for_each(|volume| self.unlist(group.id, volume.spec.id));
     }
 
     pub(super) fn delete_group(&mut self, tombstone: &Tombstone, others: Vec<NodeId>) {
@@ -103,7 +103,7 @@ impl Orders {
             self.tell(node, Subject::Group(group), NodeOrder::DeleteGroup(group, volumes.clone()));
         }
         self.deleted.insert(group, volumes);
-        self.withdraw(&tombstone.deleted_volumes);
+        self.withdraw(group, &tombstone.deleted_volumes);
         self.seen_serving.remove(&group);
         self.promotions.remove(&group);
         self.witnesses.set(group, (None, WitnessOrder::DeleteGroup(group)));
@@ -115,8 +115,8 @@ impl Orders {
     }
 
     /// Stops listing a volume to the gateways that have yet to hear of it, and deletes nothing.
-    pub(super) fn unlist(&mut self, volume: VolumeId) {
-        self.gateways.remove(&volume);
+    pub(super) fn unlist(&mut self, group: GroupId, volume: VolumeId) {
+        self.gateways.remove(&(group, volume));
     }
 
     /// The volumes that a deleted group's tombstone names. None if the group has no tombstone.
@@ -203,9 +203,9 @@ impl Orders {
         self.nodes.entry(node).or_default().set(subject, order);
     }
 
-    fn withdraw(&mut self, volumes: &[(VolumeId, Name)]) {
+    fn withdraw(&mut self, group: GroupId, volumes: &[(VolumeId, Name)]) {
         for (id, name) in volumes {
-            self.gateways.set(*id, GatewayOrder::Withdraw(name.clone(), *id));
+            self.gateways.set((group, *id), GatewayOrder::Withdraw(name.clone(), group, *id));
         }
     }
 }

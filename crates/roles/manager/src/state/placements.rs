@@ -95,7 +95,7 @@ impl State {
         let listed: HashSet<_> = listed.map(|volume| volume.spec.id).collect();
         let old_volumes = self.wanted.get(group.id).into_iter().flat_map(|old| &old.volumes);
         for volume in old_volumes.filter(|volume| !listed.contains(&volume.spec.id)) {
-            self.orders.unlist(volume.spec.id);
+            self.orders.unlist(group.id, volume.spec.id);
         }
         let before = self.wanted.get(group.id).into_iter().flat_map(Group::holders);
         let others = before.map(|placement| placement.node).chain(self.reports.former(group));

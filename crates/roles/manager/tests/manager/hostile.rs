@@ -680,13 +680,12 @@ fn a_gateway_follows_no_volume_into_another_group() {
     assert_eq!(Vec::from_iter(volumes), [(name("v"), genuine)]);
 }
 
-/// See `journal/bugs/new-adoption-takes-another-groups-volume.md`.
 #[test]
-#[should_panic(expected = "the genuine volume has been withdrawn")]
-fn known_issue_the_deletion_of_an_adopted_false_claim_withdraws_the_genuine_volume() {
+fn the_deletion_of_an_adopted_false_claim_leaves_the_genuine_volume() {
     let (lab, genuine, adopted) = with_adopted_false_claim();
     lab.client.delete_volume(&adopted).unwrap();
-    eventually(true, || lab.world().directory.deleted.contains(&genuine.address.volume));
-    let is_listed = lab.world().directory.volumes.contains_key("v");
-    assert!(is_listed, "the genuine volume has been withdrawn");
+    eventually(1, || lab.world().directory.deleted.len());
+    let directory = lab.world().directory.clone();
+    assert_eq!(directory.volumes.get("v"), Some(&genuine), "the genuine volume has been withdrawn");
+    assert!(!directory.deleted.contains(&(genuine.address.group, genuine.address.volume)));
 }
