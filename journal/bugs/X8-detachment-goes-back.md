@@ -19,5 +19,5 @@ With an old catalog, the manager can tell that gateway once it has heard a membe
 
 **Review.** An independent review read the change and reran the case, and found nothing. A second review staged the withholding of listings on real processes.
 Under a new manager that heard no node, open connections, restarted gateways and a failover all worked. Only a gateway that had also lost its folder served nothing until a node was heard, which is the cost above.
-It found that sizes and placements were withheld too, so that a gateway which had missed a growth [named the old size](L20-old-size.md) on the manager's word. Those are now sent, which nobody else has reviewed:
+It found that sizes and placements were withheld too, so that a gateway which had missed a growth [named the old size](L20-old-size.md) on the manager's word. Those are now sent. A third review read that change, ran its test and found nothing:
 `a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_growth`.

@@ -25,7 +25,7 @@ A catalog that goes back to a time when a detachment was pending revokes the lat
   If a detachment revoked epochs ahead of the clock, an old catalog would give out revoked ones although its clock is right. A complete fix would commit each attachment to the log before a gateway hears of it,
   and have the log accept no other, so that no host could be attached while its group is down. That has not been built.
 
-Until that command is run or the gateway is heard, an exclusive volume stays behind such a sharing: `known_issue_a_promotion_alone_does_not_outrank_a_sharing_that_an_unheard_gateway_has`.
+Until `volume set` is run or the gateway is heard, an exclusive volume stays behind a sharing that was given up: `known_issue_a_promotion_alone_does_not_outrank_a_sharing_that_an_unheard_gateway_has`.
 To raise the epoch in every promotion would make all connections equally old each time, so that an old host could fence its successor. That has not been built.
 
 **Review.** An independent review read the use of promotions and ran the manager's tests, with no real processes. It found that the command did nothing for a volume that the promotion had left exclusive.
