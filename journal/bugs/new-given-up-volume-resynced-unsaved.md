@@ -14,4 +14,4 @@ Otherwise it saved whole only the volumes that its source had never heard of, an
 
 **What remains.** Nothing is known.
 
-**Review.** None yet.
+**Review.** An independent review saw the test fail without the fix, and found no fault by reading. A source sends its deletions only after the joiner has answered `Begin`, which waits for the export. It staged no new history.

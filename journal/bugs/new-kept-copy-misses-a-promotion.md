@@ -13,4 +13,4 @@ Its sibling was then lost, and site b was promoted. The replaced copy had the on
 
 **What remains.** Nothing is known.
 
-**Review.** None yet.
+**Review.** An independent review saw the test fail without the fix, after copies had begun to wait as vacating ones, so the fix is still needed. It read the paths that begin, repeat and discard the export, and found no fault. It staged no new history.

@@ -15,4 +15,4 @@ The journal gets no room back until a checkpoint ends, so the node's writes woul
 **What remains.** Each checkpoint saves all the runs that are still to be folded, at a few bytes each.
 
 **Review.** An independent review found that runs got only the budget that entries had left. Writes that split a staged trim then added runs faster than they were folded, and no trim was folded before the last entry.
-That is fixed, and `folding_outruns_the_writes_that_split_a_staged_trim` fails without the fix, which nobody else has reviewed. The stall was not measured on a real disk.
+That is fixed, and `folding_outruns_the_writes_that_split_a_staged_trim` fails without the fix. A second review saw that too, and found no fault by reading. The stall was not measured on a real disk.

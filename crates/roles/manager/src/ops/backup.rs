@@ -4,7 +4,7 @@
 //! so backups can be restored in any order. For groups it brings back names, and takes placements,
 //! sizes and settings from the nodes, as [`crate::rules::revisions`] explains.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -53,7 +53,8 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     check(&records).map_err(refusal)?;
     let _fast_reports = manager.request_fast_reports();
     let present = manager.records().await?.iter().map(|it| it.key().to_string()).collect();
-    let keepers = keepers_of_diverged_data(&records);
+    let keepers = nodes_by_group(&records, |it| &it.keep_diverged);
+    let left_out = nodes_by_group(&records, |it| &it.left_out);
     let (restored, last_known_states) =
         manager.edit(move |state| plan(state, records, &present)).await?;
     manager.update(|state| {
@@ -61,6 +62,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
             .into_iter()
             .for_each(|(id, last_known)| state.restore_last_known(id, last_known));
         keepers.into_iter().for_each(|(id, node)| state.restore_keeper(id, node));
+        left_out.into_iter().for_each(|(id, node)| state.restore_left_out(id, node));
     });
     let Restored { groups, volumes } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
@@ -68,14 +70,17 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     Ok(restored)
 }
 
-fn keepers_of_diverged_data(records: &[Record]) -> Vec<(GroupId, NodeId)> {
-    let mut keepers = Vec::new();
+fn nodes_by_group(
+    records: &[Record],
+    of: fn(&LastKnown) -> &BTreeSet<NodeId>,
+) -> Vec<(GroupId, NodeId)> {
+    let mut nodes = Vec::new();
     for record in records {
         if let Record::LastKnown(group, last_known) = record {
-            keepers.extend(last_known.keep_diverged.iter().map(|node| (*group, *node)));
+            nodes.extend(of(last_known).iter().map(|node| (*group, *node)));
         }
     }
-    keepers
+    nodes
 }
 
 /// Waits for the nodes to confirm restored records, and for the gateways to hear of them. The

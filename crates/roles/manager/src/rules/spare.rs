@@ -68,7 +68,9 @@ pub(crate) fn require_not_left_out(state: &State, id: NodeId, node: &Name) -> Re
     let has_left_out = |group: &&Group| {
         state.last_known_states.get(&group.id).is_some_and(|it| it.left_out.contains(&id))
     };
-    match state.wanted.groups().find(has_left_out) {
+    let unlisted = unlisted::groups(state);
+    let unlisted = unlisted.iter().find(|it| it.last_known.left_out.contains(&id));
+    match state.wanted.groups().find(has_left_out).or(unlisted.map(|it| &it.group)) {
         Some(group) => Err(Error::NodeWasLeftOut { node: node.clone(), group: group.name.clone() }),
         None => Ok(()),
     }

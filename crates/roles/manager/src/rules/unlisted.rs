@@ -24,7 +24,7 @@ use crate::state::{Moment, State};
 pub(crate) struct UnlistedGroup {
     /// The record that the reports add up to. It is not in the catalog.
     pub group: Group,
-    last_known: LastKnown,
+    pub last_known: LastKnown,
 }
 
 impl UnlistedGroup {

@@ -19,6 +19,15 @@ impl State {
         }
     }
 
+    /// Takes a backup's word that a promotion left the node out, unless the node has nothing to save.
+    pub(crate) fn restore_left_out(&mut self, id: GroupId, node: NodeId) {
+        if let Some(last_known) = self.last_known_states.get_mut(&id)
+            && !self.reports.has_nothing_to_save(node, id, &last_known.config)
+        {
+            last_known.left_out.insert(node);
+        }
+    }
+
     /// Stops counting the node as a keeper of the groups of which it reports no diverged data.
     pub(super) fn release_keeper(&mut self, node: NodeId) {
         for (id, last_known) in &mut self.last_known_states {

@@ -256,8 +256,13 @@ impl State {
         let Some(group) = self.wanted.get(id) else { return };
         let Some(newest) = self.reports.newest_config(id) else { return };
         let last_known = self.last_known_states.entry(id).or_insert_with(|| LastKnown::new(newest));
+        let timeline = last_known.config.id.timeline;
         last_known.see_config(newest);
         let LastKnown { left_out, config, .. } = last_known;
+        if config.id.timeline != timeline {
+            // Any node may have a copy that was replaced before the promotion.
+            left_out.extend(self.fleet.present().map(|it| it.id).filter(|it| !config.has(*it)));
+        }
         left_out.retain(|node| !self.reports.has_nothing_to_save(*node, id, config));
         self.reports.count_writes_at_risk(group, last_known);
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));

@@ -5,14 +5,16 @@ use std::time::Duration;
 use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
 use twinsite_api::sync::WitnessOrder;
+use twinsite_protocol::types::config::{LogPoint, RemovedReplica};
 use twinsite_protocol::types::fence::Access;
-use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::ids::Site::{self, A, B};
+use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Resume;
 use twinsite_protocol::types::log::{Index, TailLimit};
 use twinsite_protocol::types::status::{
     Exposure, ImageAge, PromotedImage, ResyncState, ResyncStatus, Rule, VerifyStatus,
 };
+use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::witness::PromotionRefused;
 
 use crate::deployment::*;
@@ -299,6 +301,76 @@ fn a_disk_that_a_promotion_left_out_may_be_emptied_only_after_it_has_returned() 
     lab.nodes.remove(&A0);
     lab.arbitrate(&[B], Rule::Silence);
     lab.client.check_node(&name("a-node-0")).unwrap();
+}
+
+/// Site a runs alone and is lost, and site b is promoted by a manager that has started since.
+fn promote_b_after_losing_a(lab: &mut Deployment) {
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.nodes.retain(|node, _| node.0 % 2 == 1);
+    lab.restart_manager(LONG);
+    lab.client.promote(&name("g"), PROMOTE_B).unwrap();
+    let backup = || String::from_utf8(lab.client.back_up_catalog().unwrap()).unwrap();
+    eventually(true, || backup().contains("left_out"));
+}
+
+fn expect_to_be_left_out(lab: &mut Deployment, node: &str) {
+    lab.restart_manager(SHORT);
+    let is_left_out = |error: String| error.contains("that a promotion of group");
+    eventually(Err(true), || {
+        lab.client.check_node(&name(node)).map_err(|error| is_left_out(error.to_string()))
+    });
+}
+
+/// Only its own node reports a copy that has been replaced, and it may have been a survivor's sibling.
+#[test]
+fn a_node_that_was_unheard_at_a_promotion_may_be_emptied_only_after_it_has_reported() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let unplaced = NodeId(lab.world().only_group().config.members[0].node.0 ^ 2);
+    let unplaced_name = format!("a-node-{}", unplaced.0 / 2);
+    promote_b_after_losing_a(&mut lab);
+    expect_to_be_left_out(&mut lab, &unplaced_name);
+
+    lab.start_node(unplaced);
+    lab.restart_manager(LONG);
+    eventually(true, || {
+        let nodes = lab.client.nodes().unwrap().nodes;
+        nodes.iter().any(|it| it.id == unplaced && it.presence == Liveness::Up)
+    });
+    lab.nodes.remove(&unplaced);
+    lab.client.check_node(&name(&unplaced_name)).unwrap();
+}
+
+#[test]
+fn a_disk_that_a_promotion_left_out_is_kept_while_the_catalog_lacks_its_group() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    promote_b_after_losing_a(&mut lab);
+    lab.world().only_group().config.removed_replicas.push(RemovedReplica {
+        node: A0,
+        at: WallTime(0),
+        log_point: LogPoint::default(),
+        omitted: false,
+        passed_over: true,
+        deposed: true,
+    });
+    lab.world().only_group().config.id.epoch += 1;
+    lab.lose_catalog(SHORT);
+    expect_to_be_left_out(&mut lab, "a-node-0");
+}
+
+#[test]
+fn a_restore_brings_back_which_nodes_a_promotion_left_out() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    promote_b_after_losing_a(&mut lab);
+    let backup = lab.client.back_up_catalog().unwrap();
+    lab.lose_catalog(LONG);
+    eventually(true, || {
+        lab.client.status().unwrap().groups.iter().any(|it| it.state == SingleSite)
+    });
+    lab.client.restore_catalog(backup).unwrap();
+    let backup = || String::from_utf8(lab.client.back_up_catalog().unwrap()).unwrap();
+    eventually(true, || backup().contains("left_out"));
+    expect_to_be_left_out(&mut lab, "a-node-0");
 }
 
 #[test]
