@@ -6,7 +6,7 @@
 
 **Fix.** The operator gives up only if no copy at the survivor's site is still harmed. No check has changed.
 
-**Test.** None, since the product was not at fault, and any change of the protocol reshuffles the seeds. The cause was read from that seed's trace.
+**Test.** The seed passed with this change alone. There is no other test, since the product was not at fault, and any change of the protocol reshuffles the seeds.
 
 **Cost.** None.
 
