@@ -24,11 +24,17 @@ pub(super) struct SavedPoints {
     pub(super) all: Acknowledged,
     has_changed: bool,
     next_scan: Instant,
-    /// The copies that are kept connected and are told the points, whether or not a host uses their shard.
+    /// The shards whose points an earlier run has saved. Any other is in use, and tells its copies itself.
+    inherited: BTreeSet<(GroupId, ShardIndex)>,
+    /// Their copies, which are kept connected and are told the points whether or not a host uses them.
     copies: BTreeMap<GroupId, Vec<Placement>>,
 }
 
 impl SavedPoints {
+    pub(super) fn inheriting(all: Acknowledged) -> SavedPoints {
+        SavedPoints { inherited: all.keys().copied().collect(), all, ..SavedPoints::default() }
+    }
+
     pub(super) fn set_placements(
         &mut self,
         now: Instant,
@@ -36,7 +42,7 @@ impl SavedPoints {
         group: GroupId,
         placements: &[Placement],
     ) {
-        let has_point = |it: &Placement| self.all.contains_key(&(group, it.shard));
+        let has_point = |it: &Placement| self.inherited.contains(&(group, it.shard));
         let copies = Vec::from_iter(placements.iter().copied().filter(has_point));
         for copy in &copies {
             connections.dial(now, Peer::Node(copy.node));

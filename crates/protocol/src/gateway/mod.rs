@@ -274,7 +274,7 @@ impl Gateway {
     /// Takes the last [`GatewayOutput::SaveAcknowledged`] of an earlier run. A group's copies are told its
     /// points as soon as the driver has given its placements.
     pub fn with_acknowledged(mut self, points: Acknowledged) -> Gateway {
-        self.points.all = points;
+        self.points = SavedPoints::inheriting(points);
         self
     }
 
