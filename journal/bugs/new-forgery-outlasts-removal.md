@@ -5,13 +5,15 @@ With a forged index, the gateway stopped the honest member when it next connecte
 
 **Cause.** A gateway kept the furthest commit of each shard, and not who had named it. It refuses commits of [older timelines](new-acknowledged-after-a-promotion.md), and tells members that [their logs are too short](L24-survivor-and-witness-both-old.md).
 
-**Fix.** It keeps the furthest commit of each node, and forgets a node's when it learns of its removal, on disk too. A node that only loses its placement is not forgotten while its commit is the furthest.
+**Fix.** It keeps the furthest commit of each node, apart from the others. That of a removed node fails no write, and the shard's next commit replaces it, on disk too. Until then the gateway still repeats it to the members.
 
-**Test.** `crates/tools/sim/tests/hostile/removal.rs`, `the_points_of_a_removed_node_are_taken_off_the_disk` and `a_timeline_is_forgotten_only_with_the_removal_of_the_node_that_named_it`.
+**Test.** `crates/tools/sim/tests/hostile/removal.rs`, `the_point_of_a_removed_node_stays_on_the_disk_until_the_next_commit`, `a_write_is_remembered_after_the_removal_of_the_node_that_acknowledged_it` and `a_timeline_is_forgotten_only_with_the_removal_of_the_node_that_named_it`.
 
-**Cost.** From the removal of an honest node until its next write, a gateway cannot reveal that the other copies have lost writes which that node acknowledged.
+**Cost.** A node id for each saved point.
 
-**What remains.** A forgery that has reached another honest process stays there, and harms the thief's own group. Each of the first three has a known-issue test in the same file.
+**What remains.** A forgery that has reached another honest process stays there, and harms the thief's own group. Each of the first four has a known-issue test in the same file.
+- A gateway that has made no write to the shard since the removal still tells the forged index to a member that it connects to, and the group then waits for a promotion. The gateway cannot tell this from an honest node's
+  removal followed by a rollback of the other copies, which must not serve.
 - A member that has heard the forged index from a gateway stays out of service until it restarts. To take that back, a member would have to be trusted again on a gateway's word, which has not been tried.
 - A forged request id in the log fails that gateway's writes to the shard until the gateway restarts.
 - A witness and the members keep a forged configuration, and the group waits for a promotion. With the highest term and timeline, by reading, no promotion can follow. No fix is possible while a witness may learn from one member.
@@ -20,4 +22,5 @@ With a forged index, the gateway stopped the honest member when it next connecte
 
 The other values that only rise were read. Each belongs to one group or to one connection, except the list of removals, which is signed.
 
-**Review.** None yet.
+**Review.** The first fix forgot a node's commits at its removal. An independent review showed that this lost acknowledged writes in silence, if an honest node was removed and the other copy and the witness then went back.
+It kept them until the next commit instead. That brings back the first outage above, which is the lesser harm. Nobody else has reviewed this change. The forgeries were staged on the state machines, and not on real processes.

@@ -22,7 +22,6 @@ pub type Acknowledged = BTreeMap<(GroupId, ShardIndex), (LogPoint, NodeId)>;
 #[derive(Default)]
 pub(super) struct SavedPoints {
     pub(super) all: Acknowledged,
-    has_changed: bool,
     next_scan: Instant,
     /// The shards whose points an earlier run has saved. Any other is in use, and tells its copies itself.
     inherited: BTreeSet<(GroupId, ShardIndex)>,
@@ -69,12 +68,6 @@ impl SavedPoints {
         }
     }
 
-    pub(super) fn forget_commits_of(&mut self, removed: &BTreeSet<NodeId>) {
-        let count = self.all.len();
-        self.all.retain(|_, (_, node)| !removed.contains(node));
-        self.has_changed |= self.all.len() < count;
-    }
-
     /// Returns all the points if one has changed, without those of groups that are gone. Nothing is known
     /// of a group that no host has used in this run, so its points stay.
     pub(super) fn scan(
@@ -87,12 +80,13 @@ impl SavedPoints {
             return None;
         }
         self.next_scan = now + SAVE_PERIOD;
+        let mut has_changed = false;
         for (id, shard) in shards.all().filter(|((group, _), _)| !is_gone(*group)) {
             if let Some(point) = shard.acknowledged() {
-                self.has_changed |= self.all.insert(id, point) != Some(point);
+                has_changed |= self.all.insert(id, point) != Some(point);
             }
         }
-        std::mem::take(&mut self.has_changed).then(|| {
+        has_changed.then(|| {
             self.all.retain(|(group, _), _| !is_gone(*group));
             self.all.clone()
         })

@@ -171,8 +171,9 @@ pub enum GatewayInput {
     /// The nodes to stay connected to although no request needs them, so that a path that is broken
     /// shows before a host depends on it. It replaces the previous set.
     KeepConnected(BTreeSet<NodeId>),
-    /// The nodes that the operator has removed, of which the driver delivers no more messages. The
-    /// gateway forgets the commits that they have named, since a thief may have forged those.
+    /// The nodes that the operator has removed, of which the driver delivers no more messages. A thief
+    /// may have forged their commits, so those fail no write, and the shard's next commit replaces them.
+    /// Until then they still reveal a rollback. It replaces the previous set.
     Removed(BTreeSet<NodeId>),
     /// A request, and how long it has already waited in the driver. One [`GatewayOutput::Done`]
     /// answers it within 10 seconds, including that wait. The driver bounds the number of
@@ -248,6 +249,7 @@ impl Gateway {
             checks_hosts: false,
             connections: Connections::new(now),
             windows: BTreeMap::new(),
+            removed: BTreeSet::new(),
         };
         Gateway {
             context,
@@ -321,7 +323,7 @@ impl Gateway {
         group: GroupId,
         message: GroupMessage,
     ) {
-        let timeline = self.shards.of(group).map(|(_, shard)| shard.timeline()).max();
+        let timeline = self.shards.of(group).map(|(_, shard)| shard.timeline(&self.context)).max();
         let mut shards = self.shards.of(group);
         let Some((id, shard)) = shards.find(|(_, shard)| shard.has_replica_on(node)) else {
             return;
@@ -376,10 +378,7 @@ impl Gateway {
                     connections.release(now, Peer::Node(node));
                 }
             }
-            GatewayInput::Removed(nodes) => {
-                self.shards.all().for_each(|(_, shard)| shard.forget_commits_of(&nodes));
-                self.points.forget_commits_of(&nodes);
-            }
+            GatewayInput::Removed(nodes) => self.context.removed = nodes,
             GatewayInput::Request(tag, address, command, waited) => {
                 let id = (address.group, address.shard);
                 let shard = self.shards.get_or_insert_with(id, || {

@@ -72,6 +72,7 @@ pub(super) struct Context {
     pub(super) checks_hosts: bool,
     pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
+    pub(super) removed: BTreeSet<NodeId>,
 }
 
 impl Context {
@@ -276,14 +277,15 @@ impl Shard {
         *furthest = point.max(*furthest);
     }
 
-    pub(super) fn forget_commits_of(&mut self, removed: &BTreeSet<NodeId>) {
+    fn forget_commits_of(&mut self, removed: &BTreeSet<NodeId>) {
         let nodes = Vec::from_iter(self.commits.keys().filter(|node| removed.contains(node)));
         nodes.into_iter().for_each(|node| self.commits.remove(node));
     }
 
-    /// The newest timeline in which a write has been acknowledged.
-    pub(super) fn timeline(&self) -> Timeline {
-        self.acknowledged().map(|(point, _)| point.timeline).unwrap_or_default()
+    /// The newest timeline in which a write has been acknowledged by a node that has not been removed.
+    pub(super) fn timeline(&self, context: &Context) -> Timeline {
+        let commits = self.commits.iter().filter(|(node, _)| !context.removed.contains(node));
+        commits.map(|(_, point)| point.timeline).max().unwrap_or_default()
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -643,6 +645,7 @@ impl Shard {
             }
             Reply::Committed(point) => {
                 jobs.commit_part(pending.part.tag, point.timeline);
+                self.forget_commits_of(&context.removed);
                 self.note_commit(point, from);
                 self.pending.remove(&id);
             }

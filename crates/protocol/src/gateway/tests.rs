@@ -432,13 +432,18 @@ fn the_saved_point_of_a_group_that_no_host_has_used_since_a_restart_is_kept() {
 }
 
 #[test]
-fn the_points_of_a_removed_node_are_taken_off_the_disk() {
-    let (mut fixture, _) = with_saved_point();
-    for (node, left) in [(0, 1), (5, 0)] {
-        fixture.tell(GatewayInput::Removed([NodeId(node)].into()));
-        fixture.run(IN_SYNC, 1200);
-        assert_eq!(fixture.saved.len(), left);
-    }
+fn the_point_of_a_removed_node_stays_on_the_disk_until_the_next_commit() {
+    let mut fixture = writable();
+    let saved = |it: &Fixture| Vec::from_iter(it.saved.values().map(|(_, node)| node.0));
+    fixture.promotions = vec![1];
+    fixture.write(1, 512);
+    fixture.run(IN_SYNC, 1200);
+    fixture.tell(GatewayInput::Removed([NodeId(0)].into()));
+    fixture.run([None, IN_SYNC[0]], 3000);
+    assert_eq!(saved(&fixture), [0]);
+    fixture.write(1, 512);
+    fixture.run([None, IN_SYNC[0]], 1200);
+    assert_eq!(saved(&fixture), [1]);
 }
 
 /// Its host may have closed unnoticed, and have made the other write by another connection.

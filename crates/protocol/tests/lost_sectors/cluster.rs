@@ -328,6 +328,10 @@ impl Cluster {
         self.witness = Witness::new(WitnessId(0), self.now.0, Vec::new(), self.now);
     }
 
+    pub(crate) fn tell_gateway(&mut self, site: Site, input: GatewayInput) {
+        self.gateways[site.index()].handle(self.now, Event::Local(input));
+    }
+
     pub(crate) fn tell_witness(&mut self, input: WitnessInput) {
         self.witness.handle(self.now, Event::Local(input));
     }

@@ -1,5 +1,6 @@
 //! Every disk that knew of a write goes back, but the gateway that acknowledged it still runs.
 
+use twinsite_protocol::gateway::GatewayInput;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
 use twinsite_protocol::types::status::{ReplicaState, Wait};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
@@ -118,6 +119,47 @@ fn a_former_survivor_stops_when_a_gateway_knows_of_a_promotion() {
     cluster.restart(A);
     cluster.submit(Site::A, 8..16, 3);
     assert_wait_for_a_promotion(&mut cluster, &[A]);
+    // The first promotion may rank below the one that has been forgotten.
+    cluster.promote(Site::A);
+    cluster.run_for(3000);
+    promote_a(&mut cluster);
+}
+
+#[test]
+fn a_write_is_remembered_after_the_removal_of_the_node_that_acknowledged_it() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(A);
+    cluster.await_members(&[B]);
+    cluster.write(Site::B, 0..8, 1);
+    forget(&mut cluster, &[B], |it| {
+        it.restart(A);
+        it.await_members(&[A, B]);
+        it.run_for(2000);
+        it.write(Site::A, 0..8, 2);
+        it.stop(A);
+        it.await_members(&[B]);
+        it.tell_gateway(Site::A, GatewayInput::Removed([A].into()));
+    });
+    assert_wait_for_a_promotion(&mut cluster, &[B]);
+}
+
+#[test]
+fn every_disk_goes_back_to_before_a_promotion() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    forget(&mut cluster, &[A, B], |it| {
+        it.stop(A);
+        it.await_members(&[B]);
+        it.stop(B);
+        it.restart(A);
+        it.run_for(2000);
+        it.promote(Site::A);
+        it.await_members(&[A]);
+        it.write(Site::A, 0..8, 2);
+        it.run_for(1100);
+    });
+    cluster.restart_gateway(Site::A);
+    assert_wait_for_a_promotion(&mut cluster, &[A, B]);
     // The first promotion may rank below the one that has been forgotten.
     cluster.promote(Site::A);
     cluster.run_for(3000);
