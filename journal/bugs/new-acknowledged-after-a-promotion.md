@@ -14,7 +14,7 @@ The gateway then resumed and acknowledged the write, and later reads returned th
 `a_gateway_that_knows_of_a_promotion_acknowledges_no_write_of_an_older_timeline`. The simulator excuses such an acknowledgement only if the gateway was paused with its clock stopped, or with its outputs waiting.
 
 **Cost.** After a pause of over 0.8 s a gateway sends its unanswered writes again, or fails them if their 9.2 s are over. If a group's disks, witness and catalog all go back to before a promotion, a gateway that wrote
-after it fails that group's writes until it is restarted without the file `acknowledged-1` of its folder.
+after it [stops the group](new-saved-points-go-unused.md) until it is promoted again.
 
 **What remains.** An acknowledgement can be held up after the gateway's last look at its clock: in the gateway, on the network, or in the socket of a paused host. No fix is possible. In one history the host reads the acknowledgement
 at once, and the promotion then gives the write up, as P2 allows. In the other the same bytes lie in the host's socket until after the promotion. Every process of ours sees the same in both, and NBD cannot take a reply back.

@@ -11,9 +11,10 @@ And it waits if the route closes no later than 2 s after it was told to drop a c
 
 **Test.** `a_replica_that_has_long_been_silent_does_not_shorten_the_grace_period`, in `crates/protocol/src/gateway/tests.rs`. `a_route_that_closes_as_a_replica_is_dropped_has_its_whole_grace_period` has the other copy go just before. The script now gets no error.
 
-**Cost.** If a survivor stops serving, errors begin up to 2 s later. Those at a site that loses a split begin as before.
+**Cost.** If a survivor stops serving, errors begin up to 2 s later. Those at a site that loses a split begin as before, unless a copy has just been dropped.
 
 **What remains.** If the manager stops at that very moment, gateways do not know the new copy until another runs, and hosts get errors while the other site's copy is down.
 `known_issue_a_gateway_needs_the_manager_to_find_a_copy_whose_move_was_cancelled_too_late` shows it. The catalog would have to list a cancelled copy until no proposal can admit it, or gateways to keep it on disk. Neither has been built.
 
-**Review.** An independent review read the first rule and found no fault. It staged the copy that goes just before, and added the second rule, which nobody else has reviewed.
+**Review.** An independent review read the first rule and found no fault. It staged the copy that goes just before, and added the second rule. Another read that rule and found no fault: it only delays errors,
+never past the 2 s that follow the last open route, and sends nothing to a closed one. It did not stage the moment on real processes.

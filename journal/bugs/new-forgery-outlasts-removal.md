@@ -11,8 +11,9 @@ With a forged index, the gateway stopped the honest member when it next connecte
 
 **Cost.** A node id for each saved point.
 
-**What remains.** A forgery that has reached another honest process stays there, and harms the thief's own group. Each of the first four has a known-issue test in the same file.
-- A gateway that has made no write to the shard since the removal still tells the forged index to a member that it connects to, and the group then waits for a promotion. The gateway cannot tell this from an honest node's
+**What remains.** A forgery that has reached another honest process stays there, and harms the thief's own group. Each of the first four has known-issue tests in the same file.
+- A gateway that has made no write to the shard since the removal still tells the forged point to each member that it connects to.
+  The group then waits for a promotion, and no promotion outranks the highest timeline. The gateway must be started without its file `acknowledged-1`, and the members restarted. The gateway cannot tell this from an honest node's
   removal followed by a rollback of the other copies, which must not serve.
 - A member that has heard the forged index from a gateway stays out of service until it restarts. To take that back, a member would have to be trusted again on a gateway's word, which has not been tried.
 - A forged request id in the log fails that gateway's writes to the shard until the gateway restarts.
@@ -23,4 +24,5 @@ With a forged index, the gateway stopped the honest member when it next connecte
 The other values that only rise were read. Each belongs to one group or to one connection, except the list of removals, which is signed.
 
 **Review.** The first fix forgot a node's commits at its removal. An independent review showed that this lost acknowledged writes in silence, if an honest node was removed and the other copy and the witness then went back.
-It kept them until the next commit instead. That brings back the first outage above, which is the lesser harm. Nobody else has reviewed this change. The forgeries were staged on the state machines, and not on real processes.
+It kept them until the next commit instead. That brings back the first outage above, which is the lesser harm. The loss was staged on real processes, once with and once without this change, which nobody else has reviewed.
+The forgeries were staged only on the state machines.
