@@ -4,8 +4,8 @@
 
 **Cause.** The handshake took the size from the gateway's copy of the directory. The shard, which knows the true size, was never asked.
 
-**Fix.** The handshake asks the shard, with a request that needs the leases as a read does, and exports the greater size. Hosts must be able to reconnect during an outage, so after 0.5 s the manager's word will do: a call of the gateway
-that began after the handshake shows that its directory is current. If neither answers, the handshake is refused with that reason. A connection that has only the manager's word is served nothing until the shard has confirmed its size.
+**Fix.** The handshake asks the shard, with a request that needs the leases as a read does, and exports the greater size. Hosts must be able to reconnect during an outage, so the manager's word will do once the shard has refused, or after 0.5 s. A call of the gateway
+that began at most 1 s before the handshake shows that its directory is current, since `volume grow` waits for every gateway that has called within 1.5 s. If neither answers, the handshake is refused with that reason. A connection that has only the manager's word is served nothing until the shard has confirmed its size.
 If that was too small, the connection is closed, so that a backup fails and QEMU reconnects.
 
 **Test.** `a_new_connection_is_told_of_a_growth_that_the_directory_has_missed`, `a_handshake_names_no_size_until_the_shard_or_the_manager_has_answered` and `a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_unserved` in `crates/roles/daemon/src/gateway/backend/tests.rs`.
@@ -14,7 +14,8 @@ If that was too small, the connection is closed, so that a backup fails and QEMU
 **No host can connect to a gateway that reaches neither a serving copy nor the manager**, as at an isolated site. Such a gateway cannot tell a volume that has grown from one that has not. The handshake waits out a failover first, and
 connections that are open stay open. QEMU tries again by itself, and the kernel's client does not. An earlier attempt asked only the shard, and so kept hosts from every group that did not serve.
 
-**What remains.** If the catalog has gone back to before the growth too, the manager vouches for the old size until it hears the volume's nodes. No request is served under it. All that answer that gateway then know the same as if the volume had never grown.
+**What remains.** If the catalog has gone back to before the growth too, the manager vouches for the old size until it hears the volume's nodes. No request is served under it. So does its last word for 1 s, if a manager starts and grows the volume in that second, or the gateway's clock stands still. All that answer that gateway then know the same as if the volume had never grown.
 
 **Review.** An independent review read the question to the shard and reran both cases, and found nothing. A second found, with real processes, that a manager which had restarted during the outage
 vouched for the old size, because it [withheld the listing](X8-detachment-goes-back.md). It now sends the size (`a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_growth`). That review also ran the promise check's isolations and its scenario with QEMU, which passed.
+The full tests then showed that the fix had [made handshakes slow](new-slow-handshakes-during-an-outage.md).

@@ -9,7 +9,8 @@
 use std::rc::Weak;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 use twinsite_protocol::gateway::{Command, Description, Failure, Outcome};
 
 use super::handle::ExportHandle;
@@ -18,20 +19,25 @@ use crate::gateway::directory::Volumes;
 /// How long a handshake waits for the shard before the manager's word will do.
 const HANDSHAKE_WAIT: Duration = Duration::from_millis(500);
 
+/// How long the manager's word holds, from the start of the call that brought it. `volume grow` does
+/// not return before each gateway that has called within 1.5 s has the new size.
+const WORD_HOLDS: Duration = Duration::from_secs(1);
+
 /// The pause between an idle connection's attempts to have its size confirmed.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl ExportHandle {
     /// The size to tell the client, given that the directory says `listed`.
     pub(super) async fn choose_size(&self, listed: u64, volumes: &Volumes) -> u64 {
-        let began = Instant::now();
+        let (began, shard_failed) = (Instant::now(), Notify::new());
+        let from_shard = async { self.describe().await.inspect_err(|_| shard_failed.notify_one()) };
         let from_manager = async {
-            sleep(HANDSHAKE_WAIT).await;
-            volumes.is_current(began).await
+            _ = timeout(HANDSHAKE_WAIT, shard_failed.notified()).await;
+            volumes.is_current(began.checked_sub(WORD_HOLDS).unwrap_or(began)).await
         };
         tokio::select! {
             biased;
-            Ok(description) = self.describe() => {
+            Ok(description) = from_shard => {
                 self.set_first_stamp(description.stamp);
                 self.is_contested.set(description.is_contested);
                 return listed.max(description.size);

@@ -311,7 +311,8 @@ async fn a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_
 
 #[tokio::test(start_paused = true)]
 async fn a_handshake_names_no_size_until_the_shard_or_the_manager_has_answered() {
-    let until = tokio::time::Instant::now() + Duration::from_secs(1);
+    // Its word holds for a second.
+    let until = tokio::time::Instant::now();
     with_manager_heard_until(until, async |backend, _manager, old| {
         drop(old);
         tokio::select! {
@@ -338,6 +339,40 @@ async fn a_handshake_names_no_size_until_the_shard_or_the_manager_has_answered()
         tokio::select! {
             inputs = failover => panic!("{inputs:?}"),
             new = Client::connect(&backend, 3) => assert_eq!(new.size, 8192),
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handshake_at_a_site_that_is_out_does_not_wait_while_the_managers_word_holds() {
+    let until = tokio::time::Instant::now() + Duration::from_secs(10);
+    with_manager_heard_until(until, async |backend, _manager, old| {
+        drop(old);
+        tokio::select! {
+            inputs = serve_shard(&backend, 4096) => panic!("{inputs:?}"),
+            () = settle() => {}
+        }
+        let outage = async {
+            loop {
+                for input in take_inputs(&backend).await {
+                    if let GatewayInput::Request(tag, ..) = input {
+                        answer(&backend, tag, Err(Failure::Unavailable));
+                    }
+                }
+            }
+        };
+        let hosts = async {
+            tokio::time::sleep_until(until + Duration::from_millis(900)).await;
+            let began = tokio::time::Instant::now();
+            assert!(Client::try_connect(&backend, 2).await.is_some());
+            assert!(began.elapsed() < Duration::from_millis(200), "{:?}", began.elapsed());
+            tokio::time::sleep_until(until + Duration::from_millis(1100)).await;
+            assert!(Client::try_connect(&backend, 3).await.is_none(), "it may be too small");
+        };
+        tokio::select! {
+            () = outage => {}
+            () = hosts => {}
         }
     })
     .await;

@@ -1,0 +1,15 @@
+# Every handshake took 0.8 s while its site was out
+
+**How it showed.** On `ea5e13bd`, the audit's `bit_rot_in_every_copy` and `bit_rot_on_a_survivor` failed, and `stampede_600_groups` had not ended after ten minutes. Each opens many connections in turn to a site that does not serve.
+
+**Cause.** Since `3b9cfb46`, the fix of [L20](L20-old-size.md), a handshake waited 0.5 s even if the shard had refused at once. It then waited for a whole call to the manager, which takes up to 0.4 s.
+
+**Fix.** It goes on as soon as the shard has refused, and takes the manager's word from a call that began within the last second. `volume grow` does not return in that time unless the gateway has the new size.
+
+**Test.** `a_handshake_at_a_site_that_is_out_does_not_wait_while_the_managers_word_holds`, and the three scenarios, unchanged.
+
+**Cost.** None.
+
+**What remains.** The manager's word now rests on a clock for that second; see L20.
+
+**Review.** None yet.
