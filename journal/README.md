@@ -188,11 +188,16 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [T2](bugs/T2-quadratic-fake-nodes.md): The test that imports twelve thousand groups failed now and then on a busy machine.
 - [T3](bugs/T3-faults-of-the-simulator.md): Five seeds failed through faults of the simulator, and any change could bring one like them into CI.
 - [New](bugs/new-a-wait-for-each-bad-sector.md): A range of bad sectors held up a node's writes for two seconds a block.
+- [New](bugs/new-a-waiting-joiner-stalls-writes.md): A joiner that could not save its diverged data stalled the survivor's writes again and again.
 - [New](bugs/new-abandoned-image-promoted.md): An image that a promotion had given up was offered as one from the split.
+- [New](bugs/new-abandoned-requests-fail-doctor.md): New: `doctor` failed because hosts closed connections with requests unanswered.
 - [New](bugs/new-acknowledged-after-a-promotion.md): A paused gateway acknowledged a write that a promotion had given up.
 - [New](bugs/new-adoption-takes-another-groups-volume.md): An adoption could give one group the volume of another.
 - [New](bugs/new-allowance-outlives-its-resync.md): Writes waited for up to a second after a resync had ended.
+- [New](bugs/new-cancelled-move-fails-requests.md): Cancelling a move gave hosts errors while the other site's copy was down.
+- [New](bugs/new-check-passes-a-former-survivor.md): `node check` passed a former survivor that had yet to save its diverged data.
 - [New](bugs/new-check-passes-a-replaced-copy.md): `node check` passed a replaced copy that had the last copy of a lost block.
+- [New](bugs/new-checker-believes-a-replaced-witness.md): The simulator took a known wait for a new outage.
 - [New](bugs/new-chunk-with-too-many-pieces.md): A resync could stop at a range that had been trimmed block by block.
 - [New](bugs/new-counter-spoils-backups.md): One node or gateway could make every later backup impossible to restore.
 - [New](bugs/new-cut-of-a-new-group.md): For three seconds after a group was created, `status` gave no advice about a cut.
@@ -202,25 +207,36 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-diverged-sector-stays-lost.md): Diverged data kept a sector as lost although it had been read since.
 - [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
 - [New](bugs/new-dropped-replica-forgot.md): A node that dropped its copy forgot its promise and its configuration.
+- [New](bugs/new-epochs-rest-on-the-clock.md): New: a fence rested on the manager's clock.
 - [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
 - [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
 - [New](bugs/new-folder-stays-locked.md): A folder could stay locked for a moment after it had been let go.
+- [New](bugs/new-forgery-outlasts-removal.md): A forged commit stopped a group after its node had been removed.
+- [New](bugs/new-full-nodes-swap-a-placement.md): In a crossed group, two full nodes swapped a placement for ever.
 - [New](bugs/new-gateway-forgotten-at-a-restart.md): A restart of the manager made `status` OK while a volume's only gateway at one site was down.
+- [New](bugs/new-given-up-volume-never-converges.md): The simulator never converged once a volume that was given up had been promoted.
+- [New](bugs/new-given-up-volume-resynced-unsaved.md): A resync erased a volume that was given up, if its shard had not started again.
 - [New](bugs/new-given-up-writes-stay-queued.md): A survivor that could not commit kept every write that its gateways had given up.
 - [New](bugs/new-growth-over-a-lost-block.md): A volume grew over the lost end of its last block.
 - [New](bugs/new-hold-behind-a-hung-disk.md): A witness with a hung disk stopped a survivor by proposing a hold.
 - [New](bugs/new-idle-gateway-with-a-broken-path.md): `status` and `doctor` passed while an idle gateway could not reach its own site's node.
 - [New](bugs/new-invented-group-blocks-commands.md): A group that one node invents could stall the manager, and still blocks some commands.
 - [New](bugs/new-joiner-lacks-a-recovered-block.md): An unreadable block of zeros was lost to one read and not to the next.
+- [New](bugs/new-kept-copy-misses-a-promotion.md): A replaced copy saved nothing if a promotion came while it was kept.
 - [New](bugs/new-last-writes-not-counted.md): The last writes of a survivor that died were never counted as at risk.
+- [New](bugs/new-late-answer-to-a-promotion.md): New: a late answer to one promotion was taken for the answer to the next.
+- [New](bugs/new-late-disk-hurried-out.md): A late disk that failed no request was removed after 7 s.
 - [New](bugs/new-late-takeover.md): A lost survivor's takeover that arrives late fences the new writer.
 - [New](bugs/new-left-out-member-dropped-unsaved.md): A member that a promotion had left out saved nothing if it was replaced.
 - [New](bugs/new-limit-discards-a-committed-entry.md): A tail limit discarded a committed entry.
 - [New](bugs/new-longer-log-resynced-unsaved.md): A copy whose log was longer than the witness knew saved nothing after a promotion.
 - [New](bugs/new-lost-blocks-need-room.md): A resync asked for room for blocks that its source had lost, and stopped at `no-room`.
+- [New](bugs/new-lost-index-needs-twice-the-room.md): The repair of a lost index file fills a disk that is more than half full.
 - [New](bugs/new-lost-sectors-not-asked-again.md): Sectors that no member could read were not repaired when a copy that had them returned.
 - [New](bugs/new-manager-misses-changes.md): New: a manager that its nodes had left and come back to showed their old state as fresh.
 - [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
+- [New](bugs/new-many-scrubs-starve-resync.md): The scrubs of many groups keep a node's resyncs from ending.
+- [New](bugs/new-move-back-is-not-counted.md): A manager built with overflow checks panicked when a copy went back to its predecessor.
 - [New](bugs/new-name-given-out-again.md): A manager with an old catalog gave the name of a live volume to an empty one.
 - [New](bugs/new-neither-witness-settles-a-change.md): Neither of two witnesses can settle a change, after a node and a witness have both lost their disks.
 - [New](bugs/new-no-alert-for-advice.md): No metric or alert followed most of the faults for which `status` is not OK.
@@ -232,10 +248,12 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-overtaken-promotion-judged.md): The simulator called an image old after a promotion that never served.
 - [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
 - [New](bugs/new-planted-bug-never-settles.md): A deliberate bug made a copy loop until the simulator had used all memory.
+- [New](bugs/new-promotion-discards-a-staged-block.md): A promotion discards a staged block that the promoted image has lost.
 - [New](bugs/new-queries-wait-in-turn.md): Queued queries each wait for their bad sectors in turn, and hold up the journal.
 - [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
 - [New](bugs/new-recorder-missing-from-an-old-layout.md): A survivor on an old disk did not wait for a recorder that was placed later.
 - [New](bugs/new-repeated-export-is-slow.md): Saving a large hole a second time held up all of a node's diverged data.
+- [New](bugs/new-replaced-copy-dropped-early.md): With two copies a site, a replaced copy was dropped before its replacement had read anything.
 - [New](bugs/new-replaced-copy-forgets-it-was-passed-over.md): A copy that was newer than the promoted image, and was replaced while away, saved no diverged data.
 - [New](bugs/new-request-to-the-wrong-shard.md): A gateway with old placements sent a shard's requests to a copy of another shard.
 - [New](bugs/new-reset-at-the-host.md): A reset that reaches only the host lets a fenced client take its volume back.
@@ -243,9 +261,16 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-restore-drops-what-the-backup-knew.md): New: a restore left out the backup's fences, and which nodes keep diverged data.
 - [New](bugs/new-salvage-discarded-while-members-are-down.md): The last copy of lost blocks could be discarded while the members were down.
 - [New](bugs/new-salvage-misses-the-log.md): A copy saved older data in place of an acknowledged write that it had only in its log.
+- [New](bugs/new-saved-points-go-unused.md): A gateway that had saved how far it had written did not always stop a group that had gone back.
+- [New](bugs/new-simulated-operator-gave-up.md): The simulated operator did not promote a group whose survivor had rotted.
+- [New](bugs/new-simulated-operator-gives-up.md): The simulated operator did not promote a group whose survivor had a rotten journal.
 - [New](bugs/new-slow-disks-that-nobody-timed.md): `status` and `doctor` passed while every node's disk was slow, or an idle one had hung.
+- [New](bugs/new-slow-handshakes-during-an-outage.md): Every handshake took 0.8 s while its site was out.
 - [New](bugs/new-slow-to-read.md): A disk that was slow only to read failed its site's reads, beside a sound copy.
+- [New](bugs/new-slow-witness-during-a-change.md): A witness whose disk hangs as a moved copy is admitted stops the group.
+- [New](bugs/new-slow-witness-withholds-an-admission.md): A witness with a slow disk never announced an admission that it had saved.
 - [New](bugs/new-source-forgets-what-it-left-out.md): A source forgot the lost sectors that it left out of a chunk, and counted as in sync without them.
+- [New](bugs/new-staged-trims-in-one-checkpoint.md): One checkpoint folds all the trims that a resync has staged.
 - [New](bugs/new-standby-forgets-a-split.md): A witness that had missed a split still brought back the losing side.
 - [New](bugs/new-status-ok-where-doctor-failed.md): `status` said OK for three faults for which `doctor` failed.
 - [New](bugs/new-stuck-saver-queue-grows.md): Each new attempt added to the queue of a node that could not save diverged data.
@@ -253,8 +278,10 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-tail-grows-with-each-view.md): A survivor's uncommitted tail could grow until no view could open.
 - [New](bugs/new-trims-overflow-the-count-at-risk.md): A host that trimmed without end could keep its group on one site for good.
 - [New](bugs/new-unsaved-diverged-data-is-overwritten.md): Diverged data that could not be saved was overwritten once another group had saved its own.
+- [New](bugs/new-unsent-requests-escape-doctor.md): New: `doctor` missed the requests that failed before they were sent.
 - [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.
 - [New](bugs/new-wholly-dirty-resync.md): A resync that hosts kept wholly dirty hardly moved on a full link, and its hosts were not slowed.
 - [New](bugs/new-witness-panics-on-a-flipped-bit.md): One flipped bit in a witness's records made it panic at every start.
 - [New](bugs/new-witness-with-many-long-saves.md): A witness was shown as ready although its saves were too slow for a takeover.
+- [New](bugs/new-writes-outrun-a-joiners-saves.md): A diverged copy was never admitted while hosts kept writing a block that it could not read.
 - [New](bugs/new-writes-pile-up-behind-a-recorder.md): A survivor whose recorder saved nothing went on taking writes into memory.
