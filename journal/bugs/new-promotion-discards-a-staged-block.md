@@ -3,16 +3,20 @@
 **How it showed.** By reading, and then in a test. A block had rotted on a copy that was out. Its resync compared the images, and so staged that block. The survivor was then lost, and the copy was promoted.
 The block gave errors, although the staged layer had held the same data intact.
 
-**Cause.** A promotion discards the staged layer, because it has writes that are out of order with the image. Nothing is saved from it first, as it is [before a resync or a drop](L2-resync-spreads-loss.md).
-A resync by dirty map stages only blocks that were written after the split, which the promotion gives up anyway.
+**Cause.** A promotion discarded the staged layer, because it has writes that are out of order with the image. Nothing was saved from it first, as it is [before a resync or a drop](L2-resync-spreads-loss.md).
 
-**Fix.** None, and none has been built. Two ways were considered. The copy could record the damage that a comparison finds, and save what is staged of it before it accepts a promotion, but a disk with no room must not hold that promotion up.
-Or the promotion could set the layer aside until a scrub has ended, and the member could save what it has of the sectors that are found lost.
+**Fix.** The promotion sets the layer aside, and no source can resume it. The copy then reads the layer, and its image wherever the layer has data (`node/resync/abandoned.rs`).
+It saves as diverged data what the layer has of sectors that the image cannot read, and frees the layer once that is durable. The promotion waits for none of this, and a restart begins the search again.
+If the copy is resynced or dropped before the search has ended, the layer is treated like any other that was set aside.
+The image is not repaired from the layer, because a staged sector may be newer than the promoted moment.
 
-**Test.** `known_issue_a_promotion_discards_a_staged_sector_that_the_promoted_image_has_lost`, which is expected to fail.
+Two other ways were considered. Saving before the promotion would let a full disk hold it up, and waiting for a scrub would keep the layer until the whole image had been read.
 
-**Cost.** None.
+**Test.** `a_promotion_saves_the_staged_sectors_that_the_promoted_image_has_lost` was the known issue. The three tests after it in `lost_sectors/moves.rs` cover a sound image, a save that waits through a restart, and a resync before the search has ended. `a_promoted_copy_saves_the_staged_block_that_its_image_has_lost` runs real processes.
 
-**What remains.** The block is lost unless the survivor's disk returns. It takes rot, a resync by comparison, and the loss of the survivor during that resync.
+**Cost.** After a promotion the copy reads what was staged, and as much of its image, 1 MiB at a time. The layer keeps its space until then, and for as long as the node has no room to save a sector that it has found.
+A sector that a sibling can still supply is saved too. The journal has a new record, and the checkpoint has changed.
+
+**What remains.** Hosts get errors for the sector until the operator writes it back. A staged sector that the disk still fails to read after 20 more tries in all is given up, [as in a resync](L4-passing-read-error.md).
 
 **Review.** None.

@@ -545,7 +545,7 @@ impl DurableReplica {
         }
 
         if std::mem::replace(&mut self.timeline, config.id.timeline) != config.id.timeline {
-            self.discard_staged(changes);
+            self.abandon_staged(changes);
             self.damage.start_afresh();
         }
         let before = before.filter(|before| before.id.timeline == config.id.timeline);

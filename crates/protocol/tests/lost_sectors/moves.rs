@@ -292,10 +292,9 @@ fn a_layer_that_was_set_aside_outlasts_restarts_and_is_never_served() {
     }
 }
 
-/// The resync compares the images, and so sends node b the sectors that it cannot read.
-#[test]
-#[should_panic(expected = "the last good sectors are gone")]
-fn known_issue_a_promotion_discards_a_staged_sector_that_the_promoted_image_has_lost() {
+/// The survivor is lost during a resync that compares the images, and so has sent node b sectors 0
+/// to 8, which b cannot read. It has also sent more than 1 MiB of writes that b missed.
+fn survivor_lost_after_staging_a_rotten_block() -> Cluster {
     let mut cluster = Cluster::in_sync();
     cluster.write(Site::A, 0..8, 1);
     cluster.run_for(100);
@@ -307,11 +306,82 @@ fn known_issue_a_promotion_discards_a_staged_sector_that_the_promoted_image_has_
     let copied = |it: &Cluster| it.status(A).unwrap().resyncs[0].copied_bytes;
     cluster.run_until("some chunks are staged", |it| copied(it) > 1 << 20);
     assert!(cluster.has_staged(B, 0..8, 1));
-
     cluster.stop(A);
     cluster.run_for(3000);
+    cluster
+}
+
+fn promote_b(cluster: &mut Cluster) {
     cluster.promote(Site::B);
     cluster.await_members(&[B]);
-    let is_kept = cluster.holds(B, 0..8, 1) || cluster.has_staged(B, 0..8, 1);
-    assert!(is_kept || !cluster.diverged(B).is_empty(), "the last good sectors are gone");
+}
+
+fn await_freed_layer(cluster: &mut Cluster) {
+    cluster.run_until("the layer is freed", |it| !it.has_set_aside(B));
+    assert!(!cluster.has_staged(B, 8..16, 2));
+}
+
+#[test]
+fn a_promotion_saves_the_staged_sectors_that_the_promoted_image_has_lost() {
+    let mut cluster = survivor_lost_after_staging_a_rotten_block();
+    assert!(cluster.has_staged(B, 2048..2050, 2));
+    cluster.mend(B, 2048..2050, 1);
+    cluster.rot(B, 2048..2050);
+    promote_b(&mut cluster);
+    await_freed_layer(&mut cluster);
+    let saved = (0..8).map(|it| (it, Some(1))).chain((2048..2050).map(|it| (it, Some(2))));
+    assert_eq!(cluster.diverged(B), Vec::from_iter(saved));
+    assert!(!cluster.holds(B, 8..9, 2) && !cluster.holds(B, 2048..2049, 2));
+}
+
+#[test]
+fn a_promotion_of_a_sound_image_frees_the_staged_layer_and_saves_nothing() {
+    let mut cluster = survivor_lost_after_staging_a_rotten_block();
+    cluster.mend(B, 0..8, 1);
+    promote_b(&mut cluster);
+    await_freed_layer(&mut cluster);
+    assert_eq!(cluster.diverged(B), []);
+}
+
+#[test]
+fn a_promoted_copy_that_cannot_save_serves_and_keeps_the_layer_through_a_restart() {
+    let mut cluster = survivor_lost_after_staging_a_rotten_block();
+    cluster.held_saves = Some(Vec::new());
+    promote_b(&mut cluster);
+    cluster.write(Site::B, 8..16, 3);
+    cluster.run_for(5000);
+    assert!(cluster.has_set_aside(B));
+
+    cluster.stop(B);
+    cluster.restart(B);
+    cluster.await_members(&[B]);
+    cluster.run_for(5000);
+    assert!(cluster.has_set_aside(B));
+    let held = cluster.held_saves.take().unwrap();
+    assert_eq!(held.len(), 2, "each run saves the sectors once");
+    cluster.tell(B, NodeInput::DivergedSaved(held[1]));
+    await_freed_layer(&mut cluster);
+    assert!(cluster.holds(B, 8..16, 3));
+}
+
+#[test]
+fn a_promoted_copy_is_resynced_while_it_still_has_the_abandoned_layer() {
+    let mut cluster = survivor_lost_after_staging_a_rotten_block();
+    cluster.held_saves = Some(Vec::new());
+    promote_b(&mut cluster);
+    cluster.run_for(100);
+    cluster.held_saves = None;
+    cluster.place(&[SPARE_A, B], &[]);
+    cluster.await_members(&[SPARE_A, B]);
+    cluster.run_for(5000);
+    cluster.stop(B);
+    cluster.await_members(&[SPARE_A]);
+    cluster.write(Site::A, 8..16, 3);
+    assert!(cluster.has_set_aside(B));
+
+    cluster.restart(B);
+    cluster.await_members(&[SPARE_A, B]);
+    await_freed_layer(&mut cluster);
+    assert!(cluster.holds(B, 8..16, 3) && !cluster.holds(B, 16..17, 2));
+    assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
 }

@@ -1,6 +1,7 @@
 //! A survivor that is lost in the middle of a resync, and returns after the other site's promotion.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use serde_json::Value;
@@ -270,4 +271,37 @@ fn a_disk_from_before_the_split_is_promoted_only_with_the_operator_s_knowledge()
 
     promote_older_image(&lab, "the image on b-node-0 is of unknown age");
     lab.expect_contents("b", "v", &old);
+}
+
+#[test]
+fn a_promoted_copy_saves_the_staged_block_that_its_image_has_lost() {
+    let lab = Lab::with_volume("48MiB");
+    let old = lab.fill("a", "v", 0, MIB);
+    // The pass records the last commit, and the restart makes a checkpoint that has every block.
+    lab.admin("group verify g").succeeds();
+    lab.control("kill b-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+    lab.wait_in_sync();
+    lab.split(&[("g", "a")]);
+    let new = lab.fill("a", "v", 0, 32 * MIB);
+    let path = lab.path("lab/b-node-0/data.0");
+    let at = fs::read(&path).unwrap().chunks(4096).position(|it| *it == old[..4096]).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"rot", at as u64 * 4096).unwrap();
+
+    lab.admin(CRAWL).succeeds();
+    lab.control("heal").succeeds();
+    lab.wait_for_resync("g", |resync| copied(resync) >= 256 * KIB);
+    lab.control("kill a-node-0").succeeds();
+    eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+
+    eventually("the block is saved", || lab.group("g")["diverged_bytes"] == 4096);
+    let kept = lab.report("group diverged g");
+    let raw = Path::new(kept["volumes"][0]["path"].as_str().unwrap()).with_extension("raw");
+    assert!(fs::read(raw).unwrap()[..4096] == new[..4096]);
+    eventually("site b serves its old image", || {
+        lab.connect("b", "v").read(4 * KIB, 4 * KIB).is_ok_and(|read| read == old[4096..8192])
+    });
+    assert!(lab.connect("b", "v").read(0, 4 * KIB).is_err(), "a staged block was served");
 }

@@ -46,7 +46,7 @@ pub struct Diverged {
     pub pieces: Vec<Piece>,
 }
 
-const READ_BUDGET: u64 = 1 << 20;
+pub(super) const READ_BUDGET: u64 = 1 << 20;
 
 /// An export that could not read everything is repeated after this long, or after so many times as
 /// long as it took if that is more.
@@ -54,10 +54,19 @@ const RETRY_PAUSE: Duration = Duration::from_secs(10);
 const RETRY_FACTOR: u32 = 10;
 
 /// The pause before a single read that has failed is repeated.
-const REPEAT_PAUSE: Duration = Duration::from_secs(1);
+pub(super) const REPEAT_PAUSE: Duration = Duration::from_secs(1);
+
+/// How often a resync repeats its exports' failed reads, in all. Each repeat delays the admission,
+/// and nothing tells a sector that will work again from one that never will.
+pub(super) const REPEATS_MAX: u32 = 20;
 
 /// It is above every log index.
 const STAGED: u64 = 1 << 63;
+
+/// The [`Diverged::salvaged_at`] of a staged layer that `attempt` last added to.
+pub(super) fn staged_at(attempt: Attempt) -> Index {
+    Index(STAGED + u64::from(attempt.0))
+}
 
 /// The old blocks that remain to be saved for a series of chunks, of which `last` is the last.
 struct Batch {
@@ -278,7 +287,7 @@ impl DivergedExport {
         let (volume, log) = (batch.volume, &cx.durable.log);
         let images = if let Some(attempt) = batch.staged_by {
             pieces.retain(|piece| piece.payload() > 0);
-            vec![(Some(Index(STAGED + u64::from(attempt.0))), pieces)]
+            vec![(Some(staged_at(attempt)), pieces)]
         } else if self.salvages {
             let newer = unapplied_writes(log, volume, &pieces);
             pieces.retain(|piece| piece.payload() > 0);

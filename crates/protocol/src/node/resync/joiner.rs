@@ -3,8 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::diverged_export::{DivergedExport, has_lost_volumes};
-use super::{StagingStep, digest_compare};
+use super::abandoned::LayerSearch;
+use super::diverged_export::{DivergedExport, REPEATS_MAX, has_lost_volumes};
+use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
 use crate::node::replica::Purpose;
@@ -30,10 +31,6 @@ const DELAY: Duration = Duration::from_secs(1);
 /// The most bytes of chunks that may wait for an export of the staged layer. A source's window is
 /// far smaller. Beyond it they are staged without one.
 const UNSTAGED_MAX: u64 = 64 << 20;
-
-/// How often a resync repeats its exports' failed reads, in all. Each repeat delays the admission,
-/// and nothing tells a sector that will work again from one that never will.
-const REPEATS_MAX: u32 = 20;
 
 struct Chunk {
     id: ChunkId,
@@ -122,6 +119,8 @@ pub(in crate::node) struct Joiner {
     surveys: usize,
     /// How many failed reads have been repeated under this configuration.
     repeats: u32,
+    /// The search of a layer that a promotion has abandoned. It outlasts configurations.
+    search: Option<Box<LayerSearch>>,
 }
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
@@ -190,6 +189,10 @@ impl Joiner {
         }
         if let Some(current) = &mut self.current {
             current.stage_chunks(cx);
+        }
+        match cx.durable.staging.as_ref().is_some_and(Staging::is_abandoned) {
+            true => self.search.get_or_insert_with(|| Box::new(LayerSearch::new(cx))).advance(cx),
+            false => self.search = None,
         }
         let Some(CurrentAttempt {
             source,
@@ -314,6 +317,9 @@ impl Joiner {
                 }
             }
             Answer::Read(pieces) | Answer::ReadInPart(pieces) => {
+                if let Some(search) = self.search.as_mut().filter(|it| it.id == attempt) {
+                    return search.handle_read(cx, pieces, has_failed);
+                }
                 let is_resync =
                     self.current.is_some() || self.postponed.is_some() || self.discarding.is_some();
                 let repeats = has_failed && is_resync && self.repeats < REPEATS_MAX;

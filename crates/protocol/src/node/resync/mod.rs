@@ -33,7 +33,10 @@
 //! - A joiner inherits the dirty logs of the replicas that are still absent ([`map_transfer`]).
 //! - Acknowledged writes that only the joiner has are saved before they are replaced
 //!   ([`diverged_export`]).
+//! - A promotion frees the staged layer only once what it has of the image's lost sectors is saved
+//!   ([`abandoned`]).
 
+mod abandoned;
 mod allowance;
 mod auto_converge;
 mod bad_sectors;

@@ -44,6 +44,8 @@ pub enum StagingStep {
     Seal(Seal, Box<ReplicaSnapshot>),
     /// Frees a volume that the members have deleted, in the old image as well as in the layer.
     Delete(VolumeId),
+    /// Frees a layer that a promotion has abandoned.
+    Discard,
 }
 
 /// How many attempts' resume points a layer remembers. A source with an older resume point must
@@ -66,7 +68,8 @@ pub struct ReplicaSnapshot {
 /// What a joiner knows of its staged layer. The blocks themselves are in the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::node) struct Staging {
-    pub(super) id: StagingId,
+    /// A layer that a promotion has abandoned has none, so that no source resumes it.
+    pub(super) id: Option<StagingId>,
     /// The last chunk of each recent attempt, the oldest attempt first.
     resume_points: VecDeque<ResumePoint>,
     /// The sources that have sent lost sectors.
@@ -102,7 +105,7 @@ impl Staging {
                 .iter()
                 .any(|end| end.attempt == staged.attempt && end.chunk >= staged.chunk)
         });
-        self.id == id
+        self.id == Some(id)
             && passed
             && (self.resume_points.back() == staged.as_ref()
                 || self.lost_from.iter().all(|it| *it == source))
@@ -111,6 +114,10 @@ impl Staging {
     /// The attempt that staged the last chunk, and the volumes that have chunks.
     pub(super) fn contents(&self) -> Option<(Attempt, &BTreeSet<VolumeId>)> {
         Some((self.resume_points.back().map(|it| it.attempt).or(self.set_aside)?, &self.volumes))
+    }
+
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.id.is_none()
     }
 
     pub(super) fn reached(&self) -> ChunkId {
@@ -133,7 +140,7 @@ impl DurableReplica {
             StagingStep::Chunk { pieces, .. } => in_range(pieces.iter().map(Piece::extent))?,
             StagingStep::MapPart(part) => part.validate()?,
             StagingStep::Seal(_, snapshot) => snapshot.validate()?,
-            StagingStep::Delete(_) => {}
+            StagingStep::Delete(_) | StagingStep::Discard => {}
         }
         require(self.staging.is_some(), "staging has not begun")
     }
@@ -143,24 +150,10 @@ impl DurableReplica {
         let image = |volume: &VolumeId| ImageId { group, volume: *volume };
         self.acceptor.seal = None;
         match (step, &mut self.staging) {
-            (StagingStep::Begin { id, committed }, old) => {
-                let old = old.take();
-                let set_aside = old.as_ref().and_then(Staging::contents).map(|(it, _)| it);
-                changes.extend(set_aside.map(|_| Change::SetStagedAside { group }));
-                self.commit(*committed, changes);
-                self.staging = Some(Staging {
-                    id: *id,
-                    resume_points: VecDeque::new(),
-                    lost_from: BTreeSet::new(),
-                    inherited: BTreeMap::new(),
-                    lacking: self.lacking.clone(),
-                    bytes: 0,
-                    set_aside_bytes: old.as_ref().map_or(0, |it| it.bytes.max(it.set_aside_bytes)),
-                    volumes: old.map(|it| it.volumes).unwrap_or_default(),
-                    set_aside,
-                    sealed: None,
-                });
+            (StagingStep::Begin { id, committed }, _) => {
+                self.begin_layer(Some(*id), *committed, changes)
             }
+            (StagingStep::Discard, _) => self.discard_staged(changes),
             (StagingStep::Chunk { source, at, volume, pieces }, Some(staging)) => {
                 staging.advance_to(*at);
                 staging.sealed = None;
@@ -226,7 +219,35 @@ impl DurableReplica {
         Some((self.acceptor.seal?, LogPoint { timeline: *timeline, index: log.end().index }))
     }
 
-    pub(in crate::node) fn discard_staged(&mut self, changes: &mut Vec<Change>) {
+    /// Sets any layer aside, applies the log up to `committed`, and starts an empty layer.
+    fn begin_layer(&mut self, id: Option<StagingId>, committed: Index, changes: &mut Vec<Change>) {
+        let old = self.staging.take();
+        let set_aside = old.as_ref().and_then(Staging::contents).map(|(it, _)| it);
+        changes.extend(set_aside.map(|_| Change::SetStagedAside { group: self.layout.group }));
+        self.commit(committed, changes);
+        self.staging = Some(Staging {
+            id,
+            resume_points: VecDeque::new(),
+            lost_from: BTreeSet::new(),
+            inherited: BTreeMap::new(),
+            lacking: self.lacking.clone(),
+            bytes: 0,
+            set_aside_bytes: old.as_ref().map_or(0, |it| it.bytes.max(it.set_aside_bytes)),
+            volumes: old.map(|it| it.volumes).unwrap_or_default(),
+            set_aside,
+            sealed: None,
+        });
+    }
+
+    /// Sets the layer aside until it has been [searched](super::abandoned), unless it is empty.
+    pub(in crate::node) fn abandon_staged(&mut self, changes: &mut Vec<Change>) {
+        match self.staging.as_ref().and_then(Staging::contents) {
+            Some(_) => self.begin_layer(None, self.log.committed().index, changes),
+            None => self.discard_staged(changes),
+        }
+    }
+
+    fn discard_staged(&mut self, changes: &mut Vec<Change>) {
         if self.staging.take().is_some() {
             changes.push(Change::DiscardStaged { group: self.layout.group });
         }
