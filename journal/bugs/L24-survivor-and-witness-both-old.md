@@ -26,6 +26,7 @@ A gateway that takes writes saves one small file a second, and after a restart i
 2. The same, but that gateway had acknowledged more writes, and both disks are from before those.
 
 The same holds if the manager is up but had not heard of the writes, or if the gateway is there but has lost its folder, or had acknowledged them in the second before it crashed.
+That last case has [a fix left to try](L12-survivor-loses-newest-writes.md).
 Until a gateway that knows better connects, the others are served, and if the log grows past its point meanwhile, nothing is noticed.
 With an empty witness, `status` reports possible loss. With an old one it does not.
 
