@@ -11,6 +11,6 @@ A copy there had only given up an old seal, and the simulator counted every such
 
 **Cost.** None.
 
-**What remains.** The operator would still give up if such an admission became active while the survivor is ruined. No seed has shown that.
+**What remains.** That alone left the operator giving up if such an admission became active while the survivor was ruined. [A second change](new-simulated-operator-gives-up.md), made for the same seed, ends that too.
 
 **Review.** The seed was traced independently of the change.
