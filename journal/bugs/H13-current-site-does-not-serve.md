@@ -18,6 +18,7 @@ The second case has `the_preferred_site_goes_on_after_both_have_restarted_withou
 `one_site_goes_on_after_both_have_restarted_without_the_link` stages it on real processes.
 
 **Cost.** A report has one more field, so the wire's version is 15. The site with the newer log wins that split, even if the other is preferred.
+With two copies a site, one copy's longer log rules out all the others, even if its last write was never acknowledged. So a group with several shards is more often newest at different sites.
 
 **What remains.** A group whose shards are newest at different sites still waits for the link or for the operator. In one history a's log is shorter than b's because a write was under way, and in the other because a's disk has lost that write after it was acknowledged.
 `known_issue_sites_that_restart_without_the_link_wait_if_each_has_a_shorter_log` shows it. So does a group wait whose members had no witness, and so allowed three of four to commit, when they stopped,
@@ -30,3 +31,4 @@ A second review read that change, and saw its test fail without it. The refusal 
 A third found that the comparison could lose a write. With two copies a site, three disks lost their last entry. Two of those logs corroborated each other, and the preferred site won although the fourth copy had offered the entry.
 With the link, a view would have taken the newest log. Only the newest log now counts, and `no_log_is_chosen_after_a_restart_without_the_link_if_a_newer_one_is_offered` fails without that rule.
 Standbys, omitted members, old witnesses and a link that returns midway were read, and left to the model's walks and the simulator.
+A fourth read that rule, and saw its test fail without it. Every log that it trusts was trusted before, so it can only add waits. The cost with two copies a site comes from that reading, and was not staged.

@@ -24,5 +24,6 @@ With a forged index, the gateway stopped the honest member when it next connecte
 The other values that only rise were read. Each belongs to one group or to one connection, except the list of removals, which is signed.
 
 **Review.** The first fix forgot a node's commits at its removal. An independent review showed that this lost acknowledged writes in silence, if an honest node was removed and the other copy and the witness then went back.
-It kept them until the next commit instead. That brings back the first outage above, which is the lesser harm. The loss was staged on real processes, once with and once without this change, which nobody else has reviewed.
+It kept them until the next commit instead. That brings back the first outage above, which is the lesser harm. The loss was staged on real processes, once with and once without this change.
 The forgeries were staged only on the state machines.
+A second review read the change, saw its test fail without it, and found no further loss. Two tests that passed are now expected to fail, and the one of the saved points demands less. They show just the outage that came back.

@@ -12,4 +12,4 @@
 
 **What remains.** Different unreadable blocks can still fall into different reads of one freeze, which then times out and is tried again. With writes to 32 such blocks, eight staged histories ended within 150 s.
 
-**Review.** It was found and fixed by an independent review of the repeats. Nobody else has checked the fix, and it has not run on real processes.
+**Review.** It was found and fixed by an independent review of the repeats. A second review saw the test fail without the fix, and read that a chunk whose blocks are all queued is still acknowledged only after they are saved. It has not run on real processes.
