@@ -123,12 +123,11 @@ impl Simulation {
         if self.world.rng.chance(0.5) {
             self.converge()?;
         }
-        let is_well =
-            self.wait_for(CONVERGENCE_TIME, |Simulation { evidence, nemesis, .. }| {
-                nemesis.is_done()
-                    && p9_recovery::has_converged(evidence)
-                    && p9_recovery::has_ready_witnesses(evidence)
-            })?;
+        let is_well = self.wait_for_convergence(|Simulation { evidence, nemesis, .. }| {
+            nemesis.is_done()
+                && p9_recovery::has_converged(evidence)
+                && p9_recovery::has_ready_witnesses(evidence)
+        })?;
         require!(is_well, "P9 no convergence", "{}", p9_recovery::describe(&self.evidence));
         trace!(self.world, "phase", "aftershocks");
         let count = self.evidence.scenario.aftershocks;
@@ -151,7 +150,7 @@ impl Simulation {
     fn converge(&mut self) -> Verdict {
         let (calm, has_siege) = (self.world.now, self.nemesis.has_siege());
         let (mut unwell, mut served) = (calm, BTreeMap::new());
-        let converged = self.wait_for(CONVERGENCE_TIME, |simulation| {
+        let converged = self.wait_for_convergence(|simulation| {
             let Simulation { world, evidence, nemesis, .. } = simulation;
             for group in evidence.groups().filter(|it| p9_recovery::is_served(evidence, *it)) {
                 served.entry(group).or_insert(world.now);
@@ -207,6 +206,24 @@ impl Simulation {
             self.wait_for(CONVERGENCE_TIME, |this| p9_recovery::is_verified(&this.evidence))?;
         require!(done, "P9 verify never ended", "{}", p9_recovery::describe(&self.evidence));
         p9_recovery::after_verify(&self.evidence)
+    }
+
+    /// Waits for [`CONVERGENCE_TIME`], and for the pauses between the repeats of joiners' reads.
+    fn wait_for_convergence(
+        &mut self,
+        mut holds: impl FnMut(&mut Simulation) -> bool,
+    ) -> Result<bool, Violation> {
+        let mut deadline = self.world.now + CONVERGENCE_TIME;
+        let mut repeats = p9_recovery::Repeats::default();
+        while self.world.now < deadline {
+            if self.wait_for(GLANCE, &mut holds)? {
+                return Ok(true);
+            }
+            if repeats.excuse(&self.world, &self.evidence, GLANCE) {
+                deadline += GLANCE;
+            }
+        }
+        Ok(false)
     }
 
     /// Says whether the condition came to hold in time.

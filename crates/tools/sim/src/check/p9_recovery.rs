@@ -1,6 +1,7 @@
 //! P9: faults cost time, never answers. Once they stop, everything comes right by itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::types::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
@@ -11,12 +12,18 @@ use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::LEASE;
 
 use super::{Verdict, require, unless};
-use crate::agenda::NEVER;
+use crate::agenda::{NEVER, Time, ms};
 use crate::coverage::Mark;
 use crate::evidence::sector::{Value, sectors};
 use crate::evidence::{Evidence, Image, Request};
 use crate::topology::Name;
 use crate::world::{JournalWatch, World};
+
+/// A joiner waits this long before it repeats a failed read of data that it should save.
+const REPEAT_PAUSE: Duration = ms(1000);
+
+/// Its 20 repeats delay it by this much, since a simulated read takes almost no time.
+const REPEATS_TIME: Duration = ms(20_000);
 
 /// A copy that came back with an old or empty disk has caught up by the time it serves.
 pub(crate) fn on_return(evidence: &Evidence, image: &Image) -> Verdict {
@@ -216,6 +223,32 @@ pub(crate) fn has_converged(evidence: &Evidence) -> bool {
         })
 }
 
+/// How much time each node has been allowed for repeating reads.
+#[derive(Default)]
+pub(crate) struct Repeats(BTreeMap<NodeId, Duration>);
+
+impl Repeats {
+    /// Whether the last `span` does not count towards convergence, because every group is served
+    /// and a joiner waits to repeat a read.
+    pub(crate) fn excuse(&mut self, world: &World, evidence: &Evidence, span: Duration) -> bool {
+        let is_joiner = |node: &NodeId| {
+            evidence.groups().any(|group| !evidence.membership(group).newest().has(*node))
+        };
+        let mut joiners = world.topology.nodes().filter(is_joiner);
+        evidence.groups().all(|group| is_served(evidence, group))
+            && joiners.any(|node| self.allow(node, world.export_failed_at(node), world.now, span))
+    }
+
+    fn allow(&mut self, node: NodeId, failed_at: Option<Time>, now: Time, span: Duration) -> bool {
+        let allowed = self.0.entry(node).or_default();
+        let waits = failed_at.is_some_and(|at| now <= at + REPEAT_PAUSE) && *allowed < REPEATS_TIME;
+        if waits {
+            *allowed += span;
+        }
+        waits
+    }
+}
+
 /// Whether each group has a witness that says that it could decide.
 pub(crate) fn has_ready_witnesses(evidence: &Evidence) -> bool {
     evidence.groups().all(|group| {
@@ -366,4 +399,23 @@ fn may_have_lost_data(evidence: &Evidence, group: GroupId) -> bool {
         };
         evidence.membership(group).since(*at).any(|config| config.members_of(shard).all(rotten))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_joiner_is_allowed_a_second_after_each_failed_read_and_twenty_in_all() {
+        let allowed = |failed_at: fn(Time) -> Option<Time>| {
+            let (mut repeats, span) = (Repeats::default(), ms(200));
+            let glances = (1..1000).map(|glance| span * glance);
+            span * glances
+                .filter(|now| repeats.allow(NodeId(0), failed_at(*now), *now, span))
+                .count() as u32
+        };
+        assert_eq!(allowed(|_| None), Duration::ZERO);
+        assert_eq!(allowed(|_| Some(Time::ZERO)), ms(1000));
+        assert_eq!(allowed(Some), ms(20_000));
+    }
 }

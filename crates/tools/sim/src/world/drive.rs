@@ -35,6 +35,8 @@ pub(super) struct Drive {
     sync_fails_until: Time,
     /// Whether reads often fail in passing. That excuses no loss, and no error to a host.
     has_flaky_reads: bool,
+    /// When a read of data that the node should save last failed.
+    export_failed_at: Option<Time>,
     engine: Option<Engine>,
     watch: JournalWatch,
     /// Strikes a redundant file at the next start, unless another fault has struck the disk by then.
@@ -63,6 +65,7 @@ impl Drive {
             geometry,
             sync_fails_until: Time::ZERO,
             has_flaky_reads: rng.chance(0.2),
+            export_failed_at: None,
             engine: None,
             watch: JournalWatch::new(Lsn(0), Time::ZERO),
             damage_at_start: None,
@@ -182,6 +185,9 @@ impl World {
         if drive.disk.end_read_fault() {
             self.coverage.count(Mark::new("disk", "ReadFailed"));
         }
+        if std::mem::take(&mut engine.has_failed_export) {
+            drive.export_failed_at = Some(self.now);
+        }
         self.notices.extend(engine.saved.drain(..).map(|it| Notice::Saved(node, it)));
         if was_checkpointing && !engine.is_checkpointing() {
             drive.watch.on_checkpoint_finished();
@@ -199,6 +205,10 @@ impl World {
             }
         }
         self.reply(node);
+    }
+
+    pub(crate) fn export_failed_at(&self, node: NodeId) -> Option<Time> {
+        self.drives[node.0 as usize].export_failed_at
     }
 
     /// The storage threads' own timers.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use twinsite_protocol::node::{Diverged, GiveUpId, NodeInput};
 use twinsite_protocol::types::ids::GroupId;
-use twinsite_protocol::types::store::{Asker, QueryId, StoreOp};
+use twinsite_protocol::types::store::{Answer, Asker, QueryId, StoreOp};
 use twinsite_storage::{Batch, Checkpoint, DiskError, Journal, PendingRead, SimDisk, Store};
 
 use crate::agenda::Time;
@@ -38,6 +38,8 @@ pub(super) struct Engine {
     pub(super) busy_since: [Option<Time>; WORKERS.len()],
     pub(super) out_of_space: [bool; WORKERS.len()],
     pub(super) stalled: bool,
+    /// Whether an export's read has failed in the last step.
+    pub(super) has_failed_export: bool,
     pub(super) last_record: Time,
     pub(super) replies: Vec<NodeInput>,
 }
@@ -56,6 +58,7 @@ impl Engine {
             busy_since: [None; WORKERS.len()],
             out_of_space: [false; WORKERS.len()],
             stalled: false,
+            has_failed_export: false,
             last_record: Time::ZERO,
             replies: Vec::from_iter(report_of(losses)),
         }
@@ -146,7 +149,9 @@ impl Engine {
         let due = |at: &usize| self.readings[*at].2 == Asker::Host || Some(*at) == oldest;
         let at = rng.pick((0..self.readings.len()).filter(due));
         if let Some((id, reading, _)) = at.and_then(|at| self.readings.remove(at)) {
-            self.replies.push(NodeInput::Answer(id, reading.answer(disk)?));
+            let answer = reading.answer(disk)?;
+            self.has_failed_export |= matches!(answer, Answer::ReadInPart(_));
+            self.replies.push(NodeInput::Answer(id, answer));
         }
         Ok(())
     }
