@@ -200,7 +200,9 @@ mod tests {
     #[test]
     fn long_syncs_count_only_if_they_write_little() {
         assert!(failure_at(12, 4096).is_some_and(|at| at < Duration::from_millis(8500)));
-        assert!(failure_at(12, 1 << 20).unwrap() <= failure_at(12, 4096).unwrap());
+        // Large writes keep the disk busy, so it fails at the first sync that ends after 7 s.
+        assert_eq!(failure_at(12, 1 << 20), Some(Duration::from_millis(7200)));
+        assert_eq!(failure_at(12, 4096), Some(Duration::from_millis(8025)));
         assert_eq!(failure_at(12, 5 << 20), None);
         assert_eq!(failure_at(6, 0), None);
     }
