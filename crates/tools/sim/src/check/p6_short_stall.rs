@@ -16,6 +16,10 @@ use crate::script::Demand;
 const ANSWER_TIME: Duration = ms(10_000);
 const CLEAN_STALL: Duration = ms(2000);
 
+/// How soon a path that drops large packets must be left behind. Until it drops one, it cannot be
+/// told from a sound path.
+const LEFT_BEHIND: Duration = ms(9000);
+
 /// When each gateway last woke from a pause, since nobody can answer in their sleep.
 #[derive(Default)]
 pub(crate) struct Stopwatch(BTreeMap<GatewayId, Time>);
@@ -52,18 +56,23 @@ pub(crate) fn on_failure(request: &Request, failure: Failure) -> Verdict {
 }
 
 /// Judges the runs whose faults were mild.
-pub(crate) fn at_end(evidence: &Evidence) -> Verdict {
+pub(crate) fn at_end(evidence: &Evidence, first_drop: Option<Time>) -> Verdict {
     evidence.groups().try_for_each(|group| match &evidence.scenario.weather {
         Weather::Clean(fault) => after_clean_fault(evidence, group, *fault),
         Weather::Benign(fault) => after_benign_faults(evidence, group, *fault),
         Weather::Scripted(script) => {
-            script.demands.iter().try_for_each(|it| meets(evidence, group, it))
+            script.demands.iter().try_for_each(|it| meets(evidence, group, it, first_drop))
         }
         Weather::Stormy { .. } => Ok(()),
     })
 }
 
-fn meets(evidence: &Evidence, group: GroupId, demand: &Demand) -> Verdict {
+fn meets(
+    evidence: &Evidence,
+    group: GroupId,
+    demand: &Demand,
+    first_drop: Option<Time>,
+) -> Verdict {
     match demand {
         Demand::Serves { during, stall }
         | Demand::ServesReads { during, stall }
@@ -106,7 +115,8 @@ fn meets(evidence: &Evidence, group: GroupId, demand: &Demand) -> Verdict {
             );
         }
         Demand::Absent(node, at) => {
-            let config = evidence.membership(group).since(*at).next();
+            let at = first_drop.map_or(*at, |drop| (drop + LEFT_BEHIND).max(*at));
+            let config = evidence.membership(group).since(at).next();
             require!(
                 config.is_some_and(|config| !config.has(*node)),
                 "P6 a copy that cannot work is still a member",

@@ -50,6 +50,8 @@ pub(super) struct Network {
     size: usize,
     paths: Vec<Path>,
     connections: u64,
+    /// When a large packet was first dropped on its way to a node.
+    first_drop: Option<Time>,
     wire: Wire,
 }
 
@@ -89,7 +91,7 @@ impl Network {
     pub(super) fn new(topology: Topology, medium: Medium) -> Network {
         let size = topology.peers().count();
         let paths = (0..size * size).map(|_| Path::default()).collect();
-        Network { topology, size, paths, connections: 0, wire: Wire::new(medium) }
+        Network { topology, size, paths, connections: 0, first_drop: None, wire: Wire::new(medium) }
     }
 
     fn index(&self, route: Route) -> usize {
@@ -172,6 +174,10 @@ impl World {
 
     pub(crate) fn is_cut(&self, route: Route) -> bool {
         self.network.paths[self.network.index(route)].blocks(Lane::Heartbeat)
+    }
+
+    pub(crate) fn first_drop(&self) -> Option<Time> {
+        self.network.first_drop
     }
 
     /// When the newest message that has come this way was sent.
@@ -328,6 +334,12 @@ impl World {
         pipe.moving = next.is_some();
         if let Some(next) = next {
             self.agenda.add(next.due, Happening::Arrival(route, lane));
+        }
+        if blocked
+            && path.obstacles.contains(&Obstacle::DropsLarge)
+            && matches!(route.to, Peer::Node(_))
+        {
+            self.network.first_drop.get_or_insert(self.now);
         }
         if let Some(packet) = packet {
             self.receive(route, lane, packet);
