@@ -19,4 +19,6 @@ A sector that a sibling can still supply is saved too. The journal has a new rec
 
 **What remains.** Hosts get errors for the sector until the operator writes it back. A staged sector that the disk still fails to read after 20 more tries in all is given up, [as in a resync](L4-passing-read-error.md).
 
-**Review.** None.
+**Review.** An independent review found no fault. It ran the `lost_sectors` tests, and restarted the promoted copy in each of the 60 ms after the layer was set aside. In 55 runs the layer was freed, the lost sectors were saved, and the staged writes that it checked were not in the image.
+The other five stop between the record that frees the layer and its change to the store. The test cluster does not replay such changes, as recovery does, so that step was only read.
+The review also only read a second promotion, a drop or a deleted volume during the search, failed reads of the layer, and the real store's handling of the layer. It ran no simulator seeds.
