@@ -6,7 +6,7 @@
 
 **Fix.** The node must be out 10 s after the fault began, or 9 s after the first packet to a node was dropped if that is later. The 9 s are the limit in [the promises](../../docs/promises.md). The demand that the other site serves after 10 s is unchanged.
 
-**Test.** The slowness family. With this change alone, seed 83240174 still failed, for a fault of the system (`new-a-stalled-path-is-not-tested.md`).
+**Test.** The slowness family. With this change alone, seed 83240174 still failed, for [a fault of the system](new-a-stalled-path-is-not-tested.md).
 
 **Cost.** None.
 

@@ -21,6 +21,7 @@
 //! A path that carries heartbeats may still fail to carry data. That is judged over all of a peer's
 //! connections, by the rule in `pace`. Nothing else need cross a path once it has failed, so the
 //! node that found the failure asks for [`Message::Padding`], to see when large messages pass again.
+//! It also asks for that once after a stall has closed a connection.
 //! A [`Message::Ping`] tests another path in the same way, to see at which end the fault lies.
 //!
 //! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
@@ -93,7 +94,7 @@ pub struct Heartbeat {
     check_echo: LeaseCheck,
     /// What the sender has itself found of the path from the receiver.
     verdict: PathVerdict,
-    /// Whether that path has failed, and has delivered all that it was given.
+    /// Whether that path is to be tested, and has delivered all that it was given.
     wants_padding: bool,
 }
 
@@ -204,8 +205,11 @@ impl Connection {
     }
 
     fn has_failed(&self, now: Instant) -> bool {
-        now.since(self.echoed) > LEASE
-            || self.data_stalled_since.is_some_and(|since| now.since(since) > DATA_LANE_TIMEOUT)
+        now.since(self.echoed) > LEASE || self.has_stalled(now)
+    }
+
+    fn has_stalled(&self, now: Instant) -> bool {
+        self.data_stalled_since.is_some_and(|since| now.since(since) > DATA_LANE_TIMEOUT)
     }
 }
 
@@ -311,7 +315,7 @@ impl Connections {
                 let state = self.peers.get_mut(&peer)?;
                 let connection = state.connection.as_mut()?;
                 connection.count_message();
-                state.pace.note_arrival(padding.len() as u64);
+                state.pace.note_padding(padding.len() as u64);
                 if std::mem::take(&mut connection.awaits_ping) {
                     self.has_new_pass |= !connection.has_answered_ping(now, PING_VALID);
                     connection.ping_answered = Some(now);
@@ -592,6 +596,9 @@ impl Connections {
         self.new_verdicts.clear();
         for (peer, state) in &mut self.peers {
             state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
+            if state.connection.as_ref().is_some_and(|it| it.has_stalled(now)) {
+                state.pace.note_stall();
+            }
             let mut verdict = own_verdict(&state.pace, now);
             if now.since(state.last_heard) < LINGER {
                 verdict.has_failed |= state.peer_verdict.has_failed;
@@ -657,7 +664,7 @@ impl PeerState {
             check: connection.checks.sent,
             check_echo: connection.checks.received,
             verdict: own_verdict(&self.pace, now),
-            wants_padding: self.pace.has_failed() && connection.received >= connection.announced,
+            wants_padding: self.pace.wants_padding() && connection.received >= connection.announced,
         };
         outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
         if now.since(connection.echoed) > ECHO_LATE {
@@ -693,6 +700,21 @@ mod tests {
     use crate::types::time::TICK;
     use crate::wire::message::{Attempt, ChunkId, ResyncMessage};
 
+    fn heartbeat(now: Instant, sent: u64) -> Heartbeat {
+        let (echo_held, barrier, check, check_echo) = Default::default();
+        Heartbeat {
+            clock: now,
+            echo: Some(now),
+            echo_held,
+            sent,
+            barrier,
+            check,
+            check_echo,
+            verdict: PathVerdict::default(),
+            wants_padding: false,
+        }
+    }
+
     /// Each chunk takes more than 20 KB, so the path carries three times the least that it must.
     #[test]
     fn a_path_that_is_busy_with_lists_of_ranges_has_not_failed() {
@@ -705,18 +727,7 @@ mod tests {
         let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));
         connections.handle::<()>(Instant(0), Event::Connected(peer));
         for now in (1..400).map(|ticks| Instant(0) + TICK * ticks) {
-            let (echo_held, barrier, check, check_echo) = Default::default();
-            let heartbeat = Heartbeat {
-                clock: now,
-                echo: Some(now),
-                echo_held,
-                sent: 1000,
-                barrier,
-                check,
-                check_echo,
-                verdict: PathVerdict::default(),
-                wants_padding: false,
-            };
+            let heartbeat = heartbeat(now, 1000);
             for message in
                 [Message::Heartbeat(heartbeat), Message::Group(GroupId(0), chunk.clone())]
             {
@@ -725,5 +736,34 @@ mod tests {
             connections.handle::<()>(now, Event::Tick);
             assert!(connections.is_up(peer) && !connections.verdict(peer).has_failed);
         }
+    }
+
+    #[test]
+    fn the_connection_after_a_stall_is_tested_until_padding_has_arrived() {
+        let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));
+        let mut now = Instant(0);
+        // Whether the heartbeats of the next 200 ms ask for padding, once `sent` has been announced.
+        let mut asks = |connections: &mut Connections, sent| {
+            for _ in 0..8 {
+                now = now + TICK;
+                if connections.connection(peer).is_none() {
+                    connections.handle::<()>(now, Event::Connected(peer));
+                }
+                let heartbeat = Message::Heartbeat(heartbeat(now, sent));
+                connections.handle::<()>(now, Event::Message(peer, heartbeat));
+                connections.handle::<()>(now, Event::Tick);
+                connections.connection(peer)?;
+            }
+            let wants = |it: &Outgoing| matches!(it, Outgoing::Send(_, Message::Heartbeat(it)) if it.wants_padding);
+            Some(std::mem::take(&mut connections.outgoing).iter().any(wants))
+        };
+        assert_eq!(asks(&mut connections, 0), Some(false));
+        connections.peers.get_mut(&peer).unwrap().pace.note_incarnation(Incarnation(1));
+        assert!((0..20).any(|_| asks(&mut connections, 1).is_none()));
+        assert_eq!(asks(&mut connections, 0), Some(true));
+        assert!(!connections.verdict(peer).has_failed);
+        let (now, padding) = (connections.last_tick, Message::Padding(padding(Instant(0))));
+        connections.handle::<()>(now, Event::Message(peer, padding));
+        assert_eq!(asks(&mut connections, 1), Some(false));
     }
 }

@@ -35,6 +35,8 @@ pub(crate) struct PathPace {
     charged: Duration,
     /// Whether a log entry has committed over the present connection.
     has_committed: bool,
+    /// Whether a stall has closed a connection, and no padding has arrived since.
+    is_untested: bool,
     /// How many messages the peer had sent on it, by each recent heartbeat, and when that arrived.
     announced: VecDeque<(u64, Instant)>,
     /// How many of them should have arrived by now.
@@ -69,6 +71,21 @@ impl PathPace {
         self.bytes += bytes;
     }
 
+    pub(crate) fn note_stall(&mut self) {
+        self.is_untested = self.joins_nodes();
+    }
+
+    pub(crate) fn note_padding(&mut self, bytes: u64) {
+        self.is_untested = false;
+        self.note_arrival(bytes);
+    }
+
+    /// Whether the peer should send a large message. After a stall, the next connection might
+    /// otherwise carry only small ones for a while, and pay the deficit back.
+    pub(crate) fn wants_padding(&self) -> bool {
+        self.pace.failed || self.is_untested
+    }
+
     pub(crate) fn note_commit(&mut self) {
         self.has_committed = true;
     }
@@ -76,7 +93,7 @@ impl PathPace {
     /// Connections that ended with a node's earlier runs say nothing about the path.
     pub(crate) fn note_incarnation(&mut self, incarnation: Incarnation) {
         if self.incarnation.replace(incarnation).is_some_and(|last| last != incarnation) {
-            (self.pace, self.closed) = (Pace::default(), None);
+            (self.pace, self.closed, self.is_untested) = (Pace::default(), None, false);
         }
     }
 
