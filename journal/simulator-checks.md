@@ -232,9 +232,17 @@ Those five have since been fixed or narrowed. After those fixes, 101,600 seeds o
 |---|---|---|
 | `aftershocks` 30470161 | [A longer log was resynced unsaved](bugs/new-longer-log-resynced-unsaved.md). | Fixed |
 | `aftershocks` 30470423 | [The checker judged a promotion that had been overtaken](bugs/new-overtaken-promotion-judged.md). | Fixed |
-| `aftershocks` 30330772 | The known wait of [L12](bugs/L12-survivor-loses-newest-writes.md), in a form that the checker does not excuse. | Open |
+| `aftershocks` 30330772 | The known wait of [L12](bugs/L12-survivor-loses-newest-writes.md), in a form that the checker [did not recognise](bugs/new-checker-believes-a-replaced-witness.md). | The wait is a known issue |
 | `mixed` 2318, on `ae8ce62` | [An open session hid a lost one](bugs/new-open-session-hides-a-lost-one.md). | Fixed |
-| `mixed` 6590 | [Neither witness settles a change](bugs/new-neither-witness-settles-a-change.md). | Open |
+| `mixed` 6590 | [Neither witness settles a change](bugs/new-neither-witness-settles-a-change.md). | Fixed |
+
+Then 271,000 seeds of all families ran on `6d1d918`, from 60,000,000 and 80,000,000 up, and three failed. Another 81,300 ran on `ea5e13b`, from 83,000,000 up, and one failed. None lost a write or read wrong data.
+
+| Seed | Cause | State |
+|---|---|---|
+| `crossed-shards` 60490462 | [The simulated operator kept a volume that had been given up](bugs/new-given-up-volume-never-converges.md). | Fixed |
+| `mixed` 60565953 | [A late disk was removed too soon](bugs/new-late-disk-hurried-out.md). | Fixed |
+| `mixed` 80147021 | [The simulated operator gave up a promotion](bugs/new-simulated-operator-gives-up.md). | Fixed |
 
 ## Tests of real processes that were looser than their promise
 | Test | Before | Now |
