@@ -187,6 +187,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [T1](bugs/T1-misplaced-header.md): A misplaced write at the start of the journal's ring lost durable records with no report of damage.
 - [T2](bugs/T2-quadratic-fake-nodes.md): The test that imports twelve thousand groups failed now and then on a busy machine.
 - [T3](bugs/T3-faults-of-the-simulator.md): Five seeds failed through faults of the simulator, and any change could bring one like them into CI.
+- [New](bugs/new-a-stalled-path-is-not-tested.md): A node that dropped large packets stalled writes for 10 s, because its next connection carried only small ones.
 - [New](bugs/new-a-wait-for-each-bad-sector.md): A range of bad sectors held up a node's writes for two seconds a block.
 - [New](bugs/new-a-waiting-joiner-stalls-writes.md): A joiner that could not save its diverged data stalled the survivor's writes again and again.
 - [New](bugs/new-abandoned-image-promoted.md): An image that a promotion had given up was offered as one from the split.
@@ -252,7 +253,9 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-queries-wait-in-turn.md): Queued queries each wait for their bad sectors in turn, and hold up the journal.
 - [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
 - [New](bugs/new-recorder-missing-from-an-old-layout.md): A survivor on an old disk did not wait for a recorder that was placed later.
+- [New](bugs/new-removal-demanded-before-a-drop.md): The simulator counted the time for a node's removal from before it had dropped a packet.
 - [New](bugs/new-repeated-export-is-slow.md): Saving a large hole a second time held up all of a node's diverged data.
+- [New](bugs/new-repeats-outlast-the-convergence-check.md): The simulator's wait for convergence left no time for a joiner's repeated reads.
 - [New](bugs/new-replaced-copy-dropped-early.md): With two copies a site, a replaced copy was dropped before its replacement had read anything.
 - [New](bugs/new-replaced-copy-forgets-it-was-passed-over.md): A copy that was newer than the promoted image, and was replaced while away, saved no diverged data.
 - [New](bugs/new-request-to-the-wrong-shard.md): A gateway with old placements sent a shard's requests to a copy of another shard.

@@ -243,6 +243,7 @@ Then 271,000 seeds of all families ran on `6d1d918`, from 60,000,000 and 80,000,
 | `crossed-shards` 60490462 | [The simulated operator kept a volume that had been given up](bugs/new-given-up-volume-never-converges.md). | Fixed |
 | `mixed` 60565953 | [A late disk was removed too soon](bugs/new-late-disk-hurried-out.md). | Fixed |
 | `mixed` 80147021 | [The simulated operator gave up a promotion](bugs/new-simulated-operator-gives-up.md). | Fixed |
+| `slowness` 83240174 | [A path that had stalled was not tested](bugs/new-a-stalled-path-is-not-tested.md). | Fixed |
 
 ## Tests of real processes that were looser than their promise
 | Test | Before | Now |
