@@ -1,7 +1,9 @@
 //! Deliberate bugs, which prove that the simulator's checks can fail.
 //!
 //! They exist only where debug assertions do. In a release build [`active`] is the constant
-//! `false` and there is no switch.
+//! `false` and there is no switch. Each is off because it breaks a promise, and has no other gain to
+//! measure. Turn one on, with the simulator's `--bug`, only to see that a check catches it. See
+//! `journal/simulator-checks.md`.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Mutant {

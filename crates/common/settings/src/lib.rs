@@ -26,14 +26,25 @@ pub struct NodeSettings {
     pub credential: PathBuf,
     pub listen: String,
     pub manager: String,
+    /// Serves metrics and health, for alerts and health checks. It is off because it answers
+    /// anybody who can connect, so turn it on where the monitoring has a network that you trust.
+    /// The gain was not measured. An idle node with 12,000 groups took 0.7 to 1.4% of a core, and
+    /// 1.4% when it was scraped every second. See `journal/counting-on-the-write-path.md`.
     pub metrics: Option<SocketAddr>,
     pub journal_bytes: Option<u64>,
     /// Whether data for the other site is compressed when that pays. It is unless this is false.
     pub compress: Option<bool>,
-    /// Whether to busy-poll between steady writes, which lowers latency and uses more CPU. The
-    /// default is true on machines with at least eight cores.
+    /// Whether to busy-poll between steady writes. That took a lone write's p50 from 1.20 to 1.27
+    /// times the floor's down to 1.05 to 1.08, measured together with slabs. It is on with eight
+    /// cores or more. With fewer it is off, because a trickle of writes then keeps two cores of a
+    /// node busy and one of a gateway. Turn it on if those cores would otherwise be idle. See
+    /// `journal/keeping-vigil.md`.
     pub poll: Option<bool>,
+    /// Names a file of [`DiskFaults`], with which a test breaks this node's disk without root.
+    /// There is no gain to measure. It is off because whoever can write that file can stop the
+    /// node, so set it only in a lab. See `journal/lab-processes.md`.
     pub disk_faults_file: Option<PathBuf>,
+    /// Names a file of [`Cuts`]. It is off for the same reason, and likewise only for a lab.
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
     pub witnesses: Vec<WitnessEntry>,
@@ -56,19 +67,33 @@ pub struct GatewaySettings {
     pub credential: PathBuf,
     /// An address, or the absolute path of a Unix socket. If there is none, port 10809 on loopback.
     pub nbd: Option<String>,
-    /// Allows `nbd` to be an address that other machines can reach.
+    /// Allows `nbd` to be an address that other machines can reach, so that their hosts need no
+    /// gateway of their own. It is off because a volume that is attached to a gateway is served to
+    /// whoever can connect. Turn it on for such hosts, together with `nbd_tls = "required"`. No
+    /// gain was measured. The choice has no journal entry of its own:
+    /// `journal/bugs/X1-stranger-stops-gateway.md` shows what a stranger at that port could do.
     #[serde(default)]
     pub nbd_beyond_loopback: bool,
+    /// Requiring TLS keeps out every client without a host's certificate, a detached host among
+    /// them. It is only offered by default, because each host would need a certificate, even on the
+    /// gateway's own machine. Require it if others can reach `nbd`, or if a detachment must hold
+    /// against a host that leaves its certificate out. Neither gain nor cost was measured for NBD.
+    /// See `journal/bugs/L9-detached-host-writes-on.md`.
     #[serde(default)]
     pub nbd_tls: NbdTls,
-    /// Serves every volume to every client, as the lab does.
+    /// Serves every volume to every client, which saves `volume attach`. That gain was not
+    /// measured. It is off because any client could then read and write any volume, so turn it on
+    /// only in a lab. See `journal/bugs/L9-detached-host-writes-on.md`.
     #[serde(default)]
     pub serve_unattached: bool,
     pub manager: String,
+    /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
-    /// These two are as for a node.
+    /// As [for a node](NodeSettings::compress).
     pub compress: Option<bool>,
+    /// Off with fewer than eight cores, as [for a node](NodeSettings::poll).
     pub poll: Option<bool>,
+    /// Only for a lab, as [for a node](NodeSettings::cuts_file).
     pub cuts_file: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
 }
@@ -108,6 +133,7 @@ pub struct WitnessSettings {
     pub credential: PathBuf,
     pub listen: String,
     pub manager: String,
+    /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
 }
 
@@ -119,11 +145,19 @@ pub struct ManagerSettings {
     pub credential: PathBuf,
     /// Serves the API to operators and to the other roles.
     pub listen: String,
+    /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
     /// A node that stays away this long is rebuilt elsewhere. Ten minutes if not given.
     pub repair_after_seconds: Option<u64>,
+    /// Lets a browser open the console, and a script call the API, with a token instead of a
+    /// certificate. That gain was not measured. It is off because it is a second way in, without
+    /// TLS. Turn it on if you want the console. Watching that every second took the manager from 8
+    /// or 9% of a core to 14%. See `journal/console-asks-for-a-page.md`.
     pub local: Option<LocalApi>,
-    /// Without it the catalog is in `dir`, and this is the only manager.
+    /// Without it the catalog is in `dir`, and this is the only manager. With it, `status` answered
+    /// 6.9 to 7.5 s after the loss of the witness's site, instead of never. It is off because it
+    /// needs an etcd cluster. Turn it on if `status` and `group promote` must outlive the manager's
+    /// site. See `journal/catalog-on-etcd.md`.
     pub etcd: Option<EtcdSettings>,
     pub nodes: Vec<NodeEntry>,
 }
@@ -136,8 +170,9 @@ pub struct EtcdSettings {
     pub members: Vec<String>,
     /// A manager's, from etcd's own authority.
     pub credential: PathBuf,
-    /// The other managers make way for this one. Meant for the one in the witness's site, which
-    /// hears both sides of a split.
+    /// The other managers make way for this one. Turn it on for the one in the witness's site,
+    /// which hears both sides of a split. That gain was not measured. It is off because only one
+    /// manager should have it. See `journal/catalog-on-etcd.md`.
     #[serde(default)]
     pub preferred: bool,
 }
@@ -149,7 +184,9 @@ pub struct LocalApi {
     pub listen: SocketAddr,
     /// Holds what an admin's requests must show.
     pub token_file: PathBuf,
-    /// Holds a second token, with which one may only look.
+    /// Holds a second token, with which one may only look. It is off because it is one more secret
+    /// to keep. Turn it on for people who should watch the console and change nothing. There is no
+    /// gain to measure. See `journal/console-asks-for-a-page.md`.
     pub viewer_token_file: Option<PathBuf>,
 }
 

@@ -49,6 +49,9 @@ struct Run {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Also fail if a cut or a lost site stalls a volume for more than 2 s.
+    // This catches a slower failover that still meets the promise of 10 s. There is no gain to
+    // measure. It is off because a busy machine can miss 2 s with nothing wrong, so turn it on for
+    // a release build on an idle one. See `journal/audit-checks-a-record.md`.
     #[arg(long)]
     strict_timing: bool,
     /// Show what was done in scenarios that pass, too.

@@ -31,9 +31,22 @@ pub struct GroupOptions {
 impl Default for GroupOptions {
     fn default() -> GroupOptions {
         GroupOptions {
+            // A second copy keeps a group in sync at both sites through the loss of a node. That
+            // gain has no figure. It is off because it doubles the disk space, and a lone write's
+            // p50 is 1.13 to 1.19 times the floor's instead of 1.05 to 1.08. Turn it on where one
+            // failed node must not leave a group on one site. See `journal/two-faults.md`, and
+            // `journal/keeping-vigil.md` for the figures.
             copies_per_site: 1,
             shards: 1,
+            // `Refuse` keeps a stale site's requests off the link. That gain was not measured. It
+            // is off because that site's hosts then get errors until it has caught up. Turn it on
+            // if they should fail over rather than run across the link. See
+            // `journal/holds-and-handovers.md`.
             when_stale: WhenStale::Forward,
+            // `Manual` keeps the hosts of a site that lost from writing with stale caches. That
+            // gain was not measured. It is off because an operator must then run `group resume`
+            // after each split. Turn it on if guests are restarted at the survivor while the old
+            // ones may still run. See `journal/holds-and-handovers.md`.
             resume: ResumeMode::Auto,
         }
     }

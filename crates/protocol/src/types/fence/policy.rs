@@ -29,6 +29,11 @@ newtype! {
 pub enum Access {
     #[default]
     Shared,
+    // Exclusive access fences a replaced host, so that its late writes never land on its
+    // successor's. It is off by default because both sites must be able to write one volume, and
+    // because each connection then costs a round trip and needs the group to serve. Turn it on for
+    // every disk that belongs to one guest. The gain has no figure, and the check has not been
+    // timed. See `journal/fencing-writers.md`.
     Exclusive,
 }
 

@@ -32,6 +32,10 @@ enum Command {
         group: Option<Name>,
     },
     /// Limit all resyncs together, in each direction of the link.
+    // A cap keeps part of the link free for other traffic. That gain was not measured. There is
+    // none by default, because a resync already yields to live writes, and a cap lengthens the time
+    // for which one site alone holds them. Set one if the link is shared with other systems. See
+    // `journal/sharing-the-resync-cap.md` and `journal/pacing-resync.md`.
     Cap {
         /// Such as 2Gbit or 200MiB/s, or none.
         #[arg(value_name = "RATE|none", value_parser = parse_cap)]
