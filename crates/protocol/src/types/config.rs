@@ -117,7 +117,7 @@ pub struct ConfigInner {
     pub complements: SmallVec<NodeId>,
     /// Each copy's latest admission. It is how a copy learns that its staged layer counts.
     pub admissions: SmallVec<(NodeId, Seal)>,
-    /// How often each site has dropped out.
+    /// How often each site has dropped out, or a promotion has taken the group back.
     pub losses: [u32; 2],
     /// The last of each site's `losses` that may have left its hosts with stale caches. A clean
     /// handover does not, since they go on through the other site.

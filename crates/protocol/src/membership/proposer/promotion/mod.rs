@@ -126,9 +126,11 @@ impl Proposer {
                     && candidate.may_be_behind(removed_replica)
             });
         }
-        // However the site left, its hosts may have seen writes that its images lack.
-        for site in Site::BOTH {
-            if promoted.has_site(site) && !base.has_site(site) {
+        // The hosts of either site may have seen writes that these images lack, and the operator may
+        // have acknowledged every earlier loss. So this counts as a new loss for both.
+        if !older.is_empty() || candidates.iter().any(|it| !base.has(it.placement.node)) {
+            for site in Site::BOTH {
+                promoted.losses[site.index()] = base.losses[site.index()] + 1;
                 promoted.mark_unclean_exit(site);
             }
         }

@@ -2,6 +2,7 @@ use super::*;
 use crate::membership::{Acceptor, AcceptorStep, HealthCheck, Image, Report, Timeout};
 use crate::types::config::{Config, ConfigId, ConfigInner, LogPoint, RemovedReplica, Term};
 use crate::types::ids::{Incarnation, ShardIndex, WitnessId};
+use crate::types::layout::Resume;
 use crate::types::log::Index;
 use crate::types::status::ImageAge;
 use crate::types::time::WallTime;
@@ -116,6 +117,39 @@ fn promote(copy: &mut Acceptor, witness: u8, nonce: u32, known: Timeline) -> Tim
     let proposal = copy.proposal_to_accept(&announcement, Incarnation(1)).unwrap().clone();
     copy.apply(&AcceptorStep::Accept(proposal.clone()));
     proposal.id.timeline
+}
+
+/// The sites that promoting node 1 holds, if the operator has resumed both beforehand.
+fn held_by_promotion(base: Config) -> [bool; 2] {
+    let resume = Resume::Manual { acknowledged: base.losses };
+    let copy = Acceptor { image: Image::Stale, ..Acceptor::founder(NodeId(1), base.clone()) };
+    let (mut proposer, mut context) = (Proposer::restored(base), context(0, 0));
+    context.connected = &|node| node == NodeId(1);
+    proposer.hear(copy.node, report(&copy, 20));
+    let (known, emptied) = (Timeline::default(), Vec::new());
+    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied };
+    proposer.promote(promotion, &context).unwrap();
+    let mut copy = copy;
+    let announcement = proposer.announcement(copy.node, context.connected).unwrap();
+    copy.apply(&copy.answer(&announcement).unwrap());
+    let proposal = copy.proposal_to_accept(&announcement, Incarnation(1)).unwrap();
+    Site::BOTH.map(|site| proposal.holds(site, resume))
+}
+
+#[test]
+fn a_promotion_holds_a_site_that_was_resumed_during_its_resync() {
+    assert_eq!(held_by_promotion(base()), [true, true]);
+}
+
+#[test]
+fn promoting_an_older_image_at_the_survivors_site_holds_both_sites() {
+    let mut base = base();
+    base.members = SmallVec::from_slice(&[placement(2)]);
+    base.absent = SmallVec::from_slice(&[placement(1), placement(0)]);
+    base.removed_replicas = [removed_replica(1, 20), removed_replica(0, 10)].into_iter().collect();
+    base.fallback = SmallVec::from_slice(&[NodeId(0)]);
+    base.losses = [0, 1];
+    assert_eq!(held_by_promotion(base), [true, true]);
 }
 
 #[test]
