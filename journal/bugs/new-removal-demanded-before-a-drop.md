@@ -4,7 +4,7 @@
 
 **Cause.** The check was wrong. Until a path drops a packet it cannot be told from a sound one, and no write stalls.
 
-**Fix.** The node must be out 10 s after the fault began, or 9 s after the first packet to a node was dropped if that is later. The 9 s are the limit in [the promises](../../docs/promises.md). The demand that the other site serves after 10 s is unchanged.
+**Fix.** The node must be out 9 s after the first packet to a node was dropped, or 10 s after the fault began if none was. The 9 s are the limit in [the promises](../../docs/promises.md). The demand that the other site serves after 10 s is unchanged.
 
 **Test.** The slowness family. With this change alone, seed 83240174 still failed, for [a fault of the system](new-a-stalled-path-is-not-tested.md).
 
@@ -13,3 +13,5 @@
 **What remains.** Nothing known.
 
 **Review.** None yet.
+
+An independent review agreed that the old check was wrong, but found that the first replacement, which allowed the later of the two times, was only looser. It wrote the present one, which both seeds and 3,000 others pass.

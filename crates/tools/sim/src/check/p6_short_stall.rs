@@ -115,7 +115,7 @@ fn meets(
             );
         }
         Demand::Absent(node, at) => {
-            let at = first_drop.map_or(*at, |drop| (drop + LEFT_BEHIND).max(*at));
+            let at = first_drop.map_or(*at, |drop| drop + LEFT_BEHIND);
             let config = evidence.membership(group).since(at).next();
             require!(
                 config.is_some_and(|config| !config.has(*node)),

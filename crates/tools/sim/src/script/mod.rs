@@ -112,8 +112,8 @@ pub(crate) enum Demand {
     SiteServes { site: Site, during: Range<Time>, stall: Duration },
     /// The members change no more often than this in this time.
     ChangesAtMost(usize, Range<Time>),
-    /// The node is no member at this time, or 9 s after its first large packet is dropped if that
-    /// is later.
+    /// The node is no member 9 s after its first large packet is dropped, or at this time if none
+    /// is.
     Absent(NodeId, Time),
 }
 
