@@ -8,7 +8,7 @@ use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch, Revocations}
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 
-use super::wire::GatewayOrder;
+use super::wire::{GatewayOrder, RunId};
 use crate::Name;
 
 /// The volumes that a gateway can serve. The gateway saves it, so that it can start while the
@@ -38,6 +38,17 @@ pub struct Listing {
     pub access: AccessEpoch,
     /// The attachments that have ended, which keeps a stale catalog from bringing one back.
     pub revoked: Revocations,
+    pub growth: Option<Growth>,
+}
+
+/// What one run of the manager has itself been told to add to a volume, in bytes. It tells a new
+/// growth from one that the catalog had forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Growth {
+    pub manager: RunId,
+    pub from: u64,
+    /// It exceeds the listed size until the shard has committed it.
+    pub to: u64,
 }
 
 impl Directory {

@@ -12,7 +12,8 @@ use super::Contact;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
 use super::wire::{
-    self, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, WitnessOrder, WitnessReport,
+    self, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, RunId, WitnessOrder,
+    WitnessReport,
 };
 use super::{Directory, DiskUse, DivergedStatus, OrderId};
 
@@ -52,13 +53,13 @@ pub fn node(
 ///
 /// `publish` gets the whole directory after each change. Once it returns, the operator is told that
 /// the change is done, so hosts must see it by then. `note_current` gets each time by which the
-/// manager had made no change that is still unpublished.
+/// manager had made no change that is still unpublished, and that manager.
 pub fn gateway(
     manager: &Contact,
     id: GatewayId,
     directory: Directory,
     publish: impl FnMut(&Directory) + Send + 'static,
-    note_current: impl FnMut(Instant) + Send + 'static,
+    note_current: impl FnMut((Instant, RunId)) + Send + 'static,
 ) -> SyncThread {
     let (publish, note_current) = (Box::new(publish), Box::new(note_current));
     exchange::spawn(manager, id, Gateway { directory, publish, note_current })
@@ -162,7 +163,7 @@ impl Role for Node {
 struct Gateway {
     directory: Directory,
     publish: Box<dyn FnMut(&Directory) + Send>,
-    note_current: Box<dyn FnMut(Instant) + Send>,
+    note_current: Box<dyn FnMut((Instant, RunId)) + Send>,
 }
 
 impl Role for Gateway {
@@ -183,8 +184,8 @@ impl Role for Gateway {
         }
     }
 
-    fn note_current(&mut self, at: Instant) {
-        (self.note_current)(at);
+    fn note_current(&mut self, at: Instant, manager: RunId) {
+        (self.note_current)((at, manager));
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
+use twinsite_api::sync::wire::RunId;
 use twinsite_api::sync::{self, Contact, Directory, Listing, SyncThread};
 use twinsite_settings::GatewaySettings;
 
@@ -22,8 +23,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
     refresh_wait_until: Instant,
-    /// The directory has every change that the manager had made by this time.
-    current_at: watch::Receiver<Option<Instant>>,
+    /// The directory has every change that this manager had made by this time.
+    current_at: watch::Receiver<Option<(Instant, RunId)>>,
 }
 
 impl Volumes {
@@ -33,7 +34,8 @@ impl Volumes {
         let cached = cache::load(&dir);
         let (publisher, directory) = watch::channel(cached.clone());
         let (confirmer, current_at) = watch::channel(None);
-        let confirm = move |at| _ = confirmer.send_replace(Some(Instant::from_std(at)));
+        let confirm =
+            move |(at, manager)| _ = confirmer.send_replace(Some((Instant::from_std(at), manager)));
         let publish = move |directory: &Directory| {
             publisher.send_replace(directory.clone());
             if let Err(error) = cache::save(&dir, directory) {
@@ -46,7 +48,7 @@ impl Volumes {
 
     pub(super) fn new(
         directory: watch::Receiver<Directory>,
-        current_at: watch::Receiver<Option<Instant>>,
+        current_at: watch::Receiver<Option<(Instant, RunId)>>,
     ) -> Volumes {
         Volumes { directory, refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT, current_at }
     }
@@ -71,11 +73,11 @@ impl Volumes {
         timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned()
     }
 
-    /// Whether the manager soon shows that the directory has every change made before `since`.
-    pub(super) async fn is_current(&self, since: Instant) -> bool {
+    /// The manager that soon shows that the directory has every change made before `since`.
+    pub(super) async fn vouching_manager(&self, since: Instant) -> Option<RunId> {
         let mut current_at = self.current_at.clone();
-        let confirmed = current_at.wait_for(|at| *at >= Some(since));
-        timeout(LOOKUP_TIMEOUT, confirmed).await.is_ok_and(|it| it.is_ok())
+        let confirmed = current_at.wait_for(|it| it.is_some_and(|(at, _)| at >= since));
+        timeout(LOOKUP_TIMEOUT, confirmed).await.ok()?.ok()?.map(|(_, manager)| manager)
     }
 
     /// Waits for the next change. Returns false if there will be none.
@@ -106,6 +108,7 @@ pub(super) mod tests {
                     hosts: [].into(),
                     access: Default::default(),
                     revoked: Default::default(),
+                    growth: None,
                 },
             )
         };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
+use twinsite_api::sync::Growth;
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::fence::{
     Access, AccessEpoch, AttachmentEpoch, FencePolicy, NameHash, Revocations,
@@ -75,6 +76,9 @@ pub(crate) struct Volume {
     /// The size in bytes that the shard is known to have committed, which is the size that gateways
     /// are given. `None` until the volume's creation is committed.
     pub committed: Option<u64>,
+    /// It is not saved, so a catalog that is loaded or restored has none.
+    #[serde(skip)]
+    pub growth: Option<Growth>,
     /// The group's revision in which the volume's deletion was ordered, if it has been.
     pub deleted_in: Option<u64>,
     /// Whether it was given up, and has been seen in service since. It then counts as any other
@@ -278,6 +282,7 @@ impl Volume {
             spec,
             committed: None,
             deleted_in: None,
+            growth: None,
             has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),

@@ -2,6 +2,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateVolume, VolumeView};
+use twinsite_api::sync::Growth;
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::layout::VolumeSpec;
 
@@ -51,6 +52,9 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
             if size < volume.spec.size {
                 return Err(Error::Shrink { volume: planned.clone(), size: volume.spec.size });
             }
+            let earlier = volume.growth.filter(|it| it.to == volume.spec.size);
+            let from = earlier.map_or(volume.spec.size, |it| it.from);
+            volume.growth = Some(Growth { manager: state.run, from, to: size });
             volume.spec.size = size;
             Ok(())
         })

@@ -76,6 +76,7 @@ impl Orders {
                 hosts: volume.hosts.clone(),
                 access: volume.fence.access,
                 revoked: volume.fence.revoked.clone(),
+                growth: volume.growth,
             };
             let order = match self.is_listed(group.id, shard) {
                 true => GatewayOrder::Publish(volume.name.clone(), listing),

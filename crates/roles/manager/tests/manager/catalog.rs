@@ -172,6 +172,19 @@ fn a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_detachment() {
     });
 }
 
+#[test]
+fn a_manager_lists_only_the_growths_that_it_has_made_itself() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let sizes = |lab: &Deployment| {
+        lab.world().directory.volumes["v"].growth.map(|growth| (growth.from, growth.to))
+    };
+    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
+    lab.client.grow_volume(&name("v"), 3 * MIB).unwrap();
+    eventually(Some((MIB, 3 * MIB)), || sizes(&lab));
+    lab.restart_manager(LONG);
+    eventually(None, || sizes(&lab));
+}
+
 /// A gateway names the size in its directory once the manager has answered.
 #[test]
 fn a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_growth() {

@@ -17,6 +17,7 @@ use twinsite_protocol::types::fence::{
 
 use super::queue::{InputQueue, SingleCall};
 use super::sessions::Session;
+use super::size::UnconfirmedSize;
 use super::stamps::Stamps;
 
 /// How long opening a session may take. With the volume lookup before it, this fits in the NBD
@@ -60,7 +61,7 @@ pub(in crate::gateway) struct ExportHandle {
     /// It is set when the handshake is complete.
     pub(super) client: OnceCell<ClientProbe>,
     /// The size that the client was told, until the shard has confirmed it.
-    pub(super) unconfirmed_size: Cell<Option<u64>>,
+    pub(super) unconfirmed_size: Cell<Option<UnconfirmedSize>>,
     /// Whether neither the shard nor the manager has answered, so that the handshake must fail.
     pub(super) is_size_in_doubt: Cell<bool>,
     pub(super) describing: SingleCall,

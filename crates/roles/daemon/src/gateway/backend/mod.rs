@@ -264,7 +264,7 @@ impl NbdBackend {
 
     /// Does what a request needs before its admission. For most requests that is nothing.
     async fn prepare(&self, handle: &ExportHandle, info: RequestInfo) -> Result<(), Failure> {
-        handle.confirm_size().await?;
+        handle.confirm_size(&self.volumes).await?;
         if !info.writes {
             return Ok(());
         }
@@ -387,7 +387,10 @@ impl Backend for NbdBackend {
     fn connected(&self, handle: &Rc<ExportHandle>, client: ClientProbe) {
         handle.client.get_or_init(|| client);
         if handle.unconfirmed_size.get().is_some() {
-            spawn_local(ExportHandle::keep_confirming_size(Rc::downgrade(handle)));
+            spawn_local(ExportHandle::keep_confirming_size(
+                Rc::downgrade(handle),
+                self.volumes.clone(),
+            ));
         }
     }
 

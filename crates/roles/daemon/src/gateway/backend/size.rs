@@ -4,13 +4,16 @@
 //! data out. So the handshake asks the shard. Hosts must be able to reconnect during an outage, so
 //! the manager may vouch for the directory instead. The handshake fails if neither answers. A catalog
 //! can go back, so a connection that has only the manager's word is served only once the shard has
-//! confirmed its size, and is closed if that was too small.
+//! confirmed its size, and is closed if that was too small. It stays open if the same manager
+//! has grown the volume only since.
 
 use std::rc::Weak;
 use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
+use twinsite_api::sync::Listing;
+use twinsite_api::sync::wire::RunId;
 use twinsite_protocol::gateway::{Command, Description, Failure, Outcome};
 
 use super::handle::ExportHandle;
@@ -26,6 +29,14 @@ const WORD_HOLDS: Duration = Duration::from_secs(1);
 /// The pause between an idle connection's attempts to have its size confirmed.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// A size that a client was told without the shard's word.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct UnconfirmedSize {
+    bytes: u64,
+    /// The manager that vouched for it, unless a growth was under way.
+    manager: Option<RunId>,
+}
+
 impl ExportHandle {
     /// The size to tell the client, given that the directory says `listed`.
     pub(super) async fn choose_size(&self, listed: u64, volumes: &Volumes) -> u64 {
@@ -33,29 +44,42 @@ impl ExportHandle {
         let from_shard = async { self.describe().await.inspect_err(|_| shard_failed.notify_one()) };
         let from_manager = async {
             _ = timeout(HANDSHAKE_WAIT, shard_failed.notified()).await;
-            volumes.is_current(began.checked_sub(WORD_HOLDS).unwrap_or(began)).await
+            volumes.vouching_manager(began.checked_sub(WORD_HOLDS).unwrap_or(began)).await
         };
-        tokio::select! {
+        let manager = tokio::select! {
             biased;
             Ok(description) = from_shard => {
                 self.set_first_stamp(description.stamp);
                 self.is_contested.set(description.is_contested);
                 return listed.max(description.size);
             }
-            true = from_manager => {}
-            else => self.is_size_in_doubt.set(true),
-        }
+            Some(manager) = from_manager => Some(manager),
+            else => None,
+        };
+        self.is_size_in_doubt.set(manager.is_none());
         let directory = volumes.current();
         let listing = directory.volumes.get(self.volume.name.as_str());
         let listing = listing.filter(|it| it.address == self.volume.address);
-        let size = listing.map_or(listed, |it| it.size);
-        self.unconfirmed_size.set(Some(size));
-        size
+        let bytes = listing.map_or(listed, |it| it.size);
+        let is_growing = listing.and_then(|it| it.growth).is_some_and(|it| it.to > bytes);
+        let manager = manager.filter(|_| !is_growing);
+        self.unconfirmed_size.set(Some(UnconfirmedSize { bytes, manager }));
+        bytes
     }
 
-    pub(super) async fn confirm_size(&self) -> Result<(), Failure> {
-        let Some(size) = self.unconfirmed_size.get() else { return Ok(()) };
-        if self.describe().await?.size > size {
+    pub(super) async fn confirm_size(&self, volumes: &Volumes) -> Result<(), Failure> {
+        let Some(told) = self.unconfirmed_size.get() else { return Ok(()) };
+        let size = self.describe().await?.size;
+        let has_grown_since = |listing: &Listing| {
+            listing.address == self.volume.address
+                && listing.growth.is_some_and(|it| {
+                    Some(it.manager) == told.manager && it.from <= told.bytes && size <= it.to
+                })
+        };
+        // The shard may have the growth a moment before the directory.
+        if size > told.bytes
+            && volumes.find(self.volume.name.as_str(), has_grown_since).await.is_none()
+        {
             self.client().disconnect("the volume has grown since the gateway last heard of it");
             return Err(Failure::Unavailable);
         }
@@ -64,11 +88,11 @@ impl ExportHandle {
     }
 
     /// Confirms the size as soon as that is possible, so that a later growth closes nothing.
-    pub(super) async fn keep_confirming_size(handle: Weak<ExportHandle>) {
+    pub(super) async fn keep_confirming_size(handle: Weak<ExportHandle>, volumes: Volumes) {
         loop {
             sleep(RETRY_PAUSE).await;
             let Some(handle) = handle.upgrade() else { return };
-            if handle.confirm_size().await != Err(Failure::Unavailable) {
+            if handle.confirm_size(&volumes).await != Err(Failure::Unavailable) {
                 return;
             }
         }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::watch;
 use tokio::task::{LocalSet, spawn_local};
-use twinsite_api::sync::Directory;
+use twinsite_api::sync::wire::RunId;
+use twinsite_api::sync::{Directory, Growth};
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{Command, Description, Outcome};
 use twinsite_protocol::types::extent::{Content, Piece};
@@ -139,7 +140,7 @@ async fn with_manager_heard_until(
     test: impl AsyncFnOnce(Rc<NbdBackend>, watch::Sender<Directory>, Client),
 ) {
     let scene = async {
-        let (_confirmer, current_at) = watch::channel(Some(until));
+        let (_confirmer, current_at) = watch::channel(Some((until, RunId(1))));
         let (manager, directory) = watch::channel(directory_of(&[("v", 1, 4096)]));
         let backend = Rc::new(NbdBackend::new(
             Volumes::new(directory, current_at),
@@ -305,6 +306,40 @@ async fn a_connection_that_was_told_too_small_a_size_during_an_outage_is_closed_
             inputs = serve_shard(&backend, 8192) => panic!("{inputs:?}"),
             reply = client.stream.read_u8() => assert!(reply.is_err()),
         }
+    })
+    .await;
+}
+
+fn grow(manager: &watch::Sender<Directory>, run: u64, from: u64) {
+    manager.send_modify(|directory| {
+        let growth = Growth { manager: RunId(run), from, to: 8192 };
+        directory.volumes.get_mut("v").unwrap().growth = Some(growth);
+    });
+}
+
+/// Whether a read reaches a shard whose volume has 8192 bytes. If not, the connection is closed.
+async fn is_served(backend: &NbdBackend, mut client: Client) -> bool {
+    client.send(READ).await;
+    tokio::select! {
+        inputs = serve_shard(backend, 8192) => matches!(inputs[..], [GatewayInput::Request(..)]),
+        reply = client.stream.read_u8() => reply.is_ok(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_growth_since_an_outages_handshake_leaves_its_connection_open() {
+    // Another manager may have grown it earlier, and a larger start follows a forgotten growth.
+    for (run, from, stays_open) in [(1, 4096, true), (2, 4096, false), (1, 6144, false)] {
+        with_backend(async |backend, manager, client| {
+            grow(&manager, run, from);
+            assert_eq!(is_served(&backend, client).await, stays_open, "{run} {from}");
+        })
+        .await;
+    }
+    with_backend(async |backend, manager, _old| {
+        grow(&manager, 1, 4096);
+        let client = Client::connect(&backend, 2).await;
+        assert!(!is_served(&backend, client).await, "the shard may have had it before");
     })
     .await;
 }
