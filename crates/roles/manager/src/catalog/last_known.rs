@@ -133,10 +133,24 @@ impl LastKnown {
     }
 
     pub(crate) fn see_watermarks(&mut self, status: &GroupStatus) {
-        if status.config.id.timeline != self.config.id.timeline {
+        self.raise_watermarks(status.config.id.timeline, &status.watermarks);
+    }
+
+    /// Takes in the watermarks of a backup's record, and the tail limits that this one lacks.
+    pub(crate) fn see_positions_of(&mut self, saved: &LastKnown) {
+        self.raise_watermarks(saved.config.id.timeline, &saved.watermarks);
+        for limit in saved.tail_limits.iter().filter(|_| saved.config.id == self.config.id) {
+            if self.tail_limits.iter().all(|it| it.node != limit.node) {
+                self.tail_limits.push(*limit);
+            }
+        }
+    }
+
+    fn raise_watermarks(&mut self, timeline: Timeline, watermarks: &[(ShardIndex, Index)]) {
+        if timeline != self.config.id.timeline {
             return;
         }
-        for &(shard, index) in status.watermarks.iter().filter(|it| self.config.has_shard(it.0)) {
+        for &(shard, index) in watermarks.iter().filter(|it| self.config.has_shard(it.0)) {
             match self.watermarks.iter_mut().find(|(known, _)| *known == shard) {
                 Some((_, known)) => *known = index.max(*known),
                 None => self.watermarks.push((shard, index)),

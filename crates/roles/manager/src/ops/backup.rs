@@ -67,6 +67,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     let Restored { groups, volumes } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
     await_confirmation(&manager).await;
+    manager.wait_until(REPORT_TTL, |state| state.witnesses_have_recalled().then_some(())).await;
     Ok(restored)
 }
 

@@ -173,6 +173,7 @@ impl Role for Witnesses {
     const PEER: fn(WitnessId) -> Peer = Peer::Witness;
 
     fn hear(state: &mut State, call: Call<WitnessId, WitnessReport>) -> Result<CallOutcome, Error> {
+        state.reports.applied_by_witnesses.insert(call.id, state.version_of(call.applied));
         let report_cache = state.reports.witnesses.entry(call.id).or_default();
         let Some(report) = call.report else {
             return Ok(CallOutcome::nothing(!report_cache.is_from(call.run)));
@@ -204,7 +205,7 @@ impl Role for Witnesses {
     fn orders(state: &State, id: WitnessId, version: u64) -> (Vec<WitnessOrder>, u64) {
         let feed = &state.orders.witnesses;
         // The recall counts as the first version, so that it is sent once even if the feed is empty.
-        let recall = (version == 0).then(|| {
+        let recall = (version <= state.orders.recall_version).then(|| {
             let known =
                 state.last_known_states.iter().filter(|(_, it)| it.config.id != Default::default());
             let configs = known.filter_map(|(group, it)| {

@@ -48,6 +48,12 @@ impl<Subject: Hash + Eq, Order: PartialEq> Feed<Subject, Order> {
         }
     }
 
+    /// Uses up a version, for an order that is not kept here.
+    pub(super) fn skip_version(&mut self) -> u64 {
+        self.version += 1;
+        self.version
+    }
+
     pub(super) fn remove(&mut self, subject: &Subject) -> Option<Order> {
         self.orders.remove(&self.versions.remove(subject)?)
     }

@@ -223,8 +223,12 @@ impl State {
     /// Advances the last known state of a restored group, from the backup and from any reports that
     /// arrived while the group was unknown.
     pub(crate) fn restore_last_known(&mut self, id: GroupId, last_known: Option<LastKnown>) {
-        // A copy in service knows the configuration better than any backup does.
-        let last_known = last_known.filter(|_| self.reports.serving_copies(id).next().is_none());
+        // A copy in service knows the configuration better than any backup does, unless it has
+        // missed a promotion.
+        let last_known = last_known.filter(|saved| {
+            let mut configs = self.reports.serving_copies(id).flat_map(|it| &it.config);
+            configs.all(|it| it.id.timeline < saved.config.id.timeline)
+        });
         if let Some(saved) = last_known {
             let known = self.last_known_states.entry(id).or_insert_with(|| saved.clone());
             known.see_config(&saved.config);
@@ -232,11 +236,22 @@ impl State {
                 known.see_counts_by_site(saved.at_risk_by_site);
                 known.see_counts(saved.at_risk);
             }
+            known.see_positions_of(&saved);
+            // A witness that was lost with the catalog has been told only what the empty one knew.
+            self.orders.repeat_recall();
         }
         self.update_last_known(id);
         let Some(group) = self.wanted.get(id) else { return };
         let reporters = Vec::from_iter(self.reports.diverged(group).map(|(node, _)| node));
         reporters.into_iter().for_each(|node| self.restore_keeper(id, node));
+    }
+
+    /// Whether every witness in reach has been told the last known states since the last restore.
+    pub(crate) fn witnesses_have_recalled(&self) -> bool {
+        let mut in_reach = self.reports.witnesses.iter().filter(|(_, it)| it.is_fresh(self.now));
+        in_reach.all(|(id, _)| {
+            self.reports.applied_by_witnesses.get(id) > Some(&self.orders.recall_version)
+        })
     }
 
     /// Tells the [`reconfig_debounce`] at which sites the group serves now, unless it is fully in

@@ -31,6 +31,8 @@ pub(crate) struct Orders {
     pub(super) gateways: Feed<(GroupId, VolumeId), GatewayOrder>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
+    /// A witness is sent the last known states unless it has applied more than this version.
+    pub(super) recall_version: u64,
     /// The shards of which this manager has heard a copy in service.
     pub(super) seen_serving: HashMap<GroupId, BTreeSet<ShardIndex>>,
     /// The deleted groups, each with the volumes that were deleted from it.
@@ -113,6 +115,11 @@ impl Orders {
     /// A node that was away can teach a witness a deleted group again, so the order is repeated.
     pub(super) fn repeat_deletion(&mut self, group: GroupId) {
         self.witnesses.repeat(group);
+    }
+
+    /// Has every witness told the last known states again, ahead of any later order.
+    pub(super) fn repeat_recall(&mut self) {
+        self.recall_version = self.witnesses.skip_version();
     }
 
     /// Stops listing a volume to the gateways that have yet to hear of it, and deletes nothing.

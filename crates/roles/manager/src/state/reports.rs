@@ -30,6 +30,7 @@ pub(crate) struct Reports {
     pub(super) disks: Map<NodeId, DiskUse>,
     /// The version of the orders that each node had applied before its latest report.
     pub(super) applied: Map<NodeId, u64>,
+    pub(super) applied_by_witnesses: Map<WitnessId, u64>,
     pub(super) witnesses: BTreeMap<WitnessId, ReportCache<GroupStatus>>,
     pub(super) gateways: BTreeMap<GatewayId, GatewayCall>,
     /// The certificate of each process, as of its latest call.

@@ -116,6 +116,45 @@ fn a_witness_that_starts_is_told_the_highest_watermark_that_it_has_reported() {
     eventually(Some(12), || lab.world().recalled.first().map(|it| it.watermarks[0].1.0));
 }
 
+/// Waits for a backup whose last known state has `text`.
+fn backup_with(lab: &Deployment, text: &str) -> Vec<u8> {
+    let has_text = || {
+        let backup = lab.client.back_up_catalog().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&backup).unwrap().to_string().contains(text)
+    };
+    eventually(true, has_text);
+    lab.client.back_up_catalog().unwrap()
+}
+
+#[test]
+fn a_running_witness_is_told_what_a_restored_catalog_knows() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    lab.world().only_group().at_risk_by_witness = writes(12);
+    let backup = backup_with(&lab, r#""watermarks":[[0,12]]"#);
+    lab.nodes.clear();
+    lab.world().only_group().at_risk_by_witness = writes(2);
+    lab.lose_catalog(LONG);
+    lab.await_roles();
+    lab.client.restore_catalog(backup).unwrap();
+    eventually(Some(12), || lab.world().recalled.first().map(|it| it.watermarks[0].1.0));
+}
+
+#[test]
+fn a_restored_promotion_outranks_a_serving_copy_that_has_missed_it() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    let before = lab.world().only_group().config.clone();
+    lab.world().promote(B).unwrap();
+    let backup = backup_with(&lab, r#""promotions":1"#);
+    lab.world().only_group().config = before;
+    lab.lose_catalog(LONG);
+    lab.await_roles();
+    lab.client.restore_catalog(backup).unwrap();
+    let promotions = || lab.world().recalled.first().map(|it| it.config.id.timeline.promotions);
+    eventually(Some(1), promotions);
+}
+
 #[test]
 fn a_witness_that_starts_is_told_the_tail_limits_that_it_has_reported() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
