@@ -34,8 +34,8 @@ A group that is in sync has no recorder, because each site checks the other. If 
 2. The witness saves n, and the sites acknowledge more. Both then lose power, and return on disks that end at n.
 
 Only a third process that has saved each position before its write is acknowledged could tell. That would put a round trip to the witness into every write, and stop a healthy pair whenever the witness is away.
-The gateway [notices](L24-survivor-and-witness-both-old.md) if it is still running, or had saved its point, which it does once a second.
-So a fix is left to try: it could sync its point before each acknowledgement. That has not been built. It would add a second sync, one after the other, to every write, and would still not help while that gateway is not heard, or if its disk has gone back too.
+The gateway [notices](L24-survivor-and-witness-both-old.md), even after a crash, since it [syncs its point before each acknowledgement](L12-gateway-forgets-its-last-second.md).
+That does not help while it is not heard, if its disk has gone back too, or if its disk was slow or failing.
 
 **Review.** An independent review restarted the stale copy while the witness was down, promoted a survivor out of its waits for a witness and for a copy, and ran 12,000 groups on one survivor through a cut, restarts and a resync. No request failed there, and the longest stall was 1.7 s, against 1.3 s before, in one run each on a busy machine.
 It found that [writes piled up](new-writes-pile-up-behind-a-recorder.md) behind a witness with a hung disk.

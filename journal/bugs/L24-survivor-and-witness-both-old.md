@@ -11,22 +11,21 @@
 - Witnesses report the watermark of each shard that lies in one site. The manager keeps the highest, and its first order lists those too. A survivor whose log is shorter waits for a promotion.
 - The answer to a write tells the gateway where in the log it committed. The gateway repeats the furthest such point to every copy that it connects to, before any request. A member whose log is shorter, or of an earlier timeline, is not trusted, or no longer,
   and if no other member has more, it waits for a promotion. This also covers a group in sync whose two sites both lose their last writes. A member that may have been omitted ignores it.
-  The gateway saves these points in its folder once a second, so that a restart forgets no more than that. No write waits for the save. When it starts, it tells the copies of those shards, whether or not a host uses them.
+  The gateway saves these points in its folder [before it acknowledges a write](L12-gateway-forgets-its-last-second.md). At first it did so only once a second. When it starts, it tells the copies of those shards, whether or not a host uses them.
 
 **Test.** `the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten` and `a_split_that_only_the_standby_knows_of_is_not_forgotten`. The simulator's scenario `rollbacks` harms both disks together, and catches the planted bugs `IgnoreRecall` and `SkipRecallWait`.
 The last two parts have `the_manager_shows_that_the_survivor_and_the_witness_have_both_gone_back`, `a_witness_that_starts_is_told_the_highest_watermark_that_it_has_reported` and `tests/lost_sectors/gateways_remember.rs`, which includes a gateway's restart. `end_to_end/rollbacks.rs` stages four such losses on real processes. These parts only withhold trust, so the model is unchanged.
 
 **Cost.** While the manager is down, a witness's start takes up to 3 s longer. If every copy restarts while the witness that they last used stays away, a standby is no longer enough.
 The answer to a write is about 12 bytes longer, and the protocol has one more message. A witness's status and the catalog have one more field. A thief with a gateway's credential, who can already overwrite volumes, can make a group wait for a promotion.
-A gateway that takes writes saves one small file a second, and after a restart it stays connected to the copies of every shard that it has written to.
+After a restart a gateway stays connected to the copies of every shard that it has written to.
 
 **What remains.** Old data is still served if the witness's disk is lost or old as well as the survivor's, and no other process speaks up in time. No fix is possible, because of these two histories:
 
 1. The survivor and the witness lose power, and return on their own disks. The manager is down, and a gateway is gone. The group must serve, or the manager and every gateway would be on the path of recovery.
 2. The same, but that gateway had acknowledged more writes, and both disks are from before those.
 
-The same holds if the manager is up but had not heard of the writes, or if the gateway is there but has lost its folder, or had acknowledged them in the second before it crashed.
-That last case has [a fix left to try](L12-survivor-loses-newest-writes.md).
+The same holds if the manager is up but had not heard of the writes, or if the gateway is there but has lost its folder, or has crashed after it acknowledged them [while its own disk was slow or failing](L12-gateway-forgets-its-last-second.md).
 Until a gateway that knows better connects, the others are served, and if the log grows past its point meanwhile, nothing is noticed.
 With an empty witness, `status` reports possible loss. With an old one it does not.
 

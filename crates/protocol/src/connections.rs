@@ -476,6 +476,11 @@ impl Connections {
         self.connection(peer).is_some_and(|connection| now < connection.lease_until)
     }
 
+    /// When the lease from `peer` ends unless it is renewed.
+    pub(crate) fn leased_until(&self, peer: Peer) -> Instant {
+        self.connection(peer).map_or(Instant(0), |connection| connection.lease_until)
+    }
+
     /// Numbers a check that no heartbeat has carried yet.
     pub(crate) fn begin_check(&mut self) -> LeaseCheck {
         self.last_check.0 += 1;

@@ -1,37 +1,64 @@
 //! How far a gateway has had writes acknowledged, which its driver keeps on disk.
 //!
-//! The point shows a member that its disk has gone back, even if the witness's has too. No write waits
-//! for it to be saved, so a gateway that crashes forgets its last second.
+//! The point shows a member that its disk has gone back, even if the witness's has too. So a commit is
+//! held until the driver has answered a save that covers it. One save is under way at a time, and the
+//! next covers all the commits that have arrived meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::ShardId;
 use super::shards::Shards;
 use crate::connections::Connections;
-use crate::types::config::LogPoint;
+use crate::types::config::{LogPoint, Timeline};
 use crate::types::ids::{GroupId, NodeId, Peer, ShardIndex};
 use crate::types::layout::Placement;
+use crate::types::log::RequestId;
 use crate::types::time::Instant;
 use crate::wire::message::GroupMessage;
-
-const SAVE_PERIOD: Duration = Duration::from_secs(1);
 
 /// The furthest write of each shard that a gateway has had acknowledged, and by which node.
 pub type Acknowledged = BTreeMap<(GroupId, ShardIndex), (LogPoint, NodeId)>;
 
+/// Changes to [`Acknowledged`]. `None` drops a shard's point.
+pub type PointChanges = Vec<((GroupId, ShardIndex), Option<(LogPoint, NodeId)>)>;
+
+/// A node's word that a part has committed. The part stays pending until the commit is released.
+pub(super) struct Commit {
+    pub(super) shard: ShardId,
+    pub(super) request: RequestId,
+    pub(super) timeline: Timeline,
+    pub(super) arrived: Instant,
+    /// The end of the node's lease as it was then. A later heartbeat says nothing about this commit.
+    pub(super) leased_until: Instant,
+    pub(super) peer_wait: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct SavedPoints {
+    /// Whether the driver keeps the points. If not, no commit is held.
+    is_kept: bool,
+    /// What the driver has been told to save.
     pub(super) all: Acknowledged,
-    next_scan: Instant,
+    /// The shards whose points may differ from those.
+    changed: BTreeSet<ShardId>,
+    /// The groups that have been seen to lose their last volume. Their points go with the next save.
+    /// Nothing is known of a group that no host has used in this run, so its points stay.
+    emptied: BTreeSet<GroupId>,
+    /// The commits that the save under way covers, and those that wait for the next. The driver's
+    /// bound on requests bounds both.
+    saving: Option<Vec<Commit>>,
+    unsaved: Vec<Commit>,
     /// The shards whose points an earlier run has saved. Any other is in use, and tells its copies itself.
-    inherited: BTreeSet<(GroupId, ShardIndex)>,
+    inherited: BTreeSet<ShardId>,
     /// Their copies, which are kept connected and are told the points whether or not a host uses them.
     copies: BTreeMap<GroupId, Vec<Placement>>,
 }
 
 impl SavedPoints {
     pub(super) fn inheriting(all: Acknowledged) -> SavedPoints {
-        SavedPoints { inherited: all.keys().copied().collect(), all, ..SavedPoints::default() }
+        let inherited = all.keys().copied().collect();
+        SavedPoints { is_kept: true, inherited, all, ..SavedPoints::default() }
     }
 
     pub(super) fn set_placements(
@@ -41,6 +68,10 @@ impl SavedPoints {
         group: GroupId,
         placements: &[Placement],
     ) {
+        match placements.is_empty() {
+            true => self.emptied.insert(group),
+            false => self.emptied.remove(&group),
+        };
         let has_point = |it: &Placement| self.inherited.contains(&(group, it.shard));
         let copies = Vec::from_iter(placements.iter().copied().filter(has_point));
         for copy in &copies {
@@ -68,27 +99,48 @@ impl SavedPoints {
         }
     }
 
-    /// Returns all the points if one has changed, without those of groups that are gone. Nothing is known
-    /// of a group that no host has used in this run, so its points stay.
-    pub(super) fn scan(
-        &mut self,
-        now: Instant,
-        shards: &mut Shards,
-        is_gone: impl Fn(GroupId) -> bool,
-    ) -> Option<Acknowledged> {
-        if now < self.next_scan {
+    /// Returns the commit if it need not be held.
+    pub(super) fn hold(&mut self, commit: Commit) -> Option<Commit> {
+        if !self.is_kept {
+            return Some(commit);
+        }
+        self.note_change(commit.shard);
+        self.unsaved.push(commit);
+        None
+    }
+
+    pub(super) fn note_change(&mut self, shard: ShardId) {
+        if self.is_kept {
+            self.changed.insert(shard);
+        }
+    }
+
+    /// Returns what the driver is to save, unless a save is under way or nothing waits for one.
+    pub(super) fn start_save(&mut self, shards: &mut Shards) -> Option<PointChanges> {
+        if self.saving.is_some() || self.changed.is_empty() {
             return None;
         }
-        self.next_scan = now + SAVE_PERIOD;
-        let mut has_changed = false;
-        for (id, shard) in shards.all().filter(|((group, _), _)| !is_gone(*group)) {
-            if let Some(point) = shard.acknowledged() {
-                has_changed |= self.all.insert(id, point) != Some(point);
+        let mut changes = PointChanges::new();
+        for id in std::mem::take(&mut self.changed) {
+            if let Some(point) = shards.get_mut(id).and_then(|shard| shard.acknowledged())
+                && self.all.insert(id, point) != Some(point)
+            {
+                changes.push((id, Some(point)));
             }
         }
-        has_changed.then(|| {
-            self.all.retain(|(group, _), _| !is_gone(*group));
-            self.all.clone()
-        })
+        if changes.is_empty() && self.unsaved.is_empty() {
+            return None;
+        }
+        for group in std::mem::take(&mut self.emptied) {
+            let of_group = (group, ShardIndex(0))..=(group, ShardIndex(u16::MAX));
+            changes.extend(self.all.extract_if(of_group, |_, _| true).map(|(id, _)| (id, None)));
+        }
+        self.saving = Some(std::mem::take(&mut self.unsaved));
+        Some(changes)
+    }
+
+    /// Returns the commits that the save has covered.
+    pub(super) fn finish_save(&mut self) -> Vec<Commit> {
+        self.saving.take().expect("the driver answers each save once")
     }
 }

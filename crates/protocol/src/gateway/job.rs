@@ -40,7 +40,7 @@ struct Job {
     overtaken_at: Instant,
     /// The parts that wait for the driver to confirm the write or to check its host.
     unconfirmed: Vec<RequestId>,
-    /// The longest that a part has waited at its node for a lease check or a recorder.
+    /// The longest that a part has waited for a lease check, a recorder or the gateway's disk.
     peer_wait: Duration,
     /// The timeline in which a part first committed.
     timeline: Option<Timeline>,

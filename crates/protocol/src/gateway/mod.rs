@@ -28,8 +28,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::acknowledged::Acknowledged;
-use self::acknowledged::SavedPoints;
+pub use self::acknowledged::{Acknowledged, PointChanges};
+use self::acknowledged::{Commit, SavedPoints};
 pub use self::cuts::Cuts;
 use self::cuts::UnreportedCuts;
 use self::job::Jobs;
@@ -39,6 +39,7 @@ use self::shards::Shards;
 use self::timeout_scan::TimeoutScan;
 use crate::connections::{Change, Connections, Heard, Rejection};
 use crate::types::class::Class;
+use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece, Run};
 use crate::types::fence::{
     Fenced, FencingToken, SessionChange, SessionNumber, StampHold, WriterStamp,
@@ -186,12 +187,15 @@ pub enum GatewayInput {
     Confirmed(Tag, WriterStamp),
     /// The host still waits for this write.
     HostChecked(Tag),
+    /// The driver has carried out the last [`GatewayOutput::SavePoints`], or waits no longer for its disk.
+    PointsSaved,
 }
 
 /// What the gateway tells the driver.
 #[derive(Debug)]
 pub enum GatewayOutput {
-    /// The duration is the longest [peer wait](GroupMessage::Reply) of the request's parts.
+    /// The duration is the longest [peer wait](GroupMessage::Reply) of the request's parts, together
+    /// with the wait for the gateway's own disk.
     Done(Tag, Result<Outcome, Failure>, Duration),
     /// The log has refused a part of this write because the volume has this stamp. The write waits
     /// for [`GatewayInput::Confirmed`] or [`GatewayInput::Abandon`], or else fails in time.
@@ -202,8 +206,9 @@ pub enum GatewayOutput {
     CheckHost(Tag),
     /// Save these in place of the last, for [`Gateway::with_cuts`]. Nothing waits for that.
     SaveCuts(Cuts),
-    /// The same, for [`Gateway::with_acknowledged`].
-    SaveAcknowledged(Acknowledged),
+    /// Save these changes, for [`Gateway::with_acknowledged`]. Writes wait for the answer, which is
+    /// [`GatewayInput::PointsSaved`]. So it must come well within a [`LEASE`], whatever the disk does.
+    SavePoints(PointChanges),
 }
 
 type ShardId = (GroupId, ShardIndex);
@@ -273,8 +278,8 @@ impl Gateway {
         self
     }
 
-    /// Takes the last [`GatewayOutput::SaveAcknowledged`] of an earlier run. A group's copies are told its
-    /// points as soon as the driver has given its placements.
+    /// For a driver that answers [`GatewayOutput::SavePoints`]. It takes the points that earlier runs have
+    /// saved. A group's copies are told them as soon as the driver has given its placements.
     pub fn with_acknowledged(mut self, points: Acknowledged) -> Gateway {
         self.points = SavedPoints::inheriting(points);
         self
@@ -323,7 +328,8 @@ impl Gateway {
         group: GroupId,
         message: GroupMessage,
     ) {
-        let timeline = self.shards.of(group).map(|(_, shard)| shard.timeline(&self.context)).max();
+        let timeline = self.timeline(group);
+        let mut commit = None;
         let mut shards = self.shards.of(group);
         let Some((id, shard)) = shards.find(|(_, shard)| shard.has_replica_on(node)) else {
             return;
@@ -352,13 +358,29 @@ impl Gateway {
                 };
                 let is_of_write = matches!(reply, Reply::Committed(_));
                 let reply = (reply, peer_wait);
-                shard.handle_reply(now, &mut self.context, &mut self.jobs, node, request, reply);
+                let (context, jobs) = (&mut self.context, &mut self.jobs);
+                commit = shard.handle_reply(now, context, jobs, node, request, reply);
                 if !is_of_write {
                     shard.recall_reads(now, &mut self.context, |better| better == node);
                 }
             }
             _ => return,
         }
+        if let Some(commit) = commit.and_then(|commit| self.points.hold(commit)) {
+            shard.release_commit(now, &mut self.jobs, commit, timeline);
+        }
+        self.ready.extend(queues_of(id, shard));
+    }
+
+    /// The newest timeline in which a write of the group has committed.
+    fn timeline(&mut self, group: GroupId) -> Option<Timeline> {
+        self.shards.of(group).map(|(_, shard)| shard.timeline(&self.context)).max()
+    }
+
+    fn release_commit(&mut self, now: Instant, commit: Commit) {
+        let (id, timeline) = (commit.shard, self.timeline(commit.shard.0));
+        let shard = self.shards.get_mut(id).expect("a commit's shard is in use");
+        shard.release_commit(now, &mut self.jobs, commit, timeline);
         self.ready.extend(queues_of(id, shard));
     }
 
@@ -367,6 +389,8 @@ impl Gateway {
             GatewayInput::Placements(group, placements) => {
                 for (id, shard) in self.shards.of(group) {
                     shard.set_placements(now, &mut self.context, placements_in(&placements, id.1));
+                    // A group that was empty has had its points dropped.
+                    self.points.note_change(id);
                 }
                 self.points.set_placements(now, &mut self.context.connections, group, &placements);
                 self.placements.insert(group, placements);
@@ -413,6 +437,9 @@ impl Gateway {
             GatewayInput::HostChecked(tag) => {
                 self.jobs.note_host_seen(tag, now);
                 self.release(tag);
+            }
+            GatewayInput::PointsSaved => {
+                self.points.finish_save().into_iter().for_each(|it| self.release_commit(now, it));
             }
         }
     }
@@ -483,9 +510,8 @@ impl Machine for Gateway {
         self.context.connections.flush(effects);
         let cuts = self.cuts.scan(now, &mut self.shards);
         effects.extend(cuts.map(GatewayOutput::SaveCuts).map(Effect::Local));
-        let is_gone = |group| self.placements.get(&group).is_some_and(Vec::is_empty);
-        let points = self.points.scan(now, &mut self.shards, is_gone);
-        effects.extend(points.map(GatewayOutput::SaveAcknowledged).map(Effect::Local));
+        let points = self.points.start_save(&mut self.shards);
+        effects.extend(points.map(GatewayOutput::SavePoints).map(Effect::Local));
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
+use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
 use super::{Command, Failure, Outcome, ShardId};
 use crate::connections::Connections;
@@ -420,7 +421,7 @@ impl Shard {
         self.pending.insert(self.last_id, pending);
     }
 
-    /// Queues a part that has waited for a confirmation, unless it has failed meanwhile.
+    /// Queues a part that has waited for the driver, unless it has failed meanwhile.
     pub(super) fn requeue(&mut self, id: RequestId) {
         if let Some(pending) = self.pending.get(&id).filter(|it| it.failure.is_none()) {
             self.unsent[pending.class()].insert(id);
@@ -597,6 +598,7 @@ impl Shard {
         pending.cost()
     }
 
+    /// Returns the commit that the reply reports, which the caller must [release](Shard::release_commit).
     pub(super) fn handle_reply(
         &mut self,
         now: Instant,
@@ -605,14 +607,14 @@ impl Shard {
         from: NodeId,
         id: RequestId,
         (reply, peer_wait): (Reply, Duration),
-    ) {
+    ) -> Option<Commit> {
         let has_better_target =
             |shard: &Shard| shard.target(&context.connections).is_some_and(|node| node != from);
         let reply = match reply {
             Reply::Failed(Failure::NoSpace) if has_better_target(self) => Reply::Retry,
             reply => reply,
         };
-        let Some(pending) = self.pending.get_mut(&id) else { return };
+        let pending = self.pending.get_mut(&id)?;
         if matches!(reply, Reply::Done(_))
             && let Some(first) = pending.recalled.take_if(|(at, _)| *at == from)
         {
@@ -631,9 +633,10 @@ impl Shard {
             && pending.in_flight.is_some_and(|(to, _)| to == from)
             && let Err(invalid) = pending.part.command.validate_outcome(outcome)
         {
-            return context.connections.reject(Peer::Node(from), self.group, invalid);
+            context.connections.reject(Peer::Node(from), self.group, invalid);
+            return None;
         }
-        let Some((_, sent)) = pending.in_flight.take_if(|(to, _)| *to == from) else { return };
+        let (_, sent) = pending.in_flight.take_if(|(to, _)| *to == from)?;
         let took = now.since(sent);
         let peer_wait = peer_wait.min(took);
         context.window(from, pending.class()).complete(pending.cost(), took - peer_wait);
@@ -644,10 +647,16 @@ impl Shard {
                 self.pending.remove(&id);
             }
             Reply::Committed(point) => {
-                jobs.commit_part(pending.part.tag, point.timeline);
                 self.forget_commits_of(&context.removed);
                 self.note_commit(point, from);
-                self.pending.remove(&id);
+                return Some(Commit {
+                    shard: (self.group, self.index),
+                    request: id,
+                    timeline: point.timeline,
+                    arrived: now,
+                    leased_until: context.connections.leased_until(Peer::Node(from)),
+                    peer_wait,
+                });
             }
             // The log refuses every duplicate of this write too, so there is no need to wait for
             // them to expire.
@@ -696,6 +705,29 @@ impl Shard {
                 pending.overtaken = pending.overtaken.saturating_add(1);
                 self.unsent[pending.class()].insert(id);
             }
+        }
+        None
+    }
+
+    /// Finishes a part that has committed, unless it has failed while it was held. A promotion may have
+    /// given it up meanwhile, so the lease and the group's `newest` timeline are checked as on its arrival.
+    pub(super) fn release_commit(
+        &mut self,
+        now: Instant,
+        jobs: &mut Jobs,
+        commit: Commit,
+        newest: Option<Timeline>,
+    ) {
+        let id = commit.request;
+        let Some(pending) = self.pending.get(&id).filter(|it| it.failure.is_none()) else { return };
+        if Some(commit.timeline) < newest {
+            self.fail(now, jobs, id, Failure::Unavailable);
+        } else if now >= commit.leased_until {
+            self.requeue(id);
+        } else {
+            jobs.note_peer_wait(pending.part.tag, commit.peer_wait + now.since(commit.arrived));
+            jobs.commit_part(pending.part.tag, commit.timeline);
+            self.pending.remove(&id);
         }
     }
 

@@ -39,13 +39,18 @@ struct Fixture {
     /// How many promotions the timeline of each next commit has had. After these it has had none.
     promotions: Vec<u32>,
     saved: Acknowledged,
+    /// The save that the gateway has asked for, and whether it is kept waiting.
+    saving: Option<PointChanges>,
+    holds_saves: bool,
 }
 
 impl Fixture {
     /// A gateway that has answered one read.
     fn new(routes: Routes) -> Fixture {
         let now = Instant(0);
-        let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, now).with_host_checks();
+        let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, now)
+            .with_host_checks()
+            .with_acknowledged(Acknowledged::new());
         let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
         let placements = vec![placement(Site::A, 0), placement(Site::B, 1)];
         gateway.handle(now, Event::Local(GatewayInput::Placements(GROUP, placements)));
@@ -65,6 +70,8 @@ impl Fixture {
             host_checks: 0,
             promotions: Vec::new(),
             saved: Acknowledged::new(),
+            saving: None,
+            holds_saves: false,
         };
         fixture.apply(Entry::Resize { volume: VolumeId(0), size: 1 << 20 });
         fixture.read();
@@ -129,7 +136,9 @@ impl Fixture {
                 Effect::Local(GatewayOutput::Done(_, answer, _)) => self.answer = Some(answer),
                 Effect::Local(GatewayOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
                 Effect::Local(GatewayOutput::CheckHost(_)) => self.host_checks += 1,
-                Effect::Local(GatewayOutput::SaveAcknowledged(points)) => self.saved = points,
+                Effect::Local(GatewayOutput::SavePoints(changes)) => {
+                    assert!(self.saving.replace(changes).is_none(), "two saves are under way");
+                }
                 Effect::Send(Peer::Node(NodeId(node)), message) => {
                     self.deliver(node as usize, Event::Message(GATEWAY, message));
                 }
@@ -137,6 +146,22 @@ impl Fixture {
                 _ => {}
             }
         }
+        if !self.holds_saves && self.finish_save() {
+            self.tick_gateway();
+        }
+    }
+
+    /// Returns whether one was under way.
+    fn finish_save(&mut self) -> bool {
+        let Some(changes) = self.saving.take() else { return false };
+        for (id, point) in changes {
+            match point {
+                Some(point) => self.saved.insert(id, point),
+                None => self.saved.remove(&id),
+            };
+        }
+        self.tell(GatewayInput::PointsSaved);
+        true
     }
 
     fn deliver(&mut self, node: usize, event: Event<()>) {
@@ -420,6 +445,7 @@ fn a_timeline_is_forgotten_only_with_the_removal_of_the_node_that_named_it() {
 fn with_saved_point() -> (Fixture, ShardId) {
     let (mut fixture, other) = (writable(), (GroupId(1), ShardIndex(0)));
     fixture.gateway.points.all.insert(other, (LogPoint::default(), NodeId(5)));
+    fixture.saved = fixture.gateway.points.all.clone();
     fixture.write(1, 512);
     fixture.run(IN_SYNC, 1200);
     (fixture, other)
@@ -429,6 +455,102 @@ fn with_saved_point() -> (Fixture, ShardId) {
 fn the_saved_point_of_a_group_that_no_host_has_used_since_a_restart_is_kept() {
     let (fixture, other) = with_saved_point();
     assert_eq!(Vec::from_iter(fixture.saved.into_keys()), [(GROUP, ShardIndex(0)), other]);
+}
+
+#[test]
+fn the_point_of_an_emptied_group_goes_with_the_next_save() {
+    let (mut fixture, other) = with_saved_point();
+    fixture.tell(GatewayInput::Placements(other.0, Vec::new()));
+    fixture.write(1, 512);
+    fixture.run(IN_SYNC, 100);
+    assert_eq!(Vec::from_iter(fixture.saved.into_keys()), [(GROUP, ShardIndex(0))]);
+}
+
+/// A gateway whose write has committed, and waits for a save.
+fn with_held_commit() -> Fixture {
+    let mut fixture = writable();
+    fixture.holds_saves = true;
+    fixture.write(1, 512);
+    assert_eq!((fixture.run(IN_SYNC, 100), fixture.applied.len()), (None, 1));
+    fixture
+}
+
+impl Fixture {
+    /// Makes a write with another tag than that of [`Fixture::write`].
+    fn write_another(&mut self) {
+        let address = VolumeAddress { group: GROUP, shard: ShardIndex(0), volume: VolumeId(0) };
+        let piece = Piece { offset: 4096, content: Content::Zero(512) };
+        let command = Command::Write(piece, FencingToken::default());
+        self.tell(GatewayInput::Request(Tag(1), address, command, Duration::ZERO));
+    }
+}
+
+#[test]
+fn a_write_is_acknowledged_only_after_a_save_that_began_after_its_commit() {
+    let mut fixture = with_held_commit();
+    fixture.write_another();
+    assert_eq!((fixture.run(IN_SYNC, 100), fixture.applied.len()), (None, 2));
+    for later_writes in [1, 0] {
+        fixture.finish_save();
+        assert_eq!(fixture.run(IN_SYNC, 100), Some(true));
+        let (point, _) = fixture.saved[&(GROUP, ShardIndex(0))];
+        assert_eq!(point.index.0 + later_writes, fixture.log.committed().index.0);
+        fixture.answer = None;
+    }
+    assert!(fixture.saving.is_none());
+}
+
+#[test]
+fn a_read_does_not_wait_for_a_save() {
+    let mut fixture = writable();
+    (fixture.answer, fixture.holds_saves) = (None, true);
+    fixture.write_another();
+    assert_eq!(fixture.run(IN_SYNC, 100), None);
+    fixture.read();
+    assert_eq!(fixture.run(IN_SYNC, 100), Some(true));
+}
+
+/// A promotion may have given the write up, even if the node has renewed the lease since.
+#[test]
+fn a_commit_that_is_held_beyond_its_lease_is_asked_for_again() {
+    for routes in [IN_SYNC, REFUSED, OWN_NODE_SILENT] {
+        let mut fixture = with_held_commit();
+        fixture.replies = false;
+        fixture.run(routes, 800);
+        fixture.holds_saves = false;
+        assert_ne!(fixture.run(routes, 10_000), Some(true));
+        assert!(fixture.answer.is_some());
+    }
+    let mut fixture = with_held_commit();
+    fixture.run(IN_SYNC, 800);
+    fixture.holds_saves = false;
+    assert_eq!((fixture.run(IN_SYNC, 200), fixture.applied.len()), (Some(true), 1));
+}
+
+#[test]
+fn a_held_commit_outlasts_its_connection_for_as_long_as_the_lease() {
+    let mut fixture = with_held_commit();
+    fixture.tell(GatewayInput::Placements(GROUP, Vec::new()));
+    fixture.holds_saves = false;
+    assert_eq!(fixture.run([None, None], 100), Some(true));
+}
+
+#[test]
+fn a_held_commit_fails_if_the_gateway_hears_of_a_promotion_meanwhile() {
+    let mut fixture = with_held_commit();
+    fixture.promotions = vec![1];
+    fixture.write_another();
+    fixture.run(IN_SYNC, 100);
+    fixture.finish_save();
+    assert_eq!(fixture.run(IN_SYNC, 2000), Some(false));
+}
+
+#[test]
+fn a_held_commit_is_answered_once_and_in_time_although_its_save_is_not() {
+    let mut fixture = with_held_commit();
+    assert_eq!(fixture.run(IN_SYNC, 9800), Some(false));
+    (fixture.answer, fixture.holds_saves) = (None, false);
+    assert_eq!((fixture.run(IN_SYNC, 2000), fixture.applied.len()), (None, 1));
 }
 
 #[test]

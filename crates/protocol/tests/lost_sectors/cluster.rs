@@ -137,8 +137,10 @@ impl Cluster {
             syncing: None,
             unsynced: None,
         };
-        let gateway =
-            |id: u32| Gateway::new(GatewayId(id), Site::BOTH[id as usize], id.into(), now);
+        let gateway = |id: u32| {
+            Gateway::new(GatewayId(id), Site::BOTH[id as usize], id.into(), now)
+                .with_acknowledged(Acknowledged::new())
+        };
         let mut cluster = Cluster {
             now,
             query_time: Duration::ZERO,
@@ -577,14 +579,14 @@ impl Cluster {
             *present = next.take().map(|save| (self.now + self.witness_save_time, save));
         }
         for id in 0..2 {
-            for effect in poll(&mut self.gateways[id], self.now) {
+            let disk = &mut self.saved_points[id];
+            for effect in poll_and_save(&mut self.gateways[id], self.now, disk) {
                 let output = self.carry_out(Peer::Gateway(GatewayId(id as u32)), effect);
                 match output {
                     Some(GatewayOutput::Done(tag, result, _)) => {
                         drop(self.answers.insert(tag, result))
                     }
                     Some(GatewayOutput::SaveCuts(cuts)) => self.gateway_disks[id] = cuts,
-                    Some(GatewayOutput::SaveAcknowledged(points)) => self.saved_points[id] = points,
                     _ => {}
                 }
             }
@@ -718,4 +720,27 @@ impl Cluster {
         }
         None
     }
+}
+
+/// Polls a gateway whose saves of its points take no time.
+pub(crate) fn poll_and_save(
+    gateway: &mut Gateway,
+    now: Instant,
+    disk: &mut Acknowledged,
+) -> Vec<Effect<GatewayOutput>> {
+    let mut effects = poll(gateway, now);
+    let is_save = |it: &Effect<_>| matches!(it, Effect::Local(GatewayOutput::SavePoints(_)));
+    if let Some(Effect::Local(GatewayOutput::SavePoints(changes))) =
+        effects.iter().position(is_save).map(|at| effects.remove(at))
+    {
+        for (id, point) in changes {
+            match point {
+                Some(point) => disk.insert(id, point),
+                None => disk.remove(&id),
+            };
+        }
+        gateway.handle(now, Event::Local(GatewayInput::PointsSaved));
+        gateway.poll(now, &mut effects);
+    }
+    effects
 }

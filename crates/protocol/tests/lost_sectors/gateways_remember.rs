@@ -68,18 +68,30 @@ fn both_sites_lose_their_last_write() {
 }
 
 #[test]
-fn a_gateway_that_restarts_remembers_all_but_its_last_second() {
+fn a_gateway_that_restarts_remembers_its_last_write() {
     let mut cluster = Cluster::in_sync();
     cluster.write(Site::A, 0..8, 1);
     forget(&mut cluster, &[A, B], |it| {
         it.write(Site::A, 0..8, 2);
-        it.run_for(1100);
         it.restart_gateway(Site::A);
     });
     let tag = cluster.submit(Site::A, 8..16, 3);
     assert_wait_for_a_promotion(&mut cluster, &[A, B]);
     assert_ne!(cluster.outcome(tag), Some(true));
     promote_a(&mut cluster);
+}
+
+#[test]
+fn a_survivor_and_the_witness_go_back_as_the_gateway_crashes() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..8, 1);
+    forget(&mut cluster, &[A], |it| {
+        it.write(Site::A, 0..8, 2);
+        it.restart_gateway(Site::A);
+    });
+    assert_wait_for_a_promotion(&mut cluster, &[A]);
 }
 
 #[test]

@@ -6,8 +6,7 @@ use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
 use twinsite_protocol::{Effect, Event, Machine};
 
-use crate::cluster::{A, B, Cluster};
-use crate::common::poll;
+use crate::cluster::{A, B, Cluster, poll_and_save};
 
 fn pause_through_a_promotion(clock_counts_the_pause: bool) {
     let mut cluster = Cluster::in_sync();
@@ -31,7 +30,8 @@ fn pause_through_a_promotion(clock_counts_the_pause: bool) {
     let now = if clock_counts_the_pause { cluster.now } else { paused_at };
     unread.into_iter().for_each(|it| gateway.handle(now, Event::Message(Peer::Node(A), it)));
     let is_success = |it: &_| matches!(it, Effect::Local(GatewayOutput::Done(_, Ok(_), _)));
-    assert!(!poll(&mut gateway, now).iter().any(is_success), "a lost write is acknowledged");
+    let effects = poll_and_save(&mut gateway, now, &mut Default::default());
+    assert!(!effects.iter().any(is_success), "a lost write is acknowledged");
 }
 
 #[test]

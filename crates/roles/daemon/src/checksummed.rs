@@ -44,7 +44,7 @@ pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path) -> T {
 }
 
 /// Repeats a read that fails for two seconds, since the error may pass.
-fn with_retries<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub(crate) fn with_retries<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     for pause in (0..8).map(|retry| Duration::from_millis(8 << retry)) {
         match read() {
             Err(error) if error.kind() != io::ErrorKind::NotFound => std::thread::sleep(pause),

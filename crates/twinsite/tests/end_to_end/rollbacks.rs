@@ -1,4 +1,4 @@
-//! Every disk that knew of a write goes back, while the gateway that acknowledged it keeps running.
+//! Every disk that knew of a write goes back, but the gateway that acknowledged it remembers.
 
 use crate::harness::nbd::Connection;
 use crate::harness::{Expect, KIB, Lab, SITES, eventually};
@@ -133,4 +133,71 @@ fn a_gateway_that_has_restarted_speaks_for_a_group_that_none_of_its_hosts_use() 
         lab.group("g")["copies"].as_array().unwrap().iter().all(|it| it["condition"] == "old-disk")
     });
     expect_no_read(&lab);
+}
+
+/// Starts site a's gateway again, on a disk with the faults of `gateway_disk.c`.
+fn restart_gateway_on_a_faulty_disk(lab: &Lab) {
+    std::fs::write(lab.path("gateway_disk.c"), include_str!("gateway_disk.c")).unwrap();
+    lab.run("cc", "-shared -fPIC -O1 gateway_disk.c -o gateway_disk.so").succeeds();
+    control(lab, "kill", &["a-gateway-0"]);
+    lab.control("start a-gateway-0").env("LD_PRELOAD", lab.path("gateway_disk.so")).succeeds();
+    lab.fill("a", "v", 0, BLOCK);
+}
+
+fn set_gateway_fault(lab: &Lab, fault: &str) {
+    std::fs::write(format!("{}/acknowledged-1.fault", folder(lab, "a-gateway-0")), fault).unwrap();
+}
+
+/// The members must not have logged as many entries again by the time that the gateway connects.
+fn write_many(lab: &Lab) {
+    let mut host = lab.connect("a", "v");
+    for _ in 0..20 {
+        eventually("a write is taken", || host.write(0, &[7; BLOCK as usize]).is_ok());
+    }
+}
+
+fn crash_the_gateway_as_both_sites_lose_their_last_writes(lab: &Lab) {
+    let (points, log) = (lab.path("lab/a-gateway-0/acknowledged-1"), "lab/logs/a-gateway-0.log");
+    control(lab, "pause", &["witness-0"]);
+    back_up(lab, &["a-node-0", "b-node-0"]);
+    write_many(lab);
+    // On a busy machine even a write to the page cache can take too long, and the gateway says so.
+    if std::fs::read_to_string(lab.path(log)).unwrap().contains("would forget in a crash") {
+        for _ in 0..3 {
+            let before = std::fs::read(&points).ok();
+            eventually("the gateway saves its points", || {
+                write_many(lab);
+                std::fs::read(&points).ok() != before
+            });
+        }
+    }
+    control(lab, "kill", &["a-gateway-0", "witness-0"]);
+    control(lab, "start", &["a-gateway-0"]);
+    restore(lab, &["a-node-0", "b-node-0"]);
+    control(lab, "start", &["witness-0"]);
+    expect_a_wait_for_the_operator(lab);
+}
+
+#[test]
+fn both_sites_lose_their_last_writes_and_the_gateway_crashes() {
+    crash_the_gateway_as_both_sites_lose_their_last_writes(&lab());
+}
+
+#[test]
+fn a_gateway_whose_disk_fails_takes_writes() {
+    let lab = lab();
+    restart_gateway_on_a_faulty_disk(&lab);
+    for fault in ["slow", "write-hangs", "full", "read-only"] {
+        set_gateway_fault(&lab, fault);
+        write_many(&lab);
+        lab.expect_contents("b", "v", &lab.fill("a", "v", 0, BLOCK));
+    }
+}
+
+#[test]
+fn a_gateway_whose_syncs_hang_still_remembers_its_writes_after_a_crash() {
+    let lab = lab();
+    restart_gateway_on_a_faulty_disk(&lab);
+    set_gateway_fault(&lab, "sync-hangs");
+    crash_the_gateway_as_both_sites_lose_their_last_writes(&lab);
 }

@@ -31,7 +31,7 @@ pub(super) struct AdmissionStamp {
     completed: u64,
     /// Whether the limit was at its minimum, in which case a long delay was not caused by queueing.
     at_min_limit: bool,
-    /// How long it then waited at its node for a lease check or a recorder, which is not queueing.
+    /// How long it then waited for a lease check, a recorder or the gateway's disk, which is not queueing.
     pub(super) peer_wait: Duration,
 }
 

@@ -1,6 +1,6 @@
 //! `twinsite gateway`: serves volumes to hosts over NBD, and sends their requests to the nodes.
 //!
-//! A write takes these steps, all on one thread:
+//! A write takes these steps, all but one on the same thread:
 //!
 //! 1. The NBD server (`twinsite_nbd`) reads the header and asks the `backend` module for a permit.
 //! 2. The `admission_queue` issues the permit once the request fits in the `memory_budget` and in
@@ -8,7 +8,8 @@
 //! 3. The NBD server reads the payload, and the backend queues the command for the [`Gateway`]
 //!    state machine.
 //! 4. [`drive`] runs the state machine, which sends the write to a node and waits for the result.
-//! 5. The backend answers the NBD request and drops the permit.
+//! 5. Two other threads write and sync the `points` at which writes have committed.
+//! 6. The backend answers the NBD request and drops the permit.
 //!
 //! The `directory` says which nodes hold each volume, and `listen` which hosts may use it.
 
@@ -20,6 +21,7 @@ mod directory;
 mod inflight_limit;
 mod listen;
 mod memory_budget;
+mod points;
 mod queue_timeout;
 mod saved;
 mod translate;
@@ -41,6 +43,7 @@ use twinsite_storage::{Folder, Owner};
 use self::backend::NbdBackend;
 use self::directory::Volumes;
 use self::listen::ExportAcl;
+use self::points::PointsFile;
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
@@ -91,7 +94,8 @@ async fn serve(
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
-    let points = saved::keep(&settings.dir, saved::ACKNOWLEDGED, backend.acknowledged());
+    let (points_file, points) = PointsFile::open(&settings.dir)?;
+    backend.keep_points(points_file);
     backend.follow_groups_of(&points);
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now())
         .with_host_checks()

@@ -1,4 +1,4 @@
-//! Keeps on disk the cuts that the gateway has yet to report, and how far it has had writes acknowledged.
+//! Keeps on disk the cuts that the gateway has yet to report.
 
 use std::path::Path;
 use std::time::Duration;
@@ -12,7 +12,6 @@ use tokio::time::sleep;
 use crate::checksummed;
 
 pub(super) const CUTS: &str = "cuts-1";
-pub(super) const ACKNOWLEDGED: &str = "acknowledged-1";
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

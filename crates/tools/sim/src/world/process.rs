@@ -308,7 +308,7 @@ impl World {
             // A simulated gateway starts on an empty folder.
             (
                 Effect::Local(Output::Gateway(
-                    GatewayOutput::SaveCuts(_) | GatewayOutput::SaveAcknowledged(_),
+                    GatewayOutput::SaveCuts(_) | GatewayOutput::SavePoints(_),
                 )),
                 _,
             ) => {}

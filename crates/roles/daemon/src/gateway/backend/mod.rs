@@ -27,7 +27,8 @@ use twinsite_busy_poll::BusyPoll;
 use twinsite_nbd::{self as nbd, Backend, ClientProbe, ConnectionId, Export, Reply, RequestInfo};
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
-    Acknowledged, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
+    Acknowledged, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, PointChanges, Tag,
+    VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
 use twinsite_protocol::types::ids::{GroupId, Peer, Site, VolumeId};
@@ -41,6 +42,7 @@ use self::stamps::head_start;
 use super::admission_queue::{AdmissionQueue, Permit};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
+use super::points::PointsFile;
 use super::translate;
 use crate::monitor::Monitor;
 
@@ -80,7 +82,8 @@ pub(super) struct NbdBackend {
     /// hosts will send them again.
     held_for_stop: RefCell<Option<Vec<(Reply, Permit)>>>,
     cuts: watch::Sender<Cuts>,
-    acknowledged: watch::Sender<Acknowledged>,
+    /// The last changes that the state machine has asked to have saved. It asks for one save at a time.
+    point_changes: watch::Sender<PointChanges>,
 }
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -122,13 +125,20 @@ impl NbdBackend {
             arrived: Cell::new(None),
             held_for_stop: RefCell::new(None),
             cuts: watch::Sender::default(),
-            acknowledged: watch::Sender::default(),
+            point_changes: watch::Sender::default(),
         }
     }
 
-    /// The points that are to be saved.
-    pub(super) fn acknowledged(&self) -> watch::Receiver<Acknowledged> {
-        self.acknowledged.subscribe()
+    /// From now on, saves the points in `file` whenever the state machine asks, and answers it.
+    pub(super) fn keep_points(&self, mut file: PointsFile) {
+        let (mut asked, queue) = (self.point_changes.subscribe(), self.queue.clone());
+        spawn_local(async move {
+            while asked.changed().await.is_ok() {
+                let changes = asked.borrow_and_update().clone();
+                file.save(changes).await;
+                queue.push(GatewayInput::PointsSaved);
+            }
+        });
     }
 
     /// Passes on the placements of the groups that an earlier run has written to.
@@ -527,8 +537,8 @@ impl Environment<Gateway> for &NbdBackend {
             GatewayOutput::Confirm(tag, stamp) => return self.confirm(tag, stamp),
             GatewayOutput::CheckHost(tag) => return self.check_host(tag),
             GatewayOutput::SaveCuts(cuts) => return drop(self.cuts.send_replace(cuts)),
-            GatewayOutput::SaveAcknowledged(points) => {
-                return drop(self.acknowledged.send_replace(points));
+            GatewayOutput::SavePoints(changes) => {
+                return drop(self.point_changes.send_replace(changes));
             }
         };
         let Some(mut running) = self.running.borrow_mut().remove(&tag) else {

@@ -1,0 +1,224 @@
+//! Keeps on disk how far the gateway has had writes acknowledged, before it answers their hosts.
+//!
+//! One thread writes the points, after which they outlive a crash of the process. Another syncs them,
+//! after which they outlive a loss of power. A save waits for the sync. If that is slow it waits only for
+//! the write, and if that is slow too it waits for nothing: see [`Patience`]. The threads go on, and
+//! catch up when they can. `journal/bugs/L12-gateway-forgets-its-last-second.md` weighs the designs.
+
+mod patience;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use twinsite_protocol::gateway::{Acknowledged, PointChanges};
+
+use self::patience::Patience;
+use self::table::Table;
+use crate::checksummed;
+
+const FILE: &str = "acknowledged-1";
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+const UNSYNCED: &str = "this gateway's disk is slow or failing, so it has acknowledged writes \
+                        that it would forget in a loss of power";
+const UNWRITTEN: &str = "this gateway's disk is slow or failing, so it has acknowledged writes \
+                         that it would forget in a crash";
+
+/// What the threads do to the file. A test puts a disk with faults in its place.
+trait Disk: Send + Sync + 'static {
+    /// Opens the file anew if it has been deleted or `is_in_doubt`, and returns whether it has done so.
+    fn reopen(&self, is_in_doubt: bool) -> io::Result<bool>;
+    fn write(&self, offset: u64, page: &[u8]) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// No thread holds its lock while it uses the disk.
+#[derive(Default)]
+struct State {
+    table: Table,
+    /// The number of the last save, and of the last that has been written since any error.
+    asked: u64,
+    written: Option<u64>,
+    errors: u64,
+}
+
+struct Shared<D> {
+    disk: D,
+    state: Arc<Mutex<State>>,
+    /// Each wakes a thread, and holds one signal at most.
+    wake_writer: SyncSender<()>,
+    wake_syncer: SyncSender<()>,
+}
+
+pub(super) struct PointsFile {
+    state: Arc<Mutex<State>>,
+    wake_writer: SyncSender<()>,
+    written: Patience,
+    synced: Patience,
+}
+
+impl PointsFile {
+    /// Returns the points of earlier runs too. A file that is missing or unreadable has none.
+    pub(super) fn open(dir: &Path) -> io::Result<(PointsFile, Acknowledged)> {
+        let path = dir.join(FILE);
+        let bytes = checksummed::with_retries(|| fs::read(&path)).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(%error, "ignored {}", path.display());
+            }
+            Vec::new()
+        });
+        let (table, points) = Table::decode(bytes);
+        let disk = RealDisk { dir: dir.into(), file: Mutex::default() };
+        Ok((PointsFile::start(table, disk)?, points))
+    }
+
+    /// The threads run until the process ends.
+    fn start(table: Table, disk: impl Disk) -> io::Result<PointsFile> {
+        let state = Arc::new(Mutex::new(State { table, ..State::default() }));
+        let ((wake_writer, to_write), (wake_syncer, to_sync)) = (sync_channel(1), sync_channel(1));
+        let (written, synced) = (watch::Sender::new(0), watch::Sender::new(0));
+        let file = PointsFile {
+            state: state.clone(),
+            wake_writer: wake_writer.clone(),
+            written: Patience::new(written.subscribe(), UNWRITTEN),
+            synced: Patience::new(synced.subscribe(), UNSYNCED),
+        };
+        let writer = Arc::new(Shared { disk, state, wake_writer, wake_syncer });
+        let syncer = writer.clone();
+        let named = |name: &str| thread::Builder::new().name(name.into());
+        named("points-write").spawn(move || writer.repeat(to_write, written, Shared::write))?;
+        named("points-sync").spawn(move || syncer.repeat(to_sync, synced, Shared::sync))?;
+        Ok(file)
+    }
+
+    /// Returns once these changes and all earlier ones are durable, or the disk has taken too long.
+    pub(super) async fn save(&mut self, changes: PointChanges) {
+        let save = self.begin_save(changes);
+        if !self.synced.wait_for(save).await {
+            self.written.wait_for(save).await;
+        }
+    }
+
+    fn begin_save(&self, changes: PointChanges) -> u64 {
+        let mut state = lock(&self.state);
+        state.table.apply(changes);
+        state.asked += 1;
+        let _ = self.wake_writer.try_send(());
+        state.asked
+    }
+}
+
+impl<D: Disk> Shared<D> {
+    /// Takes a `step` whenever it is woken, and publishes the number of the last save that it covers.
+    fn repeat(
+        &self,
+        woken: Receiver<()>,
+        done: watch::Sender<u64>,
+        step: fn(&Self) -> io::Result<Option<u64>>,
+    ) {
+        let mut is_failing = false;
+        while woken.recv().is_ok() {
+            match step(self) {
+                Ok(None) => {}
+                Ok(Some(save)) => {
+                    is_failing = false;
+                    done.send_replace(save);
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut is_failing, true) {
+                        tracing::warn!(%error, "cannot save {FILE}");
+                    }
+                    // A sync that fails may drop any page, so all are written again before the next.
+                    let mut state = lock(&self.state);
+                    (state.written, state.errors) = (None, state.errors + 1);
+                    drop(state);
+                    thread::sleep(RETRY_PAUSE);
+                    let _ = self.wake_writer.try_send(());
+                }
+            }
+        }
+    }
+
+    fn write(&self) -> io::Result<Option<u64>> {
+        let state = lock(&self.state);
+        let (is_in_doubt, errors) = (state.written.is_none(), state.errors);
+        drop(state);
+        let is_reopened = self.disk.reopen(is_in_doubt)?;
+        let mut state = lock(&self.state);
+        if is_reopened {
+            state.table.mark_all_dirty();
+        }
+        let (save, pages) = (state.asked, state.table.take_dirty());
+        drop(state);
+        pages.iter().try_for_each(|(offset, page)| self.disk.write(*offset, page))?;
+        let mut state = lock(&self.state);
+        state.written = (state.errors == errors).then_some(save);
+        drop(state);
+        let _ = self.wake_syncer.try_send(());
+        Ok(Some(save))
+    }
+
+    fn sync(&self) -> io::Result<Option<u64>> {
+        let Some(save) = lock(&self.state).written else { return Ok(None) };
+        self.disk.sync().map(|()| Some(save))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+struct RealDisk {
+    dir: PathBuf,
+    file: Mutex<Option<Arc<OpenFile>>>,
+}
+
+struct OpenFile {
+    file: File,
+    /// Whether the folder has been synced since the file was opened, which may have created it.
+    is_listed: AtomicBool,
+}
+
+impl RealDisk {
+    fn current(&self) -> Arc<OpenFile> {
+        lock(&self.file).clone().expect("the file has been opened")
+    }
+}
+
+impl Disk for RealDisk {
+    fn reopen(&self, is_in_doubt: bool) -> io::Result<bool> {
+        if !is_in_doubt && self.current().file.metadata()?.nlink() > 0 {
+            return Ok(false);
+        }
+        let mut options = File::options();
+        let file = options.write(true).create(true).mode(0o600).open(self.dir.join(FILE))?;
+        let old = lock(&self.file).replace(Arc::new(OpenFile { file, is_listed: false.into() }));
+        drop(old);
+        Ok(true)
+    }
+
+    fn write(&self, offset: u64, page: &[u8]) -> io::Result<()> {
+        self.current().file.write_all_at(page, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let open = self.current();
+        open.file.sync_data()?;
+        if !open.is_listed.swap(true, Ordering::Relaxed) {
+            File::open(&self.dir)?.sync_all()?;
+        }
+        Ok(())
+    }
+}
