@@ -147,8 +147,9 @@ pub(crate) enum Error {
     )]
     NodeMayHaveLostBlocks { node: Name, group: Name },
     #[error(
-        "this manager cannot know what {0} holds, because it has heard neither that node, nor a \
-         witness, nor all the other nodes; start them, and try again"
+        "this manager cannot know what {0} holds, because that node has not reported since it \
+         started, and the others' reports do not rule out a group that the catalog has forgotten; \
+         keep its disk, start the nodes that are down, and try again"
     )]
     HoldingsUnknown(Name),
     #[error(
@@ -285,8 +286,8 @@ pub(crate) enum Error {
     )]
     NotInSync { count: usize, total: usize, group: Name, reason: String },
     #[error(
-        "{0} has not reported since this manager started, nor has a witness, so there may be groups \
-         that the catalog has forgotten; start either"
+        "{0} has not reported since this manager started, and may hold a group that the catalog has \
+         forgotten; start it, or remove it if it is gone for good"
     )]
     GroupsUnheard(String),
     #[error("{0} keeps the diverged extents, and does not answer; try again once it does")]

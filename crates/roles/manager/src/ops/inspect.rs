@@ -179,13 +179,9 @@ pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<
     let is_fully_in_sync = |state: &State, group: &Group| {
         GroupHealth::gathered_after(state, group, after).is_fully_in_sync()
     };
-    // The catalog may have forgotten groups, which a witness or the nodes of one site would reveal.
-    let needed_node = |state: &State| {
-        names::unheard_at_both_sites(state).filter(|_| !state.reports.has_heard_a_witness())
-    };
     let all_in_sync = |state: &State| {
         let is_in_sync = |it: &UnlistedGroup| it.health(state, after).is_fully_in_sync();
-        (needed_node(state).is_none()
+        (names::may_hide_a_group(state).is_none()
             && state.wanted.groups().all(|it| is_fully_in_sync(state, it))
             && unlisted::groups(state).iter().all(is_in_sync))
         .then_some(())
@@ -201,7 +197,7 @@ pub(crate) async fn wait_in_sync(manager: Manager, timeout: Duration) -> Result<
     let all = listed.chain(unlisted.iter().map(|it| (&it.group, it.health(&state, after))));
     let mut behind = all.filter(|(_, health)| !health.is_fully_in_sync());
     let Some((group, health)) = behind.next() else {
-        let unheard = needed_node(&state).map(|node| state.fleet.name(node));
+        let unheard = names::may_hide_a_group(&state).map(|node| state.fleet.name(node));
         return unheard.map_or(Ok(()), |node| Err(Error::GroupsUnheard(node)));
     };
     Err(Error::NotInSync {

@@ -58,6 +58,26 @@ pub(crate) fn unheard_at_both_sites(state: &State) -> Option<NodeId> {
     unheard_at(Site::B).and(unheard_at(Site::A)).map(|node| node.id)
 }
 
+/// A node that has yet to report, and that may be the only one to reveal a forgotten group. No
+/// witness can rule that out, because its folder may be as old as the catalog, or empty.
+pub(crate) fn may_hide_a_group(state: &State) -> Option<NodeId> {
+    unheard_at_both_sites(state).or_else(|| unheard_in_directories(state).next())
+}
+
+/// The nodes that have yet to report, and on which a gateway has a group that the catalog lacks and
+/// that no node is heard to serve. The nodes that are heard may have lost their disks.
+pub(crate) fn unheard_in_directories(state: &State) -> impl Iterator<Item = NodeId> {
+    let is_forgotten = |id| state.wanted.get(id).is_none() && !state.is_deleted(id);
+    let listings = state.directories.listings().filter(move |it| is_forgotten(it.address.group));
+    let unserved = listings.flat_map(|it| {
+        let serving = || state.reports.serving_copies(it.address.group);
+        let is_served = move |shard| serving().any(|copy| copy.placement.shard == shard);
+        it.placements.iter().filter(move |placement| !is_served(placement.shard))
+    });
+    let nodes = unserved.map(|placement| placement.node);
+    nodes.filter(|node| state.fleet.get(*node).is_some() && !is_accounted_for(state, *node))
+}
+
 /// A copy that is not in service may have missed a volume, so a shard that has been reported by no
 /// other kind needs the reports of all its members.
 fn unheard_copy(state: &State, group: GroupId) -> Option<NodeId> {

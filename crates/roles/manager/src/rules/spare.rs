@@ -4,7 +4,7 @@ use twinsite_api::Name;
 use twinsite_protocol::types::ids::NodeId;
 
 use super::health::GroupHealth;
-use super::{diverged, unlisted};
+use super::{diverged, names, unlisted};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::state::{Moment, State};
@@ -18,10 +18,9 @@ pub(crate) fn require_spare(
     moment: Moment,
 ) -> Result<(), Error> {
     // The catalog may be old, so somebody must have said what the node holds.
-    let mut others = state.fleet.present().filter(|other| other.id != id);
     let is_known = state.reports.has_heard(id)
-        || state.reports.has_heard_a_witness()
-        || others.all(|other| state.reports.has_heard(other.id));
+        || names::unheard_at_both_sites(state).is_none()
+            && names::unheard_in_directories(state).all(|node| node != id);
     if !is_known {
         return Err(Error::HoldingsUnknown(node.clone()));
     }

@@ -63,6 +63,11 @@ impl Directories {
         self.unlisted.values().filter_map(move |directory| directory.get(name))
     }
 
+    /// What the gateways had under any name that the catalog did not give to the same volume.
+    pub(crate) fn listings(&self) -> impl Iterator<Item = &Listing> {
+        self.unlisted.values().flat_map(HashMap::values)
+    }
+
     /// The latest epoch in which a gateway had the volume as shared, if that was a change.
     pub(crate) fn shared_since(&self, volume: VolumeId) -> Option<AccessEpoch> {
         self.shared_since.values().filter_map(|epochs| epochs.get(&volume)).max().copied()

@@ -305,3 +305,48 @@ fn a_backup_tells_an_old_catalog_of_a_split_that_nobody_else_remembers() {
     }
     assert_eq!(lab.group().at_risk.map(|it| it.writes), Some(200));
 }
+
+/// Site a runs group `g` alone. Both its nodes stop, and the witness and the catalog are then lost.
+/// Returns those two nodes too, with site a's first.
+fn with_a_rebuilt_third_site() -> (Deployment, [NodeId; 2]) {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    eventually(Some(MIB), || lab.world().export("v"));
+    let members = lab.world().only_group().config.members.clone();
+    let nodes = Site::BOTH.map(|site| members.iter().find(|it| it.site == site).unwrap().node);
+    lab.arbitrate(&[Site::A], Rule::Silence);
+    lab.nodes.retain(|node, _| !nodes.contains(node));
+    (lab.witness, lab.gateway) = (None, None);
+    lab.lose_catalog(SHORT);
+    lab.world().layouts.clear();
+    lab.world().groups.clear();
+    lab.start_witness();
+    lab.await_roles();
+    (lab, nodes)
+}
+
+fn expect_to_be_kept_and_awaited(lab: &Deployment, survivor: NodeId) {
+    let node = name(&format!("a-node-{}", survivor.0 / 2));
+    assert_refused(lab.client.wait_in_sync(Duration::ZERO), "has not reported");
+    assert_refused(lab.client.check_node(&node), "cannot know what");
+    assert_refused(lab.client.remove_node(&node), "cannot know what");
+}
+
+#[test]
+fn an_empty_witness_does_not_show_that_an_unheard_node_holds_nothing() {
+    let (lab, [survivor, _]) = with_a_rebuilt_third_site();
+    expect_to_be_kept_and_awaited(&lab, survivor);
+}
+
+#[test]
+fn an_unheard_node_is_kept_if_only_a_gateway_remembers_its_group() {
+    let (mut lab, [survivor, emptied]) = with_a_rebuilt_third_site();
+    lab.start_gateway();
+    lab.await_roles();
+    let is_named = |error: String| error.contains("a gateway serves another volume");
+    eventually(Err(true), || lab.create_volume("v", MIB).map_err(|it| is_named(it.to_string())));
+    lab.start_node(emptied);
+    lab.await_roles();
+    expect_to_be_kept_and_awaited(&lab, survivor);
+}
