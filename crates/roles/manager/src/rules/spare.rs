@@ -43,7 +43,7 @@ pub(crate) fn require_spare(
         let reported = state.reports.all_copies(group.id).map(|(_, copy)| &copy.placement);
         let mut copies = group.holders().chain(reported).filter(|copy| copy.node == id);
         // Only the node itself reports a copy that has been replaced.
-        let may_hold_any = !state.reports.has_heard(id) && {
+        let may_hold_any = state.may_have_unreported_copy(id, group.id) && {
             let latest = GroupHealth::of(state, group);
             group.shards().any(|shard| latest.has_lost_blocks(shard))
         };

@@ -107,17 +107,18 @@ impl Role for Nodes {
         let routine =
             copies.changed.iter().filter(|copy| report_cache.differs_only_in_scrub(copy)).count();
         let has_large = copies.changed.iter().any(|copy| square_of(copy) > 0);
+        let drops_a_copy = !copies.gone.is_empty();
         let mut changed = report_cache.merge(copies, |copy| copy.group)?;
         if has_large {
             state.limit_unlisted_groups(call.id)?;
         }
-        let may_keep_less = report.full || !diverged.gone.is_empty();
+        let may_keep_less = report.full || was_away || drops_a_copy || !diverged.gone.is_empty();
         changed.extend(state.reports.merge_diverged(call.id, report.full, diverged)?);
+        state.reports.prune_reporters();
+        state.reports.applied.insert(call.id, state.version_of(call.applied));
         if may_keep_less {
             state.release_keeper(call.id);
         }
-        state.reports.prune_reporters();
-        state.reports.applied.insert(call.id, state.version_of(call.applied));
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
         for group in &changed {
             state.follow_copy(call.id, *group, was_away);

@@ -32,6 +32,11 @@ impl<Subject: Hash + Eq, Order: PartialEq> Feed<Subject, Order> {
         self.orders.get(self.versions.get(subject)?)
     }
 
+    /// The version of the order on this subject, or 0 if there is none.
+    pub(super) fn version_of(&self, subject: &Subject) -> u64 {
+        self.versions.get(subject).copied().unwrap_or_default()
+    }
+
     pub(super) fn set(&mut self, subject: Subject, order: Order) {
         if self.get(&subject) != Some(&order) {
             self.remove(&subject);

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use twinsite_api::admin::EventKind;
 use twinsite_protocol::types::ids::{GroupId, NodeId};
+use twinsite_protocol::types::status::ReplicaState;
 
 use super::State;
-use crate::catalog::Finding;
+use crate::catalog::{Finding, LastKnown};
 use crate::rules::warnings;
 
 impl State {
@@ -21,23 +22,40 @@ impl State {
 
     /// Takes a backup's word that a promotion left the node out, unless the node has nothing to save.
     pub(crate) fn restore_left_out(&mut self, id: GroupId, node: NodeId) {
-        if let Some(last_known) = self.last_known_states.get_mut(&id)
-            && !self.reports.has_nothing_to_save(node, id, &last_known.config)
-        {
+        if let Some(last_known) = self.last_known_states.get_mut(&id) {
             last_known.left_out.insert(node);
         }
+        self.release_left_out(id);
     }
 
-    /// Stops counting the node as a keeper of the groups of which it reports no diverged data.
+    /// Stops counting as left out the nodes that are known to have no copy of the group, or to be
+    /// members in its latest timeline. A copy saves its diverged data before it is dropped or admitted.
+    pub(super) fn release_left_out(&mut self, id: GroupId) {
+        let Some(LastKnown { left_out, config, .. }) = self.last_known_states.get(&id) else {
+            return;
+        };
+        let may_have_to_save = |node: &NodeId| match self.reports.copy_at(*node, id) {
+            Some(copy) => {
+                copy.state == ReplicaState::Out
+                    || copy.config.as_ref().is_none_or(|it| it.id.timeline != config.id.timeline)
+            }
+            None => self.may_have_unreported_copy(*node, id),
+        };
+        let kept = left_out.iter().copied().filter(may_have_to_save).collect();
+        self.last_known_states[&id].left_out = kept;
+    }
+
+    /// Stops counting the node as a keeper of the groups of which it reports no diverged data, and as
+    /// left out of those of which it has nothing to save.
     pub(super) fn release_keeper(&mut self, node: NodeId) {
+        let mut left_out_of = Vec::new();
         for (id, last_known) in &mut self.last_known_states {
             if last_known.keep_diverged.contains(&node) && !self.reports.keeps_diverged(node, *id) {
                 last_known.keep_diverged.remove(&node);
             }
-            if last_known.left_out.contains(&node) && self.reports.copy_at(node, *id).is_none() {
-                last_known.left_out.remove(&node);
-            }
+            left_out_of.extend(last_known.left_out.contains(&node).then_some(*id));
         }
+        left_out_of.into_iter().for_each(|id| self.release_left_out(id));
     }
 
     pub(super) fn record_findings(&mut self, node: NodeId, id: GroupId) {

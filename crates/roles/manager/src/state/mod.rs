@@ -278,7 +278,6 @@ impl State {
             // Any node may have a copy that was replaced before the promotion.
             left_out.extend(self.fleet.present().map(|it| it.id).filter(|it| !config.has(*it)));
         }
-        left_out.retain(|node| !self.reports.has_nothing_to_save(*node, id, config));
         self.reports.count_writes_at_risk(group, last_known);
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));
         let serving: Vec<_> =
@@ -290,6 +289,7 @@ impl State {
                 self.record_omission(id, node);
             }
         }
+        self.release_left_out(id);
     }
 }
 

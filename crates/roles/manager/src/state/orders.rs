@@ -207,6 +207,11 @@ impl Orders {
         self.nodes.get(&node).map_or(0, Feed::version)
     }
 
+    /// The version of the latest order to a node about one group.
+    pub(super) fn version_about(&self, node: NodeId, group: GroupId) -> u64 {
+        self.nodes.get(&node).map_or(0, |feed| feed.version_of(&Subject::Group(group)))
+    }
+
     pub(super) fn tell(&mut self, node: NodeId, subject: Subject, order: NodeOrder) {
         self.nodes.entry(node).or_default().set(subject, order);
     }

@@ -228,20 +228,6 @@ impl Reports {
         self.nodes.get(&node)?.groups.get(&group)
     }
 
-    /// Whether the node has said that it has no copy of the group, or is a member in the timeline of
-    /// `config`. A copy saves its diverged data before it is dropped or admitted.
-    pub(super) fn has_nothing_to_save(
-        &self,
-        node: NodeId,
-        group: GroupId,
-        config: &Config,
-    ) -> bool {
-        self.copy_at(node, group).map_or(self.has_heard(node), |copy| {
-            copy.state != ReplicaState::Out
-                && copy.config.as_ref().is_some_and(|it| it.id.timeline == config.id.timeline)
-        })
-    }
-
     /// The copies that were in service when they last reported.
     pub(crate) fn serving_copies(&self, group: GroupId) -> impl Iterator<Item = &ReplicaStatus> {
         let copies = self.all_copies(group).map(|(_, copy)| copy);

@@ -1,10 +1,14 @@
 //! What the operator sees, and can do, while sites are lost.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use twinsite_api::Name;
 use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
-use twinsite_api::sync::WitnessOrder;
+use twinsite_api::sync::{self, NodeOrder, NodeStatus, WitnessOrder};
+use twinsite_identity::Role;
 use twinsite_protocol::types::config::{LogPoint, RemovedReplica};
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site::{self, A, B};
@@ -477,4 +481,50 @@ fn a_promotion_whose_grant_was_never_answered_is_not_reported_as_refused() {
         lab.witness.as_ref().unwrap().promotion(group, id, Err(refusal));
         assert_refused(command.join().unwrap(), "has been promoted");
     });
+}
+
+/// Site a's copy is moved to a node that the manager last heard before that, and which is admitted.
+/// Returns that node.
+fn move_to_a_node_that_falls_silent(lab: &mut Deployment) -> Name {
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let old = lab.world().only_group().config.members[0];
+    let new = NodeId(old.node.0 ^ 2);
+    let [old_name, new_name] = [old.node, new].map(|it| format!("a-node-{}", it.0 / 2));
+
+    // The node reports until it has its first layout, and then never again.
+    let has_layout = Arc::new(AtomicBool::new(false));
+    let is_silent = has_layout.clone();
+    let status = move || {
+        let empty = NodeStatus { copies: Vec::new().into(), diverged: Vec::new(), disk: None };
+        (!is_silent.load(SeqCst)).then_some(empty)
+    };
+    lab.nodes.remove(&new);
+    let node = sync::node(&lab.contact(Role::Node(A, new)), new, status, move |orders| {
+        has_layout.fetch_or(orders.iter().any(|it| matches!(it, NodeOrder::Layout(_))), SeqCst);
+    });
+    lab.client.drain_node(&name(&old_name)).unwrap();
+    eventually(true, || lab.group().copies.iter().any(|it| it.node == new_name));
+    drop(node);
+    lab.await_roles();
+    {
+        let mut world = lab.world();
+        let config = &mut world.only_group().config;
+        config.members[0].node = new;
+        config.id.epoch += 1;
+    }
+    eventually(2, || lab.group().copies.len());
+    name(&new_name)
+}
+
+#[test]
+fn a_report_from_before_a_node_had_its_copy_does_not_show_that_it_has_nothing_to_save() {
+    let mut lab = Deployment::new(2);
+    lab.restart_manager(LONG);
+    let survivor = move_to_a_node_that_falls_silent(&mut lab);
+    lab.arbitrate(&[A], Rule::Preference);
+    eventually(Unavailable, || lab.group().state);
+    lab.client.promote(&name("g"), PROMOTE_B).unwrap();
+    let backup = || String::from_utf8(lab.client.back_up_catalog().unwrap()).unwrap();
+    eventually(true, || backup().contains("left_out"));
+    expect_to_be_left_out(&mut lab, survivor.as_str());
 }
