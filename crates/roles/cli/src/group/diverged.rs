@@ -106,7 +106,7 @@ fn describe(name: &Name, diverged: &Diverged, exported: bool) -> String {
     let place = if exported { "EXPORTED TO" } else { "KEPT IN" };
     let next = match (diverged.complete, exported) {
         (false, _) => {
-            "The group is not in sync yet, or a node is still saving a former copy, so more may follow."
+            "The group is not in sync yet, or a node is down or still saving a former copy, so more may follow."
         }
         (true, false) => "--export DIR copies them here, and --discard deletes them.",
         (true, true) => "The nodes keep theirs until --discard.",

@@ -23,7 +23,8 @@ pub(crate) fn list(state: &State, name: &Name) -> Result<Diverged, Error> {
         bytes: health.diverged_bytes(),
         complete: health.is_fully_in_sync()
             && still_saving(state, group).next().is_none()
-            && diverged::unheard_keepers(state, group).next().is_none(),
+            && diverged::unheard_keepers(state, group).next().is_none()
+            && diverged::left_out(state, group).next().is_none(),
         volumes: diverged::volumes(state, group),
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{DivergedSetHandle, DivergedVolume};
+use twinsite_api::admin::{AdminState, DivergedSetHandle, DivergedVolume};
 use twinsite_api::sync::DivergedSetStatus;
 use twinsite_protocol::types::ids::{NodeId, VolumeId};
 
@@ -60,4 +60,11 @@ pub(crate) fn unheard_keepers(state: &State, group: &Group) -> impl Iterator<Ite
     keepers.filter(|node| {
         !state.reports.has_heard(*node) && state.fleet.present().any(|it| it.id == *node)
     })
+}
+
+/// The nodes that a promotion left out, that may have yet to save, and that have not been removed.
+pub(crate) fn left_out(state: &State, group: &Group) -> impl Iterator<Item = NodeId> {
+    let last_known = state.last_known_states.get(&group.id);
+    let nodes = last_known.into_iter().flat_map(|it| it.left_out.iter().copied());
+    nodes.filter(|node| state.fleet.duty(*node) != AdminState::Removed)
 }

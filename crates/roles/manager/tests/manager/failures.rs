@@ -528,3 +528,28 @@ fn a_report_from_before_a_node_had_its_copy_does_not_show_that_it_has_nothing_to
     eventually(true, || backup().contains("left_out"));
     expect_to_be_left_out(&mut lab, survivor.as_str());
 }
+
+#[test]
+fn diverged_data_is_not_complete_while_a_node_that_a_promotion_left_out_is_down() {
+    for is_removed in [false, true] {
+        let mut lab = Deployment::new(2);
+        lab.create_group("g", GroupOptions::default()).unwrap();
+        let member = lab.world().only_group().config.members[0].node;
+        let unplaced = NodeId(member.0 ^ 2);
+        promote_b_after_losing_a(&mut lab);
+        lab.start_node(member);
+        lab.arbitrate(&Site::BOTH, Rule::Admission);
+        lab.client.wait_in_sync(LONG).unwrap();
+        let is_complete = |lab: &Deployment| lab.client.diverged(&name("g")).unwrap().complete;
+        assert!(!is_complete(&lab));
+
+        match is_removed {
+            true => {
+                let node = name(&format!("a-node-{}", unplaced.0 / 2));
+                lab.client.remove_stolen_node(&node).unwrap();
+            }
+            false => lab.start_node(unplaced),
+        }
+        eventually(true, || is_complete(&lab));
+    }
+}
