@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde_json::{Value, json};
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, Restored};
+use twinsite_api::admin::{Adopt, Client, Restored};
 
 use crate::output::{Format, count};
 
@@ -36,6 +36,10 @@ pub enum Command {
         /// They keep their data, and a later `restore` or `adopt` can still take them in.
         #[arg(long)]
         ignore_contested: bool,
+        /// Let new volumes have any name, although some volume is called by its id. The hosts of a
+        /// gateway that later returns with that volume's former name may then be given a new volume.
+        #[arg(long)]
+        give_up_names: bool,
         #[command(flatten)]
         format: Format,
     },
@@ -69,12 +73,8 @@ pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
             format
                 .print(&client.restore_catalog(backup)?, |restored| describe("Restored", restored))
         }
-        Command::Adopt { ignore_contested, format } => {
-            let adopted = if ignore_contested {
-                client.adopt_uncontested()?
-            } else {
-                client.adopt_unlisted()?
-            };
+        Command::Adopt { ignore_contested, give_up_names, format } => {
+            let adopted = client.adopt(Adopt { ignore_contested, give_up_names })?;
             format.print(&adopted, |adopted| describe("Adopted", adopted))
         }
         Command::ForgetGateway { name, format } => {

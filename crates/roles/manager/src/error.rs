@@ -91,6 +91,12 @@ pub(crate) enum Error {
     )]
     NamesUnknown,
     #[error(
+        "no gateway that has reported knows the former name of {0}, so a gateway that is down may \
+         serve it under this name; start that gateway, or restore a backup. If no such gateway will \
+         return with its folder, run `twinsite catalog adopt --give-up-names`"
+    )]
+    NameLost(Name),
+    #[error(
         "{0} has not reported since this manager started, and may hold a volume of that name which \
          the catalog has forgotten; start it, or if it is gone for good, promote its groups that \
          are down, or remove it"

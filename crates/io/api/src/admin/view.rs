@@ -100,6 +100,10 @@ pub struct Adopt {
     /// Leaves unlisted the volumes that another group claims too, so that they block no command.
     #[serde(default)]
     pub ignore_contested: bool,
+    /// Says that no gateway will return with the former name of a volume that is called by its id,
+    /// so that new volumes may have any name.
+    #[serde(default)]
+    pub give_up_names: bool,
 }
 
 /// One node, gateway or witness.

@@ -72,6 +72,10 @@ pub(crate) struct Group {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Volume {
     pub name: Name,
+    /// Whether the volume was adopted under its id, and the operator has said that no gateway will
+    /// return with its own name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub name_is_given_up: bool,
     pub spec: VolumeSpec,
     /// The size in bytes that the shard is known to have committed, which is the size that gateways
     /// are given. `None` until the volume's creation is committed.
@@ -279,6 +283,7 @@ impl Volume {
     pub(crate) fn new(name: Name, spec: VolumeSpec) -> Volume {
         Volume {
             name,
+            name_is_given_up: false,
             spec,
             committed: None,
             deleted_in: None,

@@ -103,6 +103,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NotAdopted { .. }
         | NameAtGateway(_)
         | NamesUnknown
+        | NameLost(_)
         | NamesUnheard(_)
         | Shrink { .. }
         | TooFewNodes { .. }

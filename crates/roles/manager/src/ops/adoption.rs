@@ -14,7 +14,7 @@ use super::{backup, record};
 use crate::catalog::{Edit, Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::unlisted;
+use crate::rules::{names, unlisted};
 use crate::state::{REPORT_TTL, Recollections, State};
 
 pub(crate) async fn adopt(manager: Manager, options: Adopt) -> Result<Restored, Error> {
@@ -24,11 +24,28 @@ pub(crate) async fn adopt(manager: Manager, options: Adopt) -> Result<Restored, 
     manager.update(|state| groups.into_iter().for_each(|id| state.restore_last_known(id, None)));
     let Restored { groups, volumes } = adopted;
     record(&manager, None, format!("adopted {groups} group(s) and {volumes} volume(s)"));
+    if options.give_up_names {
+        let count = manager.edit(|state| Ok(give_up_names(state))).await?;
+        record(&manager, None, format!("gave up the former names of {count} volume(s)"));
+    }
     backup::await_confirmation(&manager).await;
     match unlisted::require_none(&manager.state()) {
         Err(Error::UnlistedVolumes(group)) => Err(Error::NotAdopted { groups, volumes, group }),
         _ => Ok(adopted),
     }
+}
+
+/// Names are not part of the layout, so this needs no new revision.
+fn give_up_names(state: &State) -> (Vec<Edit>, usize) {
+    let nameless: HashSet<_> = names::nameless(state).iter().map(|it| it.spec.id).collect();
+    let edit = |old: &Group| {
+        let mut group = old.clone();
+        for volume in &mut group.volumes {
+            volume.name_is_given_up |= nameless.contains(&volume.spec.id);
+        }
+        (group != *old).then(|| group.into())
+    };
+    (state.wanted.groups().filter_map(edit).collect(), nameless.len())
 }
 
 /// Asks every gateway in reach for its directory.

@@ -81,7 +81,8 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
 /// Gives the gateways and nodes time to tell a manager that has just started what they have.
 pub(super) async fn await_directories(manager: &Manager) {
     let knows_enough = |state: &State| {
-        (!names::needs_a_gateway(state) && names::needed_node(state).is_none()).then_some(())
+        let has_names = !names::needs_a_gateway(state) && names::nameless(state).is_empty();
+        (has_names && names::needed_node(state).is_none()).then_some(())
     };
     manager.wait_until(manager.command_timeout() / 2, knows_enough).await;
     let all_answered = |state: &State| {

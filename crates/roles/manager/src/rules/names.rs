@@ -5,13 +5,15 @@
 //! So no name is given out until a current copy of every group has been heard. The gateways'
 //! directories add the names that the reports cannot show.
 
+use std::cell::LazyCell;
+
 use twinsite_api::Name;
 use twinsite_api::admin::AdminState;
 use twinsite_api::sync::Listing;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
 
 use super::unlisted;
-use crate::catalog::Group;
+use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::state::State;
 
@@ -27,6 +29,9 @@ pub(crate) fn require_unused<'a>(
             true => Error::CatalogDown,
             false => Error::NamesUnknown,
         });
+    }
+    if let Some(volume) = nameless(state).first() {
+        return Err(Error::NameLost(volume.name.clone()));
     }
     match names.find(|name| state.directories.called(name).any(|it| may_exist(state, it))) {
         Some(name) => Err(Error::NameAtGateway(name.clone())),
@@ -100,6 +105,18 @@ pub(crate) fn needs_a_gateway(state: &State) -> bool {
     state.directories.are_unknown()
         && (!state.has_heard_all_nodes()
             || volumes.any(|volume| volume.name == unlisted::volume_name(volume.spec.id)))
+}
+
+/// The volumes that were adopted under their ids, and whose own names no gateway has told this
+/// manager. A gateway that is down may serve one of them under any name.
+pub(crate) fn nameless(state: &State) -> Vec<&Volume> {
+    let directories = LazyCell::new(|| state.directories.by_volume());
+    let is_nameless = |volume: &&Volume| {
+        !volume.name_is_given_up
+            && volume.name == unlisted::volume_name(volume.spec.id)
+            && !directories.has_name(volume.spec.id, &volume.name)
+    };
+    state.wanted.groups().flat_map(|group| &group.volumes).filter(is_nameless).collect()
 }
 
 /// A gateway keeps the name of a volume whose deletion it has missed. Such a volume is known to be

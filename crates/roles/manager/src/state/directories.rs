@@ -90,6 +90,11 @@ impl<'a> Recollections<'a> {
         names.all(|other| other == name).then_some(name)
     }
 
+    /// Whether any gateway knows a name of the volume other than `stand_in`.
+    pub(crate) fn has_name(&self, volume: VolumeId, stand_in: &Name) -> bool {
+        self.of(volume).any(|(name, _)| name != stand_in)
+    }
+
     /// The group in which each gateway that knows the volume has it.
     pub(crate) fn groups(&self, volume: VolumeId) -> impl Iterator<Item = GroupId> {
         self.of(volume).map(|(_, listing)| listing.address.group)

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use twinsite_api::admin::{GroupOptions, GroupState, GroupView, Import, ImportRow, Restored};
+use twinsite_api::admin::{
+    Adopt, GroupOptions, GroupState, GroupView, Import, ImportRow, Restored,
+};
 use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::ids::{NodeId, Site};
@@ -192,6 +194,26 @@ fn the_name_of_a_volume_that_was_adopted_under_its_id_is_not_given_out() {
     let stand_in = name(&volume_names(&lab).remove(0));
     eventually(false, || lab.client.volume(&stand_in).unwrap().pending);
     lab.client.delete_volume(&stand_in).unwrap();
+    lab.client.import(&again).unwrap();
+}
+
+#[test]
+fn a_gateway_that_never_knew_an_adopted_volume_does_not_show_that_its_name_is_unused() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.gateway = None;
+    lab.lose_catalog(SHORT);
+    lab.world().directory = Default::default();
+    lab.start_gateway();
+    lab.await_roles();
+    lab.client.adopt_unlisted().unwrap();
+    let again = import_of("g", "v", 2 * MIB);
+    assert_refused(lab.client.import(&again), "knows the former name");
+    // The gateway now has the volume too, but only under its id.
+    lab.restart_manager(SHORT);
+    assert_refused(lab.client.import(&again), "knows the former name");
+
+    lab.client.adopt(Adopt { give_up_names: true, ..Adopt::default() }).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
     lab.client.import(&again).unwrap();
 }
 

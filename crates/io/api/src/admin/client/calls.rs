@@ -204,12 +204,19 @@ impl Client {
 
     /// Adds to the catalog the groups and volumes that the nodes hold and that it does not list.
     pub fn adopt_unlisted(&self) -> Result<Restored, Error> {
-        self.post("catalog/adopt", &(), Some(CHANGE_TIMEOUT))
+        self.adopt(Adopt::default())
     }
 
     /// The same, but a volume that another group claims too is left unlisted, and blocks no command.
     pub fn adopt_uncontested(&self) -> Result<Restored, Error> {
-        self.post("catalog/adopt?ignore_contested=true", &(), Some(CHANGE_TIMEOUT))
+        self.adopt(Adopt { ignore_contested: true, ..Adopt::default() })
+    }
+
+    /// The same, with any options.
+    pub fn adopt(&self, options: Adopt) -> Result<Restored, Error> {
+        let Adopt { ignore_contested, give_up_names } = options;
+        let query = format!("ignore_contested={ignore_contested}&give_up_names={give_up_names}");
+        self.post(&format!("catalog/adopt?{query}"), &(), Some(CHANGE_TIMEOUT))
     }
 
     /// Stops missing a gateway that has been retired.
