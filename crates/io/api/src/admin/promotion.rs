@@ -143,7 +143,7 @@ impl ShardPlan {
     fn consequence(&self) -> String {
         let names = Vec::from_iter(self.volumes.iter().map(Name::as_str)).join(", ");
         let subject = match self.volumes.len() {
-            0 => format!("shard {}, which has no volume,", self.shard),
+            0 => format!("shard {}, of which the catalog lists no volume,", self.shard),
             1 => format!("volume {names}"),
             _ => format!("each of the volumes {names}"),
         };

@@ -6,6 +6,8 @@
 //! it has reported a layout in which those volumes are given up. Unlike a deletion, that
 //! erases nothing at a copy that turns up with them.
 
+use std::collections::HashSet;
+
 use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
@@ -46,7 +48,16 @@ pub(super) async fn give_up(
         }
         let mut group = revisions::next_without(state, old, &lost)?;
         let (revision, mut names) = (group.revision, Vec::new());
+        // An old record may have a volume in the wrong shard.
+        let others = state.reports.copies(old).map(|copy| copy.status);
+        let others = others.filter(|copy| !lost.contains(&copy.placement.shard));
+        let elsewhere: HashSet<_> = others.flat_map(|it| &it.volumes).map(|(id, _)| *id).collect();
         for volume in group.volumes.iter_mut().filter(|it| lost.contains(&it.spec.shard)) {
+            if volume.unconfirmed && elsewhere.contains(&volume.spec.id) {
+                continue;
+            }
+            // No copy can confirm a lost volume, and the layout leaves out those that are unconfirmed.
+            volume.unconfirmed = false;
             if volume.deleted_in.is_none() {
                 volume.deleted_in = Some(revision);
                 group.given_up.insert(volume.spec.id);

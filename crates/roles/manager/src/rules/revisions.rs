@@ -37,7 +37,7 @@ pub(crate) fn current(state: &State, group: &Group) -> Result<Group, Error> {
 
 /// As [`next`], for a group that has no image of the `lost` shards. No member of those can report,
 /// so a copy of each other shard is enough. It need not be current, because a promotion may find no
-/// better one.
+/// better one. The volumes need not be confirmed either, since only a copy in service could do that.
 pub(crate) fn next_without(
     state: &State,
     group: &Group,
@@ -46,7 +46,6 @@ pub(crate) fn next_without(
     let has_reported =
         |shard| state.reports.copies(group).any(|it| it.status.placement.shard == shard);
     let is_known = !group.is_restored()
-        && group.volumes.iter().all(|volume| !volume.unconfirmed)
         && group.shards().all(|shard| lost.contains(&shard) || has_reported(shard))
         && newer_layout(state, group).is_none();
     if is_known { Ok(raised(group)) } else { Err(Error::MembersUnheard(group.name.clone())) }

@@ -240,6 +240,37 @@ fn a_volume_that_was_given_up_can_grow_after_its_copies_have_returned() {
 }
 
 #[test]
+fn a_lost_volume_is_given_up_after_a_restore_unless_another_shard_has_it() {
+    for is_in_another_shard in [false, true] {
+        let mut lab =
+            Deployment::with_volume(GroupOptions { shards: 2, ..GroupOptions::default() });
+        let backup = lab.client.back_up_catalog().unwrap();
+        let members = lab.world().only_group().config.members.clone();
+        let (lost, kept): (Vec<_>, Vec<_>) = members.into_iter().partition(|it| it.shard.0 == 0);
+        {
+            let mut world = lab.world();
+            world.members_are_apart = true;
+            world.emptied.extend(lost.iter().map(|it| it.node));
+            world.emptied.extend(kept.iter().map(|it| it.node).filter(|_| !is_in_another_shard));
+            world.images = vec![PromotedImage { placement: kept[0], age: ImageAge::Current }];
+            world.refusal = Some(PromotionRefused::ShardsWithoutImage(vec![ShardIndex(0)]));
+        }
+        lab.lose_catalog(LONG);
+        lab.client.restore_catalog(backup).unwrap();
+        // The test's witness goes on refusing, which shows that it was asked about the empty copies.
+        let promotion = Promote { give_up_lost_volumes: true, ..PROMOTE_B };
+        assert_refused(
+            lab.client.promote(&name("g"), promotion),
+            "the witness will not promote it",
+        );
+        eventually((0, usize::from(!is_in_another_shard)), || {
+            let layout = lab.world().layouts[&lost[0].node].values().next().unwrap().clone();
+            (layout.volumes.len(), layout.given_up_volumes.len())
+        });
+    }
+}
+
+#[test]
 fn a_site_that_lost_is_held_until_the_operator_resumes_it() {
     let manual = GroupOptions { resume: ResumeMode::Manual, ..GroupOptions::default() };
     let lab = Deployment::with_volume(manual);
