@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use twinsite_api::admin::{FaultKind, GroupState, GroupView, NodeView, Status};
+use twinsite_api::admin::{Condition, FaultKind, GroupState, GroupView, NodeView, Status};
 use twinsite_protocol::types::ids::Site;
 
 use super::Finding;
@@ -78,6 +78,7 @@ pub(super) fn catalog(status: &Status) -> Finding {
 pub(super) fn losing_witness(groups: &[GroupView]) -> Finding {
     let relies_on_witness = |group: &&GroupView| match group.state {
         GroupState::SingleSite => !group.needs_both_sites,
+        GroupState::Resyncing => !group.needs_both_sites && !has_every_shard_in_touch(group),
         state => state == GroupState::Unavailable,
     };
     match stop(&Vec::from_iter(groups.iter().filter(relies_on_witness))) {
@@ -89,6 +90,17 @@ pub(super) fn losing_witness(groups: &[GroupView]) -> Finding {
         }
         None => Ok.because("Every group would carry on, though with no failure to spare."),
     }
+}
+
+/// Whether each shard has, at each site, a copy that serves or that a current copy reaches. One copy
+/// that catches up makes the whole group count as resyncing.
+fn has_every_shard_in_touch(group: &GroupView) -> bool {
+    use Condition::{CatchingUp, Refilling, Serving};
+    let copies = || group.copies.iter();
+    let in_touch = copies().filter(|it| matches!(it.condition, Serving | Refilling | CatchingUp));
+    let in_touch: HashSet<_> = in_touch.map(|it| (it.shard, it.site)).collect();
+    let mut active = copies().filter(|it| it.shard < group.options.shards);
+    active.all(|it| in_touch.contains(&(it.shard, it.site)))
 }
 
 /// A site's two copies of a shard are parted as soon as another machine can take one.
@@ -118,7 +130,8 @@ fn stop(groups: &[&GroupView]) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use twinsite_api::admin::Condition::Serving;
+    use twinsite_api::admin::Condition::{CatchingUp, Serving, Silent};
+    use twinsite_api::admin::CopyView;
 
     use super::*;
     use crate::status::tests::{deployment, group};
@@ -128,5 +141,17 @@ mod tests {
         let mut status = deployment([group(0, GroupState::InSync, [Serving; 2])]).status;
         status.groups[0].copies[Site::B.index()].too_slow = true;
         assert_eq!(Site::BOTH.map(|lost| losing_site(lost, &status).verdict), [Failed, Ok]);
+    }
+
+    #[test]
+    fn a_resyncing_group_needs_the_witness_if_any_shard_has_no_stale_copy_in_reach() {
+        let verdict = |condition| {
+            let [mut both, second] =
+                [CatchingUp, condition].map(|it| group(0, GroupState::Resyncing, [Serving, it]));
+            both.copies.extend(second.copies.into_iter().map(|it| CopyView { shard: 1, ..it }));
+            both.options.shards = 2;
+            losing_witness(&[both]).verdict
+        };
+        assert_eq!([CatchingUp, Silent].map(verdict), [Ok, Failed]);
     }
 }
