@@ -32,7 +32,11 @@ pub(crate) fn require_spare(
         }
         // A replaced copy counts too, since only a member's report says that no block is lost.
         let mut own = state.reports.all_copies(group.id).filter(|(at, _)| *at == id);
-        if !health.does_without(id) || !own.all(|(_, it)| health.is_in_sync_without(&it.placement))
+        // An old record may not show an unreported copy, so that could be of any shard.
+        let may_have_any = state.may_have_unreported_copy(id, group.id);
+        if !health.does_without(id)
+            || !own.all(|(_, it)| health.is_in_sync_without(&it.placement))
+            || may_have_any && !health.has_every_shard_in_sync()
         {
             return Err(Error::NodeMayHaveOnlyCopy {
                 node: node.clone(),
@@ -43,7 +47,7 @@ pub(crate) fn require_spare(
         let reported = state.reports.all_copies(group.id).map(|(_, copy)| &copy.placement);
         let mut copies = group.holders().chain(reported).filter(|copy| copy.node == id);
         // Only the node itself reports a copy that has been replaced.
-        let may_hold_any = state.may_have_unreported_copy(id, group.id) && {
+        let may_hold_any = may_have_any && {
             let latest = GroupHealth::of(state, group);
             group.shards().any(|shard| latest.has_lost_blocks(shard))
         };

@@ -37,14 +37,14 @@ impl State {
         let (mut copies, mut kept) =
             (self.reports.all_copies(group.id), self.reports.diverged(group));
         // A group may have moved to nodes that an old catalog does not list.
-        let mut members = self.config(group.id).into_iter().flat_map(|config| &config.members);
+        let mut placed = self.config(group.id).into_iter().flat_map(|config| config.placements());
         let is_known = |node| {
             self.reports.hears(node, self.now)
                 || self.fleet.duty(node) == AdminState::Removed
                 || group.holders().any(|placement| placement.node == node)
         };
         group.founded
-            && members.all(|placement| is_known(placement.node))
+            && placed.all(|placement| is_known(placement.node))
             && group
                 .holders()
                 .all(|it| !is_present(it.node) || self.reports.hears(it.node, self.now))

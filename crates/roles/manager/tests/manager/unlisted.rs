@@ -372,3 +372,28 @@ fn an_unheard_node_is_kept_if_only_a_gateway_remembers_its_group() {
     lab.await_roles();
     expect_to_be_kept_and_awaited(&lab, survivor);
 }
+
+#[test]
+fn the_last_image_is_kept_after_the_restore_of_a_backup_from_before_its_move() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    let backup = lab.client.back_up_catalog().unwrap();
+    let moved_to = NodeId(lab.world().only_group().config.members[1].node.0 ^ 2);
+    lab.nodes.remove(&moved_to);
+    lab.manager = None;
+    {
+        // Site b's copy moves and drops out, and the survivor's disk is lost.
+        let mut world = lab.world();
+        world.only_group().config.members[1].node = moved_to;
+        world.arbitrate(&[Site::A], Rule::Silence);
+        world.layouts.clear();
+    }
+    lab.lose_catalog(SHORT);
+    lab.client.restore_catalog(backup).unwrap();
+    lab.await_roles();
+    let node = name(&format!("b-node-{}", moved_to.0 / 2));
+    assert_refused(lab.client.check_node(&node), "may have the only");
+    assert_refused(lab.client.remove_node(&node), "may have the only");
+    assert_refused(lab.client.delete_group(&name("g")), "still has 1 volume");
+}

@@ -254,6 +254,12 @@ impl<'a> GroupHealth<'a> {
         copies.filter(|copy| copy.node == node).all(|copy| self.is_in_sync_without(copy))
     }
 
+    /// Whether each shard has a copy in sync, at one site or the other.
+    pub(crate) fn has_every_shard_in_sync(&self) -> bool {
+        let has = |shard| self.group.holders().any(|it| it.shard == shard && self.is_in_sync(*it));
+        self.group.shards().all(has)
+    }
+
     /// Whether the copy's shard is in sync on another node.
     pub(crate) fn is_in_sync_without(&self, copy: &Placement) -> bool {
         let mut others = self.group.holders().filter(|it| it.shard == copy.shard);
