@@ -6,12 +6,13 @@
 **Cause.** The fix of [L17](L17-only-current-copy-removed.md) took any witness's report as a list of all groups. A witness on an empty folder knows only what running nodes have told it, and one on an old folder only what it knew then.
 
 **Fix.** A witness's report proves nothing any more. `node check` and `node remove` accept a node that this manager has not heard only if it has heard every node of the other site, where each group has a copy.
-Those nodes may have lost their disks, so the node is also refused if a gateway has a forgotten group on it that is not heard to serve. `wait in-sync` and `wait settled` follow the same rule.
+Those nodes may have lost their disks, so the node is also refused if a gateway has a forgotten group on it that is not heard to serve. `wait in-sync`, `wait settled` and `wait witness` follow the same rule.
 The tester also suggested believing a witness whose folder is older than the catalog. That was rejected, because both may come from one old backup.
 
 **Test.** `an_empty_witness_does_not_show_that_an_unheard_node_holds_nothing` and `an_unheard_node_is_kept_if_only_a_gateway_remembers_its_group`.
+On real processes, `an_empty_witness_is_not_ready_for_the_groups_of_nodes_that_are_down`.
 
-**Cost.** If a manager starts while a node of each site is down, `wait in-sync` fails and neither node passes `node check`, until one of them reports or is removed with `--accept-data-loss`. No volume could be created in that state before either.
+**Cost.** If a manager starts while a node of each site is down, `wait` fails and neither node passes `node check`, until one of them reports or is removed with `--accept-data-loss`. No volume could be created in that state before either.
 The loss of one node or one site changes nothing, even if the manager is lost with it.
 
 **What remains.** The catalog and the witness have forgotten the group, its copies at the other site have lost their disks or are on nodes that the catalog has forgotten too, and no gateway that knows it is heard.

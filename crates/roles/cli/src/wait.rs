@@ -66,6 +66,13 @@ fn witness(client: &Client, Args { timeout, format }: Args) -> anyhow::Result<()
             // A catalog that has been lost lists no groups.
             ensure!(began.elapsed() < timeout, "timed out with no witness reporting; start one");
             ready_since = None;
+        } else if let Some(node) = &status.awaited_node {
+            ensure!(
+                began.elapsed() < timeout,
+                "timed out with no report from {node}, which may hold a group that the catalog and \
+                 the witness have forgotten; start it, or remove it if it is gone for good"
+            );
+            ready_since = None;
         } else if asked.duration_since(*ready_since.get_or_insert_with(Instant::now)) >= STABLE_FOR
         {
             let words = "A witness can arbitrate for every group.";

@@ -63,6 +63,17 @@ fn a_manager_that_has_lost_its_catalog_and_hears_nobody_does_not_end_a_wait() {
 }
 
 #[test]
+fn an_empty_witness_is_not_ready_for_the_groups_of_nodes_that_are_down() {
+    let lab = Lab::up("--catalog embedded");
+    lab.add_volume("v", "g", "a", "1MiB");
+    run_steps(&lab, &["kill manager-0", "kill a", "kill b", "kill witness-0"]);
+    run_steps(&lab, &["wipe manager-0", "wipe witness-0", "start witness-0", "start manager-0"]);
+    lab.admin("wait in-sync --timeout 1s").fails_saying("has not reported");
+    // The witness may be slow to report, and the message then names it instead of a node.
+    lab.admin("wait witness --timeout 3s").fails_saying("timed out with no");
+}
+
+#[test]
 fn the_advice_without_a_witness_depends_on_the_number_of_copies() {
     for (copies, advice) in [(1, "restart nothing else"), (2, "One node at a time may fail")] {
         let (lab, _) = lab_with(copies);

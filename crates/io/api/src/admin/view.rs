@@ -23,6 +23,9 @@ pub struct Status {
     /// Whether the nodes hold groups or volumes that the catalog does not list.
     #[serde(default)]
     pub catalog_is_incomplete: bool,
+    /// A node that has yet to report, and that may hold a group which `groups` lacks.
+    #[serde(default)]
+    pub awaited_node: Option<String>,
     /// The volumes that are attached to gateways of one site, and to nothing else.
     #[serde(default)]
     pub attached_at_one_site: Vec<Name>,

@@ -53,6 +53,7 @@ pub(crate) fn status(state: &State) -> Status {
         full_nodes,
         faults: crate::rules::faults::of(state),
         catalog_is_incomplete: unlisted::require_none(state).is_err(),
+        awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),
         attached_at_one_site: crate::rules::faults::attached_at_one_site(state),
         roles: roles(state),
     }
