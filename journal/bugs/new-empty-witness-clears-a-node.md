@@ -17,3 +17,4 @@ The loss of one node or one site changes nothing, even if the manager is lost wi
 
 **What remains.** The catalog and the witness have forgotten the group, its copies at the other site have lost their disks or are on nodes that the catalog has forgotten too, and no gateway that knows it is heard.
 Every process that the manager hears is then as it would be if the group had never existed. Only refusing every unheard node would close that, and a node whose disk is dead could then never pass after a manager's restart.
+`known_issue_an_unheard_node_is_let_go_if_all_that_are_heard_have_forgotten_its_group` shows the case.

@@ -373,6 +373,17 @@ fn an_unheard_node_is_kept_if_only_a_gateway_remembers_its_group() {
     expect_to_be_kept_and_awaited(&lab, survivor);
 }
 
+/// Every process that the manager hears is as it would be if the group had never existed.
+#[test]
+#[should_panic(expected = "the node is kept")]
+fn known_issue_an_unheard_node_is_let_go_if_all_that_are_heard_have_forgotten_its_group() {
+    let (mut lab, [survivor, emptied]) = with_a_rebuilt_third_site();
+    lab.start_node(emptied);
+    lab.await_roles();
+    let node = name(&format!("a-node-{}", survivor.0 / 2));
+    assert!(lab.client.check_node(&node).is_err(), "the node is kept");
+}
+
 #[test]
 fn the_last_image_is_kept_after_the_restore_of_a_backup_from_before_its_move() {
     let mut lab = Deployment::new(2);
