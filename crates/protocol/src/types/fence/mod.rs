@@ -171,9 +171,14 @@ impl Fences {
             self.sessions.note_write(id);
             is_recorded = self.policy.takeover.as_ref().is_some_and(|last| last.spares(id));
         }
-        let access = self.policy.access;
+        if self.policy.access.access() == Access::Shared {
+            return;
+        }
+        // A promotion may have given up a later sharing, which a gateway still has. The connections
+        // made under it count as older than this write. The sessions keep their order.
+        let least = AccessEpoch::first_after(view.promotions).with(Access::Exclusive);
+        let access = self.policy.access.max(least);
         let (writer, rank) = match token.connection {
-            _ if access.access() == Access::Shared => return,
             // Its gateway has heard before the log that the volume is shared again.
             Connection::Sessionless(epoch) if epoch > access => return,
             Connection::Sessionless(_) => {
@@ -183,6 +188,7 @@ impl Fences {
                 self.sessions.writer_and_rank(SessionId::of(origin, number))
             }
         };
+        self.policy.access = access;
         if self.policy.writer() == Some(writer)
             && is_recorded
             && (!self.sessions.has_any_replaced_by(writer, rank)

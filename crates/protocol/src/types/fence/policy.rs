@@ -51,6 +51,12 @@ impl AccessEpoch {
         if self.0.is_multiple_of(2) { Access::Shared } else { Access::Exclusive }
     }
 
+    /// Exceeds every epoch that was chosen before so many `promotions` of the group. The limit leaves
+    /// the epoch room to rise, whatever a member says.
+    pub fn first_after(promotions: u32) -> AccessEpoch {
+        AccessEpoch(u64::from(promotions.min(1 << 16)) << 44)
+    }
+
     /// The first epoch, from this one on, that has `access`.
     pub fn with(self, access: Access) -> AccessEpoch {
         AccessEpoch(self.0.saturating_add(u64::from(self.access() != access)))

@@ -687,6 +687,46 @@ fn a_promotion_does_not_bring_back_a_stamp_that_the_survivor_had_replaced() {
     scene.write(old).unwrap();
 }
 
+/// A promoted log, and a host whose gateway has the volume as the lost survivor had shared it.
+fn with_given_up_sharing(mut promoted: Scene) -> (Scene, Host) {
+    let mut survivor = promoted.clone();
+    survivor.set(Access::Shared);
+    promoted.promote();
+    (promoted, survivor.sessionless(A))
+}
+
+#[test]
+fn a_write_after_a_promotion_fences_the_connections_of_a_sharing_that_was_given_up() {
+    for has_written in [false, true] {
+        let (mut scene, old) = with_given_up_sharing(Scene::new(Access::Exclusive));
+        if has_written {
+            scene.write(old).unwrap();
+        }
+        scene.writer(B);
+        assert_eq!(scene.write(old), REPLACED);
+
+        // The catalog may learn of the sharing later. Only a new one lets hosts in.
+        let Connection::Sessionless(access) = old.token.connection else { unreachable!() };
+        scene.order(FencePolicy { access, ..FencePolicy::default() });
+        assert_eq!(scene.write(old), REPLACED);
+        scene.set(Access::Shared);
+        scene.write(scene.sessionless(A)).unwrap();
+    }
+}
+
+#[test]
+fn so_does_one_by_the_writer_from_before_it_and_a_migration_goes_on() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (source, destination) = (scene.writer(B), scene.open(C));
+    let (mut scene, old) = with_given_up_sharing(scene);
+    scene.write(source).unwrap();
+    assert_eq!(scene.write(old), REPLACED);
+    scene.order(scene.policy());
+    scene.write(source).unwrap();
+    scene.write(destination).unwrap();
+    assert_eq!(scene.write(source), REPLACED);
+}
+
 #[test]
 fn readers_of_a_shared_volume_leave_room_for_its_writers() {
     let mut scene = Scene::new(Access::Shared);

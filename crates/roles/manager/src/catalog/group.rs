@@ -346,11 +346,11 @@ impl Volume {
     /// a promotion has given up, which gateways and backups may still have. The low bits are the
     /// wall-clock time in milliseconds, for a change that only a forgotten catalog has recorded.
     pub(crate) fn set_access(&mut self, access: Access, promotions: u32) {
-        // The limits leave the epoch room to rise, whatever a member or the clock says.
-        let high = u64::from(promotions.min(1 << 16)) << 44;
+        let high = AccessEpoch::first_after(promotions).0;
         // A promotion may have given up a later sharing, which a gateway still has.
         let may_be_shared = access == Access::Exclusive && self.fence.access.0 < high;
         if self.fence.access.access() != access || may_be_shared {
+            // The limit leaves the epoch room to rise, whatever the clock says.
             let least = AccessEpoch(high | clock::wall_time().0.min(1 << 43));
             self.fence.access = self.fence.access.with(access).max(least).with(access);
             self.fence_pending = true;

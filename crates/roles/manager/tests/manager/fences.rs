@@ -343,12 +343,3 @@ fn a_volume_that_is_made_exclusive_again_after_a_promotion_outranks_a_given_up_s
     set(&lab, Access::Exclusive);
     assert_eq!(committed(&lab).access, raised);
 }
-
-/// See `journal/bugs/new-epochs-rest-on-the-clock.md`.
-#[test]
-#[should_panic(expected = "the hosts of the unheard gateway are not fenced")]
-fn known_issue_a_promotion_alone_does_not_outrank_a_sharing_that_an_unheard_gateway_has() {
-    let (lab, given_up) = with_given_up_sharing();
-    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
-    assert!(committed(&lab).access > given_up, "the hosts of the unheard gateway are not fenced");
-}
