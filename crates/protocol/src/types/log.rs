@@ -484,14 +484,14 @@ impl Log {
         self.tail.base = Position { view, index: self.tail.base.index.next() };
         match entry {
             Entry::Write(write) => self.apply_write(view, write),
-            Entry::Session(update) => self.apply_session(&update).err().map(Applied::Refused),
+            Entry::Session(update) => self.apply_session(view, &update).err().map(Applied::Refused),
             Entry::Resize { volume, .. } | Entry::Fence { volume, .. }
                 if self.is_deleted(volume) =>
             {
                 None
             }
             Entry::Fence { volume, policy } => {
-                self.fences.entry(volume).or_default().follow(&policy);
+                self.fences.entry(volume).or_default().follow(view, &policy);
                 None
             }
             Entry::Resize { volume, size } => {
@@ -566,7 +566,7 @@ impl Log {
         Some(Applied::Write(view, write, parts))
     }
 
-    fn apply_session(&mut self, update: &SessionUpdate) -> Result<(), Failure> {
+    fn apply_session(&mut self, view: View, update: &SessionUpdate) -> Result<(), Failure> {
         let SessionUpdate { origin, volume, .. } = update;
         if !self.volumes.contains_key(volume) {
             return Err(Failure::OutOfRange);
@@ -576,7 +576,7 @@ impl Log {
         let stamp_before = fences.stamp();
         if history.is_new(*origin)? {
             history.note(*origin);
-            fences.change_session(update);
+            fences.change_session(view, update);
         }
         fences.outcome_of(update, stamp_before)
     }

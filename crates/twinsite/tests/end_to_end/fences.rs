@@ -326,6 +326,82 @@ fn fences_that_only_the_lost_survivor_committed_hold_after_a_promotion() {
     writer(&lab, "b", 3);
 }
 
+/// Waits until gateway a has saved so many sessions. The file begins with their number.
+fn await_saved_sessions(lab: &Lab, count: u8) {
+    let file = format!("{}/sessions-1", lab.process("a-gateway-0")["dir"].as_str().unwrap());
+    eventually("the gateway has saved its sessions", || {
+        std::fs::read(lab.path(&file)).is_ok_and(|bytes| bytes[0] == count)
+    });
+}
+
+fn promote_b(lab: &Lab) {
+    eventually("the survivor is missed", || lab.group("g")["state"] == "unavailable");
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+}
+
+/// A write would also fail if its gateway had yet to find the members.
+fn write_once_served(host: &mut Connection, seed: u64) -> Result<(), Failure> {
+    eventually("the site serves", || host.read(0, BLOCK).is_ok());
+    write(host, seed)
+}
+
+#[test]
+fn a_writer_that_only_the_lost_survivor_knew_does_not_take_the_volume_back() {
+    for gateway_dies in [true, false] {
+        let lab = exclusive_lab();
+        lab.wait_in_sync();
+        lab.control("kill b-node-0").succeeds();
+        lab.wait_alone_at("g", "a");
+        lab.control("kill manager-0").succeeds();
+        let old = writer(&lab, "a", 0);
+        await_saved_sessions(&lab, 1);
+        lab.control("kill a-node-0").succeeds();
+        if gateway_dies {
+            lab.control("kill a-gateway-0").succeeds();
+        }
+        lab.control("start b-node-0").succeeds();
+        lab.control("start manager-0").succeeds();
+        promote_b(&lab);
+        let mut new = writer(&lab, "b", 1);
+        if gateway_dies {
+            lab.control("start a-gateway-0").succeeds();
+        } else {
+            old.socket.shutdown(Shutdown::Write).unwrap();
+            old.expect_hang_up();
+        }
+        let mut again = connect(&lab, "a");
+        assert_eq!(write_once_served(&mut again, 2), REFUSED);
+        write(&mut new, 3).unwrap();
+
+        lab.admin("volume unfence v").succeeds();
+        writer(&lab, "a", 4);
+    }
+}
+
+#[test]
+fn nor_does_a_reader_whose_gateway_died_before_the_log_had_heard_of_it() {
+    let lab = Lab::with_volume("8MiB");
+    lab.wait_in_sync();
+    lab.control("kill a-node-0").succeeds();
+    lab.control("kill b-node-0").succeeds();
+    let (_old, closed) = (connect(&lab, "a"), connect(&lab, "a"));
+    await_saved_sessions(&lab, 2);
+    disconnect(closed);
+    await_saved_sessions(&lab, 1);
+    lab.control("kill a-gateway-0").succeeds();
+    lab.control("start a-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+    let mut probe = connect(&lab, "b");
+    eventually("the group serves", || probe.read(0, BLOCK).is_ok());
+    disconnect(probe);
+    lab.admin("volume set v --access exclusive").succeeds();
+    let mut new = writer(&lab, "b", 1);
+    lab.control("start a-gateway-0").succeeds();
+    eventually("the fence is listed", || volume(&lab)["fenced"] == json!(["a-gateway-0"]));
+    assert_eq!(write_once_served(&mut connect(&lab, "a"), 2), REFUSED);
+    write(&mut new, 3).unwrap();
+}
+
 #[test]
 fn hosts_without_certificates_behind_one_gateway_are_told_apart_by_their_addresses() {
     let lab = exclusive_lab();

@@ -89,6 +89,8 @@ pub(crate) struct Fences {
     hold: Option<StampHold>,
     /// The connection that has asked for `hold`, unless several have.
     holder: Option<SessionId>,
+    /// How many promotions the group had had when the operator last unfenced the volume.
+    promotions_at_unfence: u32,
 }
 
 impl Fences {
@@ -122,8 +124,9 @@ impl Fences {
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
-    pub(crate) fn follow(&mut self, wanted: &FencePolicy) {
+    pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
         if wanted.unfence_requests > self.policy.unfence_requests {
+            self.promotions_at_unfence = view.promotions;
             self.sessions.forget_fenced_and_lost();
         }
         if wanted.access > self.policy.access {
@@ -208,7 +211,7 @@ impl Fences {
     }
 
     /// Applies a change to the table of sessions.
-    pub(crate) fn change_session(&mut self, update: &SessionUpdate) {
+    pub(crate) fn change_session(&mut self, view: View, update: &SessionUpdate) {
         let SessionUpdate { origin, number, change, .. } = update;
         let id = SessionId::of(*origin, *number);
         match change {
@@ -244,7 +247,30 @@ impl Fences {
                 self.hold = self.hold.filter(|_| self.holder != Some(id))
             }
             SessionChange::Close(ending) => self.sessions.close(id, *ending),
+            SessionChange::Recall { host, was_logged } => {
+                // Without a promotion, a session that was logged is missing only if it was dropped.
+                if !was_logged || view.promotions > self.promotions_at_unfence {
+                    self.recall(id, host);
+                }
+            }
         }
+    }
+
+    /// Adds a lost session that the log has missed. It counts as older than any takeover.
+    fn recall(&mut self, id: SessionId, host: &Option<String>) {
+        if !self.sessions.has_missed(id, host) {
+            return;
+        }
+        let client = Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
+        if self.policy.access.access() == Access::Exclusive
+            || self.sessions.has_ample_room_for(id.gateway)
+        {
+            let is_replaced = self.policy.writer().is_some_and(|writer| writer != client);
+            self.sessions.register(id, host, is_replaced.then_some(Fenced::Replaced), false);
+        } else {
+            self.sessions.register_unlisted(id);
+        }
+        self.sessions.close(id, Ending::Lost);
     }
 
     /// The verdict on a change that has been applied, now or when it was first sent. The volume's
@@ -273,7 +299,9 @@ impl Fences {
                 self.check(*origin, *token).map_err(Failure::Fenced)?;
                 Err(Failure::OldStamp(self.stamp))
             }
-            SessionChange::Close(_) | SessionChange::ReleaseStamp => Ok(()),
+            SessionChange::Close(_)
+            | SessionChange::ReleaseStamp
+            | SessionChange::Recall { .. } => Ok(()),
             _ if !self.sessions.contains(id) => Err(Failure::TooManySessions),
             _ => self.sessions.check(id).map_err(Failure::Fenced),
         }
@@ -282,7 +310,8 @@ impl Fences {
 
 impl Validate for Fences {
     fn validate(&self) -> Validity {
-        let Fences { policy, sessions, stamp: _, hold: _, holder: _ } = self;
+        let Fences { policy, sessions, stamp: _, hold: _, holder: _, promotions_at_unfence: _ } =
+            self;
         policy.validate().and(sessions.validate())
     }
 }

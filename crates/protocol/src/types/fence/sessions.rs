@@ -95,12 +95,20 @@ pub enum SessionChange {
     Close(Ending),
     /// Ends the hold on the stamp, if no other connection has asked for it too.
     ReleaseStamp,
+    /// For a connection that was lost, in this run of its gateway or an earlier one. The log may
+    /// lack its session: it never had it unless it `was_logged`, and a promotion may have given it up.
+    Recall {
+        host: Option<String>,
+        was_logged: bool,
+    },
 }
 
 impl SessionChange {
     pub(crate) fn is_well_formed(&self) -> bool {
         match self {
-            SessionChange::Open { host } | SessionChange::Register { host, .. } => {
+            SessionChange::Open { host }
+            | SessionChange::Register { host, .. }
+            | SessionChange::Recall { host, .. } => {
                 host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX)
             }
             SessionChange::StartWriting { .. }
@@ -318,6 +326,12 @@ impl SessionTable {
         if writes {
             self.note_write(id);
         }
+    }
+
+    /// Whether the table lacks the session `id`, which `host` has lost, and any other that it has lost.
+    pub(super) fn has_missed(&mut self, id: SessionId, host: &Option<String>) -> bool {
+        self.note_run(id);
+        !self.sessions.iter().any(|it| it.id == id || it.was_lost_by(id.gateway, host))
     }
 
     /// Registers a reader without its name, which takes less room.

@@ -738,7 +738,77 @@ fn readers_of_a_shared_volume_leave_room_for_its_writers() {
     register(GATEWAY_SESSIONS_MAX, true).unwrap();
 }
 
-/// See `journal/bugs/L10-fenced-client-returns.md`.
+/// Gateway A restarts, and recalls a session that it had saved.
+fn restart_and_recall(scene: &mut Scene, was_logged: bool) {
+    scene.boots[A] += 1;
+    let lost = scene.host(A, Connection::Session(SessionNumber(scene.requests)));
+    scene.change(lost, SessionChange::Recall { host: None, was_logged }).unwrap();
+}
+
+#[test]
+fn a_session_that_a_promotion_has_given_up_is_recalled() {
+    for recalls_first in [false, true] {
+        let mut scene = Scene::new(Access::Exclusive);
+        scene.promote();
+        if recalls_first {
+            restart_and_recall(&mut scene, true);
+        }
+        let writer = scene.writer(B);
+        restart_and_recall(&mut scene, true);
+        assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+        scene.write(writer).unwrap();
+    }
+}
+
+#[test]
+fn a_recall_keeps_out_no_client_that_nobody_has_replaced() {
+    let mut scene = Scene::new(Access::Exclusive);
+    scene.promote();
+    for _as_the_writer_too in 0..2 {
+        restart_and_recall(&mut scene, true);
+        scene.writer(A);
+    }
+}
+
+#[test]
+fn nor_one_that_the_operator_has_let_in_again() {
+    for is_promoted in [false, true] {
+        let mut scene = Scene::new(Access::Exclusive);
+        scene.writer(A);
+        if is_promoted {
+            scene.promote();
+        }
+        scene.writer(B);
+        scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+        restart_and_recall(&mut scene, true);
+        scene.writer(A);
+    }
+}
+
+#[test]
+fn nor_the_source_of_a_migration_that_was_killed() {
+    let mut scene = Scene::new(Access::Exclusive);
+    scene.promote();
+    let (source, destination) = (scene.writer(A), scene.open(B));
+    [source, destination].into_iter().for_each(|host| scene.write(host).unwrap());
+    scene.change(source, SessionChange::Recall { host: None, was_logged: true }).unwrap();
+    scene.close(source, Ending::WithoutDisconnect);
+    scene.writer(A);
+}
+
+#[test]
+fn a_reader_that_the_log_never_heard_of_is_recalled() {
+    for others in [0, GATEWAY_SESSIONS_MAX] {
+        let mut scene = Scene::new(Access::Shared);
+        readers(&mut scene, others);
+        restart_and_recall(&mut scene, false);
+        scene.set(Access::Exclusive);
+        scene.writer(B);
+        assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+    }
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`. Its gateway has lost its folder, and recalls nothing.
 #[test]
 #[should_panic(expected = "it has taken the volume back")]
 fn known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back() {
@@ -814,7 +884,7 @@ fn nor_does_a_reader_that_took_the_last_room_and_was_registered_twice() {
     assert_eq!(scene.try_open(A, Some("new")).1, Ok(()));
 }
 
-/// See `journal/bugs/L10-fenced-client-returns.md`. Its gateway died during an outage.
+/// See `journal/bugs/L10-fenced-client-returns.md`. Its gateway died during an outage, and lost its folder.
 #[test]
 #[should_panic(expected = "it has taken the volume back")]
 fn known_issue_a_reader_that_the_log_never_heard_of_takes_the_volume_back() {

@@ -90,6 +90,7 @@ async fn serve(
     let backend =
         Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
     started.get_or_init(|| backend.clone());
+    backend.recall(saved::keep(&settings.dir, saved::SESSIONS, backend.unclosed_sessions()));
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));

@@ -1,4 +1,5 @@
-//! Keeps on disk the cuts that the gateway has yet to report.
+//! Keeps on disk the cuts that the gateway has yet to report, and the sessions that their clients
+//! have not closed.
 
 use std::path::Path;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tokio::time::sleep;
 use crate::checksummed;
 
 pub(super) const CUTS: &str = "cuts-1";
+pub(super) const SESSIONS: &str = "sessions-1";
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

@@ -96,6 +96,7 @@ fn any_session_change(rng: &mut StdRng) -> SessionChange {
         2 => SessionChange::HoldStamp { token, hold: StampHold::Short },
         3 => SessionChange::ReleaseStamp,
         4..6 => SessionChange::Close(*endings.choose(rng).unwrap()),
+        6 => SessionChange::Recall { host, was_logged: rng.random_bool(0.2) },
         _ => SessionChange::Register { host, since: AccessEpoch(0), writes: rng.random_bool(0.2) },
     }
 }

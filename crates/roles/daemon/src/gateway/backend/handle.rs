@@ -19,6 +19,7 @@ use super::queue::{InputQueue, SingleCall};
 use super::sessions::Session;
 use super::size::UnconfirmedSize;
 use super::stamps::Stamps;
+use super::unclosed::Unclosed;
 
 /// How long opening a session may take. With the volume lookup before it, this fits in the NBD
 /// server's timeout for one handshake step.
@@ -30,6 +31,7 @@ pub(super) struct OpenVolume {
     pub(super) address: VolumeAddress,
     pub(super) deleted: Cell<bool>,
     pub(super) queue: Rc<InputQueue>,
+    pub(super) unclosed: Unclosed,
     /// The stamp that the gateway has last heard of.
     pub(super) stamp: Cell<WriterStamp>,
     /// Held by the session whose change is being sent.
@@ -75,10 +77,25 @@ pub(in crate::gateway) struct ExportHandle {
 }
 
 impl OpenVolume {
-    pub(super) fn new(name: &str, address: VolumeAddress, queue: Rc<InputQueue>) -> Self {
+    pub(super) fn new(
+        name: &str,
+        address: VolumeAddress,
+        queue: Rc<InputQueue>,
+        unclosed: Unclosed,
+    ) -> Self {
         let (deleted, stamp, session_lock, registering, handles) = Default::default();
         let name = name.into();
-        OpenVolume { name, address, deleted, queue, stamp, session_lock, registering, handles }
+        OpenVolume {
+            name,
+            address,
+            deleted,
+            queue,
+            unclosed,
+            stamp,
+            session_lock,
+            registering,
+            handles,
+        }
     }
 
     pub(super) fn handles(&self) -> Vec<Rc<ExportHandle>> {
@@ -212,7 +229,13 @@ impl ExportHandle {
         let change = SessionChange::Register { host: self.fencing_name.clone(), since, writes };
         match &mut *self.session.borrow_mut() {
             Some(_) => self.volume.clone().register_again(self.number, change),
-            none => *none = Some(self.volume.clone().register_session(self.number, change)),
+            none => {
+                *none = Some(self.volume.clone().register_session(
+                    self.number,
+                    self.fencing_name.clone(),
+                    change,
+                ))
+            }
         }
     }
 

@@ -10,6 +10,7 @@ mod queue;
 mod sessions;
 mod size;
 mod stamps;
+mod unclosed;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -39,6 +40,7 @@ use twinsite_protocol::wire::message::Message;
 use self::handle::{ExportHandle, OpenVolume};
 use self::queue::InputQueue;
 use self::stamps::head_start;
+use self::unclosed::{Unclosed, UnclosedSessions};
 use super::admission_queue::{AdmissionQueue, Permit};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
@@ -84,6 +86,7 @@ pub(super) struct NbdBackend {
     cuts: watch::Sender<Cuts>,
     /// The last changes that the state machine has asked to have saved. It asks for one save at a time.
     point_changes: watch::Sender<PointChanges>,
+    unclosed: Unclosed,
 }
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -126,6 +129,25 @@ impl NbdBackend {
             held_for_stop: RefCell::new(None),
             cuts: watch::Sender::default(),
             point_changes: watch::Sender::default(),
+            unclosed: Unclosed::default(),
+        }
+    }
+
+    /// The sessions that are to be saved.
+    pub(super) fn unclosed_sessions(&self) -> watch::Receiver<UnclosedSessions> {
+        self.unclosed.subscribe()
+    }
+
+    /// Tells the logs of the sessions that an earlier run has lost. It must precede any connection.
+    pub(super) fn recall(&self, lost: UnclosedSessions) {
+        let directory = self.volumes.current();
+        let listings: HashMap<_, _> =
+            directory.volumes.iter().map(|(name, it)| (it.address.volume, (name, it))).collect();
+        for session in BTreeSet::from_iter(lost.into_values()) {
+            if let Some((name, listing)) = listings.get(&session.volume) {
+                self.placement(listing);
+                self.open_volume(name.as_str(), listing.address).recall_session(session);
+            }
         }
     }
 
@@ -253,7 +275,8 @@ impl NbdBackend {
         let mut open = self.open.borrow_mut();
         let known = open.entry(address.volume).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let volume = Rc::new(OpenVolume::new(name, address, self.queue.clone()));
+            let volume =
+                Rc::new(OpenVolume::new(name, address, self.queue.clone(), self.unclosed.clone()));
             *known = Rc::downgrade(&volume);
             volume
         })

@@ -15,6 +15,7 @@ use twinsite_protocol::gateway::{Command, Failure};
 use twinsite_protocol::types::fence::{Ending, SessionChange, SessionNumber};
 
 use super::handle::OpenVolume;
+use super::unclosed::{Unclosed, UnclosedSession};
 
 /// The pause before a change that found its shard unavailable is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -23,12 +24,27 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const EARLY_SESSIONS_MAX: usize = 64;
 
 /// A connection's handle on its session. Dropping it closes the session as [`Ending::Unused`].
-pub(super) struct Session(oneshot::Sender<Ending>);
+pub(super) struct Session {
+    number: SessionNumber,
+    unclosed: Unclosed,
+    ending: Ending,
+    task: Option<oneshot::Sender<Ending>>,
+}
 
 impl Session {
-    pub(super) fn end(self, ending: Ending) {
+    pub(super) fn end(mut self, ending: Ending) {
+        self.ending = ending;
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // The task may have to wait for the end of an outage.
+        if matches!(self.ending, Ending::ByClient | Ending::Unused) {
+            self.unclosed.remove(self.number);
+        }
         // The task has ended already if the volume has been deleted.
-        let _ = self.0.send(ending);
+        let _ = self.task.take().map(|task| task.send(self.ending));
     }
 }
 
@@ -50,9 +66,11 @@ impl OpenVolume {
                 guard = self.session_lock.lock() => guard,
             };
             let (sender, ended) = oneshot::channel();
-            let result = match self.send(number, SessionChange::Open { host }).await {
-                Ok(()) => Ok((Session(sender), None)),
-                Err(fenced @ Failure::Fenced(_)) => Ok((Session(sender), Some(fenced))),
+            let opened = self.send(number, SessionChange::Open { host: host.clone() }).await;
+            let session = || self.list_session(number, host, true, sender);
+            let result = match opened {
+                Ok(()) => Ok((session(), None)),
+                Err(fenced @ Failure::Fenced(_)) => Ok((session(), Some(fenced))),
                 Err(failure) => Err(failure),
             };
             let is_open = result.is_ok();
@@ -70,17 +88,50 @@ impl OpenVolume {
     pub(super) fn register_session(
         self: Rc<Self>,
         number: SessionNumber,
+        host: Option<String>,
         register: SessionChange,
     ) -> Session {
         let (sender, ended) = oneshot::channel();
+        let session = self.list_session(number, host, false, sender);
         self.registering.update(|count| count + 1);
         spawn_local(async move {
             let guard = self.session_lock.lock().await;
             self.send_until_answered(number, register).await;
+            self.unclosed.note_logged(number);
             self.registering.update(|count| count - 1);
             self.close_after(ended, number, guard).await;
         });
-        Session(sender)
+        session
+    }
+
+    fn list_session(
+        &self,
+        number: SessionNumber,
+        host: Option<String>,
+        was_logged: bool,
+        task: oneshot::Sender<Ending>,
+    ) -> Session {
+        let (volume, unclosed) = (self.address.volume, self.unclosed.clone());
+        unclosed.insert(number, UnclosedSession { volume, host, was_logged });
+        Session { number, unclosed, ending: Ending::Unused, task: Some(task) }
+    }
+
+    /// Tells the log of a session that an earlier run has lost. Later sessions follow this, since
+    /// the lock is fair.
+    pub(super) fn recall_session(self: Rc<Self>, session: UnclosedSession) {
+        let number = SessionNumber(self.queue.new_tag().0);
+        self.unclosed.insert(number, session);
+        spawn_local(async move {
+            let _guard = self.session_lock.lock().await;
+            self.recall(number).await;
+            self.unclosed.remove(number);
+        });
+    }
+
+    async fn recall(&self, number: SessionNumber) {
+        if let Some(recall) = self.unclosed.recall(number) {
+            self.send_until_answered(number, recall).await;
+        }
     }
 
     pub(super) fn has_room_to_register(&self) -> bool {
@@ -104,7 +155,9 @@ impl OpenVolume {
         drop(guard);
         let ending = ended.await.unwrap_or(Ending::Unused);
         let _guard = self.session_lock.lock().await;
+        self.recall(number).await;
         self.send_until_answered(number, SessionChange::Close(ending)).await;
+        self.unclosed.remove(number);
     }
 
     async fn send(&self, number: SessionNumber, change: SessionChange) -> Result<(), Failure> {
