@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch, Revocations};
+use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch, NameHash, Revocations};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 
@@ -122,7 +122,15 @@ impl Directory {
             }
             GatewayOrder::Refresh(name, listing) => {
                 let known = self.volumes.get(&name).filter(|it| it.address == listing.address);
-                let listing = known.map(|known| Listing { hosts: known.hosts.clone(), ..listing });
+                let listing = known.map(|known| {
+                    // The epochs do not cover an attachment that is ahead of the manager's clock.
+                    let mut hosts = known.hosts.clone();
+                    hosts.retain(|host, _| {
+                        let name = NameHash::of(host.as_str());
+                        listing.revoked.last_detachment(name) <= known.revoked.last_detachment(name)
+                    });
+                    Listing { hosts, ..listing }
+                });
                 listing.is_some_and(|listing| self.apply(GatewayOrder::Publish(name, listing)))
             }
             GatewayOrder::Withdraw(name, group, volume) => {
@@ -134,5 +142,32 @@ impl Directory {
                 self.deleted.insert((group, volume)) || is_listed
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinsite_protocol::types::ids::ShardIndex;
+
+    use super::*;
+
+    #[test]
+    fn a_refresh_drops_a_detached_host_whose_epoch_is_ahead_of_the_clock() {
+        let [volume, detached, other] = ["v", "h", "other"].map(|it| it.parse::<Name>().unwrap());
+        let mut listing = Listing {
+            address: VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(1) },
+            size: 512,
+            growth: Default::default(),
+            placements: Vec::new(),
+            revision: 1,
+            hosts: [(detached, AttachmentEpoch(8)), (other.clone(), AttachmentEpoch(9))].into(),
+            access: AccessEpoch(0),
+            revoked: Revocations::default(),
+        };
+        let mut directory = Directory::default();
+        directory.apply(GatewayOrder::Publish(volume.clone(), listing.clone()));
+        listing.revoked.add_detachment(NameHash::of("h"));
+        directory.apply(GatewayOrder::Refresh(volume.clone(), listing));
+        assert_eq!(directory.volumes[&volume].hosts, [(other, AttachmentEpoch(9))].into());
     }
 }

@@ -21,8 +21,8 @@ mod wanted;
 use serde::{Deserialize, Serialize};
 
 pub use self::policy::{
-    Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, NameHash, Revocations, Takeover,
-    TakeoverNumber, Writer,
+    Access, AccessEpoch, Attachment, AttachmentEpoch, Detachment, FencePolicy, NameHash,
+    Revocations, Takeover, TakeoverNumber, Writer,
 };
 pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};

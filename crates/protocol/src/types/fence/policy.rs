@@ -4,7 +4,7 @@
 //! sequencer merges the layout's policy into the log, and the manager merges what nodes report into
 //! the catalog. So an old catalog takes nothing back, and a promoted log regains what it missed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,10 @@ use crate::wire::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
 newtype! {
     /// Names one attachment of a volume to a host. A later attachment has a greater epoch.
     AttachmentEpoch(u64)
+}
+newtype! {
+    /// Orders the detachments of one name from a volume. Zero stands for none.
+    Detachment(u64)
 }
 newtype! {
     /// Counts the changes of a volume's [`Access`], which is shared in even epochs.
@@ -76,13 +80,14 @@ impl NameHash {
     }
 }
 
-/// What entitled a connection to its volume.
+/// What entitled a connection to its volume. An attachment comes with the last detachment of its
+/// name that the gateway had heard of, since only the manager's clock orders a forgotten epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Attachment {
     /// The volume is attached to the name in the client's certificate.
-    Host(AttachmentEpoch),
-    /// The volume is attached to the gateway, which admits all its clients.
-    Gateway(AttachmentEpoch),
+    Host(AttachmentEpoch, Detachment),
+    /// The volume is attached to the gateway with this name, which admits all its clients.
+    Gateway(AttachmentEpoch, NameHash, Detachment),
     /// The gateway with this name serves volumes that are not attached.
     Unattached(NameHash),
 }
@@ -90,7 +95,7 @@ pub enum Attachment {
 impl Attachment {
     pub fn epoch(self) -> Option<AttachmentEpoch> {
         match self {
-            Attachment::Host(epoch) | Attachment::Gateway(epoch) => Some(epoch),
+            Attachment::Host(epoch, _) | Attachment::Gateway(epoch, ..) => Some(epoch),
             Attachment::Unattached(_) => None,
         }
     }
@@ -112,19 +117,34 @@ pub struct Revocations {
     /// of its own.
     #[serde(default)]
     names: BTreeSet<NameHash>,
+    /// The last detachment of each name. An attachment of that name holds only at a gateway that had
+    /// heard of it, and so had dropped the earlier ones.
+    #[serde(default)]
+    detachments: BTreeMap<NameHash, Detachment>,
 }
 
 impl Revocations {
     /// Revokes every epoch below `bound` but the `live` ones.
     pub fn below(bound: AttachmentEpoch, live: impl Iterator<Item = AttachmentEpoch>) -> Self {
         let except = live.filter(|epoch| *epoch < bound).collect();
-        Revocations { below: bound, except, names: BTreeSet::new() }
+        Revocations { below: bound, except, ..Revocations::default() }
     }
 
     /// Also shuts out the connections of `name` that have no attachment of its own, for good.
     pub fn and_name(mut self, name: NameHash) -> Self {
         self.names.insert(name);
         self
+    }
+
+    pub fn last_detachment(&self, name: NameHash) -> Detachment {
+        self.detachments.get(&name).copied().unwrap_or_default()
+    }
+
+    /// Records a detachment of `name` that follows all those that are known. It is no less than the
+    /// bound, which follows the clock, so that it normally follows the forgotten ones too.
+    pub fn add_detachment(&mut self, name: NameHash) {
+        let next = self.last_detachment(name).0.saturating_add(1).max(self.below.0);
+        self.detachments.insert(name, Detachment(next));
     }
 
     /// No epoch from this one on has been revoked.
@@ -139,9 +159,14 @@ impl Revocations {
     /// Whether the connection is shut out. `host` is the name in its client's certificate.
     pub fn revokes(&self, attachment: Attachment, host: Option<NameHash>) -> bool {
         let is_host_detached = host.is_some_and(|host| self.names.contains(&host));
+        let has_missed = |name, heard| heard < self.last_detachment(name);
         match attachment {
-            Attachment::Host(epoch) => self.contains(epoch),
-            Attachment::Gateway(epoch) => is_host_detached || self.contains(epoch),
+            Attachment::Host(epoch, heard) => {
+                self.contains(epoch) || host.is_some_and(|host| has_missed(host, heard))
+            }
+            Attachment::Gateway(epoch, gateway, heard) => {
+                is_host_detached || self.contains(epoch) || has_missed(gateway, heard)
+            }
             Attachment::Unattached(gateway) => is_host_detached || self.names.contains(&gateway),
         }
     }
@@ -150,7 +175,13 @@ impl Revocations {
         let candidates = self.except.union(&other.except).copied();
         let live = candidates.filter(|epoch| !self.contains(*epoch) && !other.contains(*epoch));
         let names = &self.names | &other.names;
-        *self = Revocations { names, ..Revocations::below(self.below.max(other.below), live) };
+        let epochs = Revocations::below(self.below.max(other.below), live);
+        let mut detachments = std::mem::take(&mut self.detachments);
+        for (name, theirs) in &other.detachments {
+            let ours = detachments.entry(*name).or_default();
+            *ours = (*ours).max(*theirs);
+        }
+        *self = Revocations { names, detachments, ..epochs };
     }
 }
 
@@ -254,7 +285,7 @@ impl FencePolicy {
 
 impl Validate for Revocations {
     fn validate(&self) -> Validity {
-        let Revocations { below: _, except, names } = self;
-        at_most(except.len().max(names.len()), FENCE_ITEMS_MAX)
+        let Revocations { below: _, except, names, detachments } = self;
+        at_most(except.len().max(names.len()).max(detachments.len()), FENCE_ITEMS_MAX)
     }
 }

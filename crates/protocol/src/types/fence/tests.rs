@@ -143,7 +143,7 @@ fn a_revoked_epoch_stays_so_and_others_go_on() {
     let shared = scene.sessionless(A);
     let under = |epoch| {
         let token = FencingToken {
-            attachment: Attachment::Gateway(AttachmentEpoch(epoch)),
+            attachment: Attachment::Gateway(AttachmentEpoch(epoch), NameHash(0), Detachment(0)),
             ..shared.token
         };
         Host { token, ..shared }
@@ -172,11 +172,14 @@ fn a_name_that_was_detached_writes_only_under_an_attachment_of_its_own() {
     };
     let verdicts = |scene: &mut Scene, host| {
         let (epoch, base) = (AttachmentEpoch(1), scene.sessionless(A));
-        [Attachment::Host(epoch), Attachment::Gateway(epoch), Attachment::Unattached(gateway)].map(
-            |attachment| {
-                scene.write(Host { token: FencingToken { attachment, host, ..base.token }, ..base })
-            },
-        )
+        [
+            Attachment::Host(epoch, Detachment(0)),
+            Attachment::Gateway(epoch, gateway, Detachment(0)),
+            Attachment::Unattached(gateway),
+        ]
+        .map(|attachment| {
+            scene.write(Host { token: FencingToken { attachment, host, ..base.token }, ..base })
+        })
     };
     scene.order(detach(vm));
     assert_eq!(verdicts(&mut scene, Some(vm)), [Ok(()), DETACHED, DETACHED]);
@@ -184,6 +187,34 @@ fn a_name_that_was_detached_writes_only_under_an_attachment_of_its_own() {
     scene.order(detach(gateway));
     assert_eq!(verdicts(&mut scene, Some(vm)), [Ok(()), DETACHED, DETACHED]);
     assert_eq!(verdicts(&mut scene, None), [Ok(()), Ok(()), DETACHED]);
+}
+
+#[test]
+fn an_attachment_of_any_epoch_holds_only_at_a_gateway_that_had_heard_of_its_names_detachment() {
+    let mut scene = Scene::new(Access::Shared);
+    let [name, other] = ["name", "other"].map(NameHash::of);
+    let verdicts = |scene: &mut Scene, name, heard| {
+        let (epoch, base) = (AttachmentEpoch(1 << 40), scene.sessionless(A));
+        [
+            (Attachment::Host(epoch, heard), Some(name)),
+            (Attachment::Gateway(epoch, name, heard), None),
+        ]
+        .map(|(attachment, host)| {
+            scene.write(Host { token: FencingToken { attachment, host, ..base.token }, ..base })
+        })
+    };
+    let mut policy = FencePolicy::default();
+    for _ in 0..2 {
+        let before = policy.clone();
+        policy.revoked.add_detachment(name);
+        let [missed, heard] = [&before, &policy].map(|it| it.revoked.last_detachment(name));
+        assert_eq!(verdicts(&mut scene, name, heard), [Ok(()); 2], "the log may hear of it last");
+        scene.order(policy.clone());
+        scene.order(before);
+        assert_eq!(verdicts(&mut scene, name, missed), [DETACHED; 2]);
+        assert_eq!(verdicts(&mut scene, name, heard), [Ok(()); 2]);
+        assert_eq!(verdicts(&mut scene, other, Detachment(0)), [Ok(()); 2]);
+    }
 }
 
 #[test]

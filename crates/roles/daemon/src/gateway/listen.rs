@@ -37,9 +37,13 @@ impl ExportAcl {
     /// The attachment that a new connection writes under: its host's own, or else the gateway's.
     pub(super) fn attachment(&self, listing: &Listing, host: Option<&str>) -> Attachment {
         let epoch_of = |name: &str| listing.hosts.get(name).copied();
-        let own = host.and_then(epoch_of).map(Attachment::Host);
-        own.or_else(|| epoch_of(&self.gateway).map(Attachment::Gateway))
-            .unwrap_or_else(|| Attachment::Unattached(NameHash::of(&self.gateway)))
+        let heard = |name: &str| listing.revoked.last_detachment(NameHash::of(name));
+        let own = host.and_then(|host| Some(Attachment::Host(epoch_of(host)?, heard(host))));
+        let gateway = NameHash::of(&self.gateway);
+        own.or_else(|| {
+            Some(Attachment::Gateway(epoch_of(&self.gateway)?, gateway, heard(&self.gateway)))
+        })
+        .unwrap_or(Attachment::Unattached(gateway))
     }
 }
 

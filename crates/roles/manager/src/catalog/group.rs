@@ -335,7 +335,9 @@ impl Volume {
         let bound = self.next_epoch();
         if self.hosts.remove(host).is_some() {
             let epochs = Revocations::below(bound, self.hosts.values().copied());
-            self.fence.revoked.merge(&epochs.and_name(NameHash::of(host.as_str())));
+            let name = NameHash::of(host.as_str());
+            self.fence.revoked.merge(&epochs.and_name(name));
+            self.fence.revoked.add_detachment(name);
             self.fence_pending = true;
             self.detaching.insert(host.clone());
         }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
-use twinsite_protocol::types::fence::{Access, FenceStatus, Revocations};
+use twinsite_protocol::types::fence::{Access, FenceStatus, NameHash, Revocations};
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
@@ -44,7 +44,14 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
             }
             let Volume { fence, fence_pending, hosts, detaching, .. } =
                 &mut changed.get_or_insert_with(|| group.clone()).volumes[at];
+            // The log may have an earlier detachment of the same name, which the catalog had forgotten.
+            let names = detaching.iter().filter(|name| !hosts.contains_key(*name));
+            let outranked =
+                Vec::from_iter(names.map(|name| NameHash::of(name.as_str())).filter(|name| {
+                    policy.revoked.last_detachment(*name) > fence.revoked.last_detachment(*name)
+                }));
             fence.merge(policy);
+            outranked.into_iter().for_each(|name| fence.revoked.add_detachment(name));
             hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
             if !detaching.is_empty() {
                 // The log may spare an attachment that was unknown when the detachment was recorded.

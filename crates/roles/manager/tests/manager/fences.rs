@@ -3,7 +3,8 @@
 use twinsite_api::admin::{GroupOptions, SetVolume};
 use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, Attachment, AttachmentEpoch, FencePolicy, NameHash, Revocations,
+    Access, AccessEpoch, Attachment, AttachmentEpoch, Detachment, FencePolicy, NameHash,
+    Revocations,
 };
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::Rule;
@@ -310,15 +311,51 @@ fn a_detachment_revokes_a_forgotten_attachment_that_a_log_which_is_heard_later_s
     assert!(committed(&lab).revoked.contains(forgotten));
 }
 
-/// See `journal/bugs/new-epochs-rest-on-the-clock.md`.
+/// Whether the log refuses host h's attachment from [`FAR_AHEAD`], at a gateway that had `heard` this.
+fn is_forgotten_attachment_revoked(lab: &Deployment, heard: Detachment) -> bool {
+    let forgotten = Attachment::Host(AttachmentEpoch(FAR_AHEAD + 1), heard);
+    committed(lab).revoked.revokes(forgotten, Some(NameHash::of("h")))
+}
+
 #[test]
-#[should_panic(expected = "the forgotten attachment is not revoked")]
-fn known_issue_a_detachment_misses_a_forgotten_attachment_if_the_clock_has_gone_back() {
+fn a_detachment_revokes_a_forgotten_attachment_although_the_clock_has_gone_back() {
     let lab = Deployment::with_volume(GroupOptions::default());
-    let forgotten = Attachment::Host(AttachmentEpoch(FAR_AHEAD));
     lab.client.attach(&name("v"), &name("h")).unwrap();
     lab.client.detach(&name("v"), &name("h")).unwrap();
-    let is_revoked = committed(&lab).revoked.revokes(forgotten, Some(NameHash::of("h")));
+    assert!(is_forgotten_attachment_revoked(&lab, Detachment(0)));
+
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    eventually(true, || epoch_of(&lab, "h").is_some());
+    let host = NameHash::of("h");
+    let heard = lab.world().directory.volumes["v"].revoked.last_detachment(host);
+    let again = Attachment::Host(epoch_of(&lab, "h").unwrap(), heard);
+    assert!(!committed(&lab).revoked.revokes(again, Some(host)));
+}
+
+#[test]
+fn so_it_does_if_that_followed_a_forgotten_detachment_in_a_log_which_is_heard_later() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let id = lab.world().directory.volumes["v"].address.volume;
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    lab.nodes.clear();
+    lab.restart_manager(SHORT);
+    let mut earlier = Revocations::below(AttachmentEpoch(FAR_AHEAD), std::iter::empty());
+    earlier.add_detachment(NameHash::of("h"));
+    lab.world().only_group().fences.entry(id).or_default().policy.revoked = earlier;
+    assert_refused(lab.client.detach(&name("v"), &name("h")), "recorded, but is not yet in force");
+    [A0, B0].into_iter().for_each(|node| lab.start_node(node));
+    eventually(false, || lab.client.volume(&name("v")).unwrap().pending);
+    assert!(is_forgotten_attachment_revoked(&lab, Detachment(FAR_AHEAD)));
+}
+
+/// See `journal/bugs/new-epochs-rest-on-the-clock.md`. Only the gateway knows of the earlier detachment.
+#[test]
+#[should_panic(expected = "the forgotten attachment is not revoked")]
+fn known_issue_a_detachment_misses_an_attachment_that_followed_one_which_only_a_gateway_knows() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    lab.client.detach(&name("v"), &name("h")).unwrap();
+    let is_revoked = is_forgotten_attachment_revoked(&lab, Detachment(FAR_AHEAD));
     assert!(is_revoked, "the forgotten attachment is not revoked");
 }
 

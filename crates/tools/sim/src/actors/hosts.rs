@@ -164,7 +164,7 @@ impl Hosts {
             }
             _ => fence::Connection::default(),
         };
-        let attachment = fence::Attachment::Gateway(epoch);
+        let attachment = fence::Attachment::Gateway(epoch, Default::default(), Default::default());
         let token = FencingToken { attachment, connection, ..FencingToken::default() };
         trace!(world, "fence", "connection {index} through {gateway:?} with {token:?}");
         let mut connection = Connection::new(gateway, token, world.now);
