@@ -15,16 +15,27 @@
 | The same, before the connection had written | The same. | It registers when it opens, too. The handshake does not wait for that. |
 | The same, on a volume with over 16 connections through that gateway or 64 in all | Readers had no room in the table. | They share one session without a name, listed as host `*`. If one of them is lost, every client of that gateway counts as that one. |
 | A guest was started on a survivor, which was then lost | A new session of the same writer made no takeover, so the manager saved nothing. | A session that the last takeover does not list makes another. |
+| The same, before the manager had heard of the guest | Only the survivor's log had the session. | The gateway recalls it, as described below. |
+| A reader connected to a shared volume during an outage, and its gateway died | The log never got the registration. | The same. |
 | A proxy closed an idle connection while the volume was shared | Any close counted as the client's. | One without `NBD_CMD_DISC` counts as a loss if the last request is 5 s old. |
 | A host tried a second gateway, closed that connection and went back | Nothing, but the abandoned connection was the newer. | Its write has [an old stamp](L7-closed-connection.md). |
+
+A gateway saves the sessions that their clients have not closed in the file `sessions-1`. No handshake and no write waits for that. It sends the log a `Recall` for each of them when it restarts, and for a session that it loses while it runs.
+The log adds a lost session if it has none of that client, and fences it if another client is the writer. It does so only if the session was never logged, or if there has been a promotion since the last `volume unfence`.
+Otherwise a gateway that was down during that command would undo it.
 
 **Test.** In `crates/protocol/src/types/fence/tests.rs`: `a_connection_that_only_reads_does_not_hide_a_client_that_was_lost`, `a_promoted_log_recognises_a_later_session_of_the_same_writer`, `a_reader_that_the_log_had_no_room_for_is_fenced_if_it_is_lost` and
 `a_writer_of_a_shared_volume_that_was_lost_is_fenced_unless_it_has_come_back`. In `crates/twinsite/tests/end_to_end/fences.rs`: `so_is_one_that_closes_its_connection_after_a_refusal`,
 `so_is_one_whose_connection_ended_without_a_goodbye`, `so_is_one_whose_proxy_closed_its_idle_connection_to_the_shared_volume`, `so_is_one_that_lost_a_connection_to_the_shared_volume_before_it_had_written` and `so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive`.
+For the recall, that file has `a_writer_that_only_the_lost_survivor_knew_does_not_take_the_volume_back` and `nor_does_a_reader_whose_gateway_died_before_the_log_had_heard_of_it`.
+The protocol's tests have `a_session_that_a_promotion_has_given_up_is_recalled` and the four that follow it. The simulator's gateways recall nothing.
 
 **Cost.** `volume unfence` is needed more often: before a guest returns to a host where it was killed, or where it got an error as a fenced writer. So it is after a volume has become exclusive, for a client that had
 lost a connection to it without writing, and for every client of a gateway that had lost a reader with no name in the table. A guest that was killed while it was idle counts as lost too. A connection to a shared volume costs two more log entries, or three if it writes.
 Each connection that writes to an exclusive volume costs a change of the catalog.
+A gateway rewrites one file in the background when connections open or close. A lost connection costs one more log entry, and so does each client and volume when a gateway restarts.
+A gateway that dies between a clean close and its save recalls that session too. If it was never logged, or the group has been promoted, its client may then need `volume unfence`.
+So may one whose gateway was down from before a `volume unfence` until after a later promotion.
 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
 - A fenced client closes with no write failed or unanswered, or leaves its connection open and [still answers on it](new-reset-at-the-host.md), and connects again. A guest that migrates back does the same.
@@ -34,18 +45,30 @@ Each connection that writes to an exclusive volume costs a change of the catalog
 
 A proxy may also close a connection within 5 s of its last request, while the volume is still shared. Its session is then dropped, so its client is not recognised once the volume is exclusive. We tried counting every such close as a loss. But many programs close without
 `NBD_CMD_DISC`, and the gateway receives the same from them. A guest could then not move to a gateway that one had used, and the audit's `fenced_writers` failed, so we undid it.
+No rule can tell these two histories apart. In both, a client writes and reads the shared volume through gateway A, and the gateway then receives a FIN with nothing unanswered. The volume is made exclusive, a host writes through gateway B,
+and a client with the first one's name connects to A and writes.
+1. A program had finished and closed its socket. The guest at B has now migrated to that machine, so the write must land.
+2. A proxy had closed the connection. The old guest has now reconnected, so the write must be refused.
+
+The gateways receive the same bytes at the same times, and the operator gives the same commands. A longer or shorter limit than 5 s only moves cases from one error to the other.
 The test is `known_issue_a_client_whose_proxy_closed_while_the_volume_was_shared_takes_it_back`.
 
-Two more stay, because a complete fix would break a promise.
+Two more stay if the gateway has nothing to recall, because it has lost its folder or died before the save. No disk that is left then knows of the connection.
+In one history the client had connected, and its reconnection must be refused. In the other it had not, and it is the destination of a migration, which must write. Every process that is left has the same state in both.
+Only a wait for one more disk before the handshake or the first write would make them differ, and that disk may be lost too.
 - The manager may not have saved a takeover when the survivor is lost. The promoted log then has nothing to tell that writer from the destination of a migration. If a first write waited for the manager, no guest could be restarted on a survivor
   that has lost the manager with the other site, which breaks P6. We tried the other way: after a promotion and until `volume unfence`, the log fenced each new client once another had written.
   That passed the test below. But with real processes, a guest that was restarted after a later loss of its site got `EIO`, although the group had been in sync again. Every exclusive volume would have needed the command, so we undid it. The witness could save takeovers as it saves a survivor's position,
   which would close the case unless the witness is lost too. That has not been built: it needs a list of sessions for each volume in the witness's record, and a way from there to the promoted log. The test is `known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back`.
 - A connection to a shared volume that has never written has no session if its gateway dies before the log has recorded it, as during an outage. The log then sees the same entries as if that client had never connected, and now migrates to that gateway.
   The handshake would have to fail, or wait for the gateway's disk, which may be lost with it. The test is `known_issue_a_reader_that_the_log_never_heard_of_takes_the_volume_back`.
-  The same holds for any connection beyond the 64 sessions of a gateway or the 256 of a volume, once writers have filled those.
+  A gateway saves at most 64 connections to a volume that wait for their registration. The same holds for any connection beyond those, or beyond the 64 sessions of a gateway or the 256 of a volume, once writers have filled those.
+
+A `volume unfence` that the promoted log commits also ends the recall of given-up sessions, even if the command was given before the promotion.
+A recall that only the survivor has committed is lost with it, unless the client has connected again by then.
 
 **Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. A second read the registration of readers,
 reran four of the cases, and moved QEMU between the sites on a volume that `nbdcopy`, `fio` and QEMU had used while it was shared. No rightful host was fenced. `fio` closes without `NBD_CMD_DISC`, so it counts as lost on an exclusive volume.
 A third read the session without a name, and found that a reader which was registered twice could stay in it after its close, and so have its gateway's clients fenced (`nor_does_a_reader_that_took_the_last_room_and_was_registered_twice`).
 That is fixed. It ran the migrations of guests and the audit's `fenced_writers`, and moved a writer to a gateway that `nbdinfo`, `nbdcopy`, `qemu-img` or `fio` had used. None was refused.
+Nobody else has reviewed the recall.

@@ -334,9 +334,12 @@ fn await_saved_sessions(lab: &Lab, count: u8) {
     });
 }
 
+/// The command is refused until the processes that have just been started are heard.
 fn promote_b(lab: &Lab) {
-    eventually("the survivor is missed", || lab.group("g")["state"] == "unavailable");
-    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    eventually("site b is promoted", || {
+        lab.admin("group promote g --site b --accept-data-loss").output().unwrap();
+        lab.group("g")["serving_sites"] == json!(["b"])
+    });
 }
 
 /// A write would also fail if its gateway had yet to find the members.
@@ -400,6 +403,33 @@ fn nor_does_a_reader_whose_gateway_died_before_the_log_had_heard_of_it() {
     eventually("the fence is listed", || volume(&lab)["fenced"] == json!(["a-gateway-0"]));
     assert_eq!(write_once_served(&mut connect(&lab, "a"), 2), REFUSED);
     write(&mut new, 3).unwrap();
+}
+
+#[test]
+fn a_sharing_that_only_a_gateway_remembers_after_a_promotion_does_not_keep_its_hosts_unfenced() {
+    let lab = Lab::up("--catalog embedded");
+    let control = |all: &[&str]| all.iter().for_each(|it| drop(lab.control(it).succeeds()));
+    lab.admin("group create g --prefer a").succeeds();
+    lab.admin("volume create v --group g --size 8MiB --access exclusive").succeeds();
+    lab.wait_in_sync();
+    control(&["kill b-gateway-0", "kill b-node-0"]);
+    lab.wait_alone_at("g", "a");
+    let catalog = lab.process("manager-0")["dir"].as_str().unwrap().to_owned();
+    control(&["pause manager-0"]);
+    lab.run("cp", &format!("-a {catalog} catalog.old")).succeeds();
+    control(&["resume manager-0"]);
+    lab.admin("volume set v --access shared").succeeds();
+    let mut old = writer(&lab, "a", 0);
+
+    control(&["kill a-node-0", "kill manager-0", "cut a-gateway-0 manager-0"]);
+    lab.run("rm", &format!("-r {catalog}")).succeeds();
+    lab.run("mv", &format!("catalog.old {catalog}")).succeeds();
+    control(&["start b-node-0", "start b-gateway-0", "start manager-0"]);
+    promote_b(&lab);
+    let mut new = writer(&lab, "b", 1);
+    assert_eq!(write_once_served(&mut old, 2), REFUSED);
+    write(&mut new, 3).unwrap();
+    assert_eq!(volume(&lab)["access"], "exclusive");
 }
 
 #[test]
