@@ -547,11 +547,19 @@ impl Validate for FencePolicy {
     fn validate(&self) -> Validity {
         let FencePolicy { revoked, access: _, unfence_requests: _, takeover } = self;
         revoked.validate()?;
-        let Some(Takeover { number: _, writer: _, access: _, sessionless_floor: _, spared }) =
-            takeover
+        let Some(Takeover {
+            number: _,
+            writer: _,
+            access: _,
+            sessionless_floor: _,
+            spared,
+            fenced,
+            unfence_requests: _,
+        }) = takeover
         else {
             return Ok(());
         };
+        crate::types::fence::validate_hosts(fenced.iter().map(|(_, host)| host))?;
         crate::types::fence::validate_hosts(spared.iter().map(|(_, host)| host))
     }
 }

@@ -137,6 +137,11 @@ impl Fences {
             && !mutants::active(Mutant::ForgetLostTakeover)
         {
             self.sessions.fence_all_but(&takeover.spared);
+            if takeover.unfence_requests
+                >= wanted.unfence_requests.max(self.policy.unfence_requests)
+            {
+                self.sessions.add_fenced(&takeover.fenced);
+            }
         }
         self.policy.merge(wanted);
         if mutants::active(Mutant::ReviveAttachment) {
@@ -199,15 +204,17 @@ impl Fences {
         {
             return;
         }
-        let takeover = Takeover {
+        let spared = self.sessions.not_replaced_by(writer, rank);
+        self.sessions.fence_all_but(&spared);
+        self.policy.takeover = Some(Takeover {
             number: Takeover::next_number(self.policy.takeover.as_ref(), view),
             writer,
             access,
             sessionless_floor: self.policy.sessionless_floor(writer),
-            spared: self.sessions.not_replaced_by(writer, rank),
-        };
-        self.sessions.fence_all_but(&takeover.spared);
-        self.policy.takeover = Some(takeover);
+            spared,
+            fenced: self.sessions.fenced_sessions(),
+            unfence_requests: self.policy.unfence_requests,
+        });
     }
 
     /// Applies a change to the table of sessions.

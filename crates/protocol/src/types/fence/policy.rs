@@ -217,6 +217,12 @@ pub struct Takeover {
     pub sessionless_floor: AccessEpoch,
     /// The sessions that it left able to write, each with the name in its client's certificate.
     pub spared: Vec<(SessionId, Option<String>)>,
+    /// The other sessions that their clients had not closed, which it or an earlier one has fenced.
+    #[serde(default)]
+    pub fenced: Vec<(SessionId, Option<String>)>,
+    /// The policy's count at the time. A later request has let the clients of `fenced` in again.
+    #[serde(default)]
+    pub unfence_requests: u64,
 }
 
 impl Takeover {

@@ -486,6 +486,22 @@ impl SessionTable {
         }
     }
 
+    pub(super) fn fenced_sessions(&self) -> Vec<(SessionId, Option<String>)> {
+        let fenced = self.sessions.iter().filter(|session| session.fenced.is_some());
+        fenced.map(|session| (session.id, session.host.clone())).collect()
+    }
+
+    /// Adds the fenced sessions that a promoted log has never opened. They count as lost too.
+    pub(super) fn add_fenced(&mut self, sessions: &[(SessionId, Option<String>)]) {
+        for (id, host) in sessions {
+            if !self.contains(*id) {
+                let (lost, fenced) = (true, Some(Fenced::Replaced));
+                self.insert(Session { lost, fenced, ..Session::new(*id, host, Rank::OLDEST) });
+                self.drop_redundant();
+            }
+        }
+    }
+
     /// Sessionless connections have no place in the order, so a change of access starts it afresh.
     pub(super) fn make_equally_old(&mut self) {
         self.sessions.iter_mut().for_each(|session| session.rank = Rank::OLDEST);

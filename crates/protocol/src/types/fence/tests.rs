@@ -769,6 +769,24 @@ fn readers_of_a_shared_volume_leave_room_for_its_writers() {
     register(GATEWAY_SESSIONS_MAX, true).unwrap();
 }
 
+#[test]
+fn a_promoted_log_learns_whom_the_survivor_had_fenced_unless_they_were_let_in_again() {
+    for (unfence_requests, verdict) in [(0, RECONNECTED), (1, Ok(()))] {
+        let mut promoted = Scene::new(Access::Exclusive);
+        let mut survivor = promoted.clone();
+        survivor.writer(A);
+        survivor.writer(C);
+        survivor.writer(C);
+        survivor.order(FencePolicy { unfence_requests, ..survivor.policy() });
+        promoted.requests = survivor.requests;
+        promoted.promote();
+        promoted.order(survivor.policy());
+        promoted.writer(B);
+        promoted.boots[A] += 1;
+        assert_eq!(promoted.try_open(A, None).1, verdict);
+    }
+}
+
 /// Gateway A restarts, and recalls a session that it had saved.
 fn restart_and_recall(scene: &mut Scene, was_logged: bool) {
     scene.boots[A] += 1;
