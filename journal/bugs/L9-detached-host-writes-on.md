@@ -12,8 +12,8 @@ and such a name writes only under an attachment of its own. Making the command f
 **Test.** `a_name_that_was_detached_writes_only_under_an_attachment_of_its_own` in `crates/protocol/src/types/fence/tests.rs`, and
 `a_detached_host_cannot_write_without_an_attachment_and_other_hosts_still_can` in `crates/twinsite/tests/end_to_end/fences.rs`.
 
-**Cost.** A token grows by up to 11 bytes, on the wire and in the journal. The list grows by 4 bytes for each name, and never shrinks, because a refusal must be permanent. The hash has 32 bits. A collision
-shuts out one host too many, and attaching that host cures it.
+**Cost.** A token grows by up to 11 bytes, on the wire and in the journal. The list grows by 4 bytes for each name, and never shrinks, because a refusal must be permanent. The hash had 32 bits. A collision
+shuts out one host too many, and attaching that host cures it. It also made two hosts one writer, so the hash [now has 64 bits](new-two-names-with-one-hash.md).
 
 **What remains.** A detached host that connects again and shows no certificate has no name, so an attached gateway or one with `serve_unattached` lets it write, unless that requires TLS. No fix is possible. Another host
 without a certificate, which was never detached and must be served, sends the same bytes. `known_issue_a_detached_host_that_shows_no_certificate_writes_as_any_other_would` shows it.

@@ -69,14 +69,14 @@ impl AccessEpoch {
 
 newtype! {
     /// A hash of the name of a host or a gateway, which keeps the token of each write small.
-    NameHash(u32)
+    NameHash(u64)
 }
 
 impl NameHash {
-    /// This is FNV-1a. Logs and catalogs store its results, so it must not change.
+    /// This is FNV-1a with 64 bits. Logs and catalogs store its results, so it must not change.
     pub fn of(name: &str) -> NameHash {
-        let step = |hash: u32, byte: u8| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
-        NameHash(name.bytes().fold(0x811c_9dc5, step))
+        let step = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
+        NameHash(name.bytes().fold(0xcbf2_9ce4_8422_2325, step))
     }
 }
 

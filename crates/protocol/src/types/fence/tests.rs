@@ -219,7 +219,7 @@ fn an_attachment_of_any_epoch_holds_only_at_a_gateway_that_had_heard_of_its_name
 
 #[test]
 fn the_hash_of_a_name_is_pinned() {
-    assert_eq!(NameHash::of("foobar"), NameHash(0xbf9c_f968));
+    assert_eq!(NameHash::of("foobar"), NameHash(0x8594_4171_f739_67e8));
 }
 
 #[test]
@@ -785,6 +785,13 @@ fn a_promoted_log_learns_whom_the_survivor_had_fenced_unless_they_were_let_in_ag
         promoted.boots[A] += 1;
         assert_eq!(promoted.try_open(A, None).1, verdict);
     }
+}
+
+#[test]
+fn hosts_whose_names_collide_in_a_hash_of_32_bits_fence_each_other() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let [old, new] = ["hv-218.rack486", "hv-353.rack130"].map(|it| scene.try_open(A, Some(it)).0);
+    assert_eq!([old, new, old].map(|host| scene.write(host)), [Ok(()), Ok(()), REPLACED]);
 }
 
 /// Gateway A restarts, and recalls a session that it had saved.
