@@ -507,8 +507,11 @@ impl SessionTable {
         self.sessions.iter_mut().for_each(|session| session.rank = Rank::OLDEST);
     }
 
-    pub(super) fn forget_fenced_and_lost(&mut self) {
-        self.sessions.retain(|session| session.fenced.is_none() && !session.lost);
+    /// The operator may be about to replace a `writer` that is cut off, so its lost sessions stay.
+    /// Only a request that has no fence to lift is taken to mean them.
+    pub(super) fn forget_fenced_and_lost(&mut self, writer: Option<Writer>) {
+        let kept = writer.filter(|_| self.sessions.iter().any(|it| it.fenced.is_some()));
+        self.sessions.retain(|it| it.fenced.is_none() && (!it.lost || Some(it.writer()) == kept));
     }
 
     pub(super) fn bars_a_client(&self) -> bool {

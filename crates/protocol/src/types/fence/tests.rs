@@ -794,6 +794,33 @@ fn hosts_whose_names_collide_in_a_hash_of_32_bits_fence_each_other() {
     assert_eq!([old, new, old].map(|host| scene.write(host)), [Ok(()), Ok(()), REPLACED]);
 }
 
+/// The guest crashes at B and is started at A, where it is cut off. It is started at B again after
+/// so many `volume unfence`. Returns the verdict on the old guest's reconnection.
+fn fail_back_after(requests: u64) -> Result<(), Failure> {
+    let mut scene = Scene::new(Access::Exclusive);
+    for gateway in [B, A] {
+        let guest = scene.writer(gateway);
+        scene.close(guest, Ending::Lost);
+    }
+    for unfence_requests in 1..=requests {
+        scene.order(FencePolicy { unfence_requests, ..scene.policy() });
+    }
+    scene.writer(B);
+    scene.try_open(A, None).1
+}
+
+#[test]
+fn lifting_a_fence_does_not_forget_a_writer_that_is_cut_off() {
+    assert_eq!(fail_back_after(1), RECONNECTED);
+}
+
+/// See `journal/bugs/new-unfence-forgets-the-writer.md`.
+#[test]
+#[should_panic(expected = "the writer has been forgotten")]
+fn known_issue_an_unfence_with_no_fence_to_lift_forgets_a_writer_that_is_cut_off() {
+    assert!(fail_back_after(2).is_err(), "the writer has been forgotten");
+}
+
 /// Gateway A restarts, and recalls a session that it had saved.
 fn restart_and_recall(scene: &mut Scene, was_logged: bool) {
     scene.boots[A] += 1;

@@ -1,0 +1,16 @@
+# New: `volume unfence` forgot the current writer
+
+**How it showed.** An independent tester of the clients found it on real processes. A guest crashed at site b and was started at a, where its connection was then reset. To start it at b again the operator had to run `volume unfence`.
+The QEMU at a then reconnected by itself, its write landed, and the guest at b got `EIO`.
+
+**Cause.** The command dropped every lost session. That included the writer's, which the next takeover would have fenced.
+
+**Fix.** A command that lifts some fence keeps the lost sessions of the current writer.
+
+**Test.** `lifting_a_fence_does_not_forget_a_writer_that_is_cut_off`.
+
+**Cost.** If that writer is replaced later, its host needs another `volume unfence` before a guest can return there.
+
+**What remains.** A command that finds no fenced session, such as a repeated one, still forgets the writer: `known_issue_an_unfence_with_no_fence_to_lift_forgets_a_writer_that_is_cut_off`.
+The log sees the same entries if the operator has killed the writer, runs the command to say so, starts a guest elsewhere and then moves it back. The promise check's `exclusive_unfence_spares_no_connection` takes those steps, and expects that write to land.
+A command that names the client to let in would tell them apart. That has not been built.
