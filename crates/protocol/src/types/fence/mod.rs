@@ -196,6 +196,7 @@ impl Fences {
                 self.sessions.writer_and_rank(SessionId::of(origin, number))
             }
         };
+        let former = self.policy.writer().filter(|former| *former != writer);
         self.policy.access = access;
         if self.policy.writer() == Some(writer)
             && is_recorded
@@ -203,6 +204,9 @@ impl Fences {
                 || mutants::active(Mutant::SpareOlderSessions))
         {
             return;
+        }
+        if let (Some(former), Connection::Session(number)) = (former, token.connection) {
+            self.sessions.fence_former_writer(former, SessionId::of(origin, number));
         }
         let spared = self.sessions.not_replaced_by(writer, rank);
         self.sessions.fence_all_but(&spared);

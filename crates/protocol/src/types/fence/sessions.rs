@@ -462,6 +462,17 @@ impl SessionTable {
         self.unfenced().any(|session| session.is_replaced_by(writer, rank))
     }
 
+    /// Fences the sessions of `former` that are older than `taker`. That may have the rank of a lost
+    /// session, but a writer that has been replaced must not go on by a connection from before.
+    pub(super) fn fence_former_writer(&mut self, former: Writer, taker: SessionId) {
+        let opened = self.get(taker).expect("the session has passed its check").since;
+        for session in self.sessions.iter_mut().filter(|it| it.writer() == former) {
+            if session.rank <= opened && !mutants::active(Mutant::SpareFormerWriter) {
+                session.fenced.get_or_insert(Fenced::Replaced);
+            }
+        }
+    }
+
     pub(super) fn not_replaced_by(
         &self,
         writer: Writer,

@@ -821,6 +821,18 @@ fn known_issue_an_unfence_with_no_fence_to_lift_forgets_a_writer_that_is_cut_off
     assert!(fail_back_after(2).is_err(), "the writer has been forgotten");
 }
 
+#[test]
+fn a_takeover_with_the_rank_of_a_lost_reader_fences_the_former_writers_older_connections() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (first, reader) = (scene.writer(A), scene.open(B));
+    scene.close(reader, Ending::Lost);
+    scene.close(first, Ending::ByClient);
+    let (old, other) = (scene.open(A), scene.open(C));
+    let (taker, newer) = (scene.open(B), scene.open(A));
+    assert_eq!([taker, old, taker].map(|host| scene.write(host)), [Ok(()), REPLACED, Ok(())]);
+    assert_eq!([other, newer].map(|host| scene.write(host)), [Ok(()); 2]);
+}
+
 /// Gateway A restarts, and recalls a session that it had saved.
 fn restart_and_recall(scene: &mut Scene, was_logged: bool) {
     scene.boots[A] += 1;

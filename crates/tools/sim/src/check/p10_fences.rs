@@ -184,9 +184,16 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
         let promoted = !evidence.membership(write.address.group).timeline_began().is_zero();
         let is_fresh =
             is_fresh(connections, index) && connections.exclusive_since < connection.requested;
+        let may_have_been_writer = connections.writes.iter().any(|(tag, it)| {
+            *tag != write.tag && connections.all[*it].gateway == connection.gateway
+        });
         let may_fence = |rival: &usize| {
-            connections.all[*rival].gateway != connection.gateway
-                && !(is_fresh && ranks_below(connections, *rival, connection))
+            let other = &connections.all[*rival];
+            // A takeover fences the former writer's older sessions, even with the rank of a lost one.
+            let may_replace =
+                may_have_been_writer && other.has_session() && other.opened >= connection.requested;
+            other.gateway != connection.gateway
+                && (may_replace || !(is_fresh && ranks_below(connections, *rival, connection)))
         };
         promoted || !connection.is_open() || connections.writes.values().any(may_fence)
     });

@@ -1,0 +1,15 @@
+# New: a takeover with the rank of a lost reader spared the writer that it replaced
+
+**How it showed.** An independent tester of the clients found it on real processes. A reader was killed at site b. The writer at a was restarted cleanly, and had only read since.
+Its guest was then started at b and wrote, but nobody was fenced. The QEMU at a wrote by its older connection, and b got `EIO`.
+
+**Cause.** The new connection at b took the rank of the reader's lost session. That was older than the writer's second connection, so the takeover spared it.
+
+**Fix.** A write that changes the volume's writer also fences the former writer's sessions that are older than its own, whatever rank its own has taken.
+
+**Test.** `a_takeover_with_the_rank_of_a_lost_reader_fences_the_former_writers_older_connections`. The simulator's check that no host is fenced without a reason now accepts this reason.
+
+**Cost.** A guest that migrates away and back with no write in between is fenced at its first host, if it has had to reconnect at the second and then writes there before it leaves.
+
+**What remains.** Such a takeover still spares an older connection of a third client that has not written and was opened after the lost session. The log sees the same entries if that is the destination of a migration whose source has reconnected.
+That client is not a replaced writer, and its first write is a takeover like any other.
