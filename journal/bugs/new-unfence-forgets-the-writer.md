@@ -10,6 +10,7 @@ The QEMU at a then reconnected by itself, its write landed, and the guest at b g
 **Test.** `lifting_a_fence_does_not_forget_a_writer_that_is_cut_off`.
 
 **Cost.** If that writer is replaced later, its host needs another `volume unfence` before a guest can return there.
+The promise check's `exclusive_takeover` relied on one command to clear both hosts between its rounds, and could no longer be staged. It now gives the command twice. Its faults and checks are the same.
 
 **What remains.** A command that finds no fenced session, such as a repeated one, still forgets the writer: `known_issue_an_unfence_with_no_fence_to_lift_forgets_a_writer_that_is_cut_off`.
 The log sees the same entries if the operator has killed the writer, runs the command to say so, starts a guest elsewhere and then moves it back. The promise check's `exclusive_unfence_spares_no_connection` takes those steps, and expects that write to land.
