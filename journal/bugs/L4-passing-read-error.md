@@ -38,15 +38,24 @@ A node on which hosts write to more than 1,024 to 2,048 unreadable places of one
 A drain does not end while the old copy has a bad sector that it should save. Its node logs that at each attempt.
 A joiner with such a sector is admitted up to about a minute later, since each repeat takes up to 3 s, and the group stays on one site meanwhile.
 
-**What remains.**
-- A copy that a resync is about to overwrite goes on without a sector that it should save and cannot read for about a minute, or for two seconds once it has used up its repeats. The sector is listed as `lost`.
-  An attempt had the joiner repeat the read before it acknowledged the chunk. In a staged history that saved the sector once it worked again. But until then the group stayed on one site.
-  No wait tells a sector that will work again from one that never will, so one bad sector would do that for good. The repeats are therefore bounded, which narrows the bug and does not fix it.
-  A second attempt built the store's half of a fix without a wait: checkpoints do not fold the volume's layers, and a query reads the old image beneath the admitted one. The old block could be read after the admission and a restart.
-  But nothing that is replaced is then freed. A volume of 14 blocks took 29 once hosts had rewritten it, 42 after another resync, and still 28 after a trim of all of it. One sector that never works would thus fill the node,
-  and to free the old image for room would lose the sector again. So the attempt was not kept, and the member's retries were not built.
-  A fix may still be possible. The store would have to keep only the unreadable blocks, with their new contents in overlays, and exempt them from every flush and fold. That has not been built.
-  `known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it` shows it.
+**Keeping what a resync cannot read.** After its repeats, a copy used to go on without the sector, and the admission freed it. The project's own review of this bug had found that, and a test showed it as a known issue.
+Two attempts failed. To repeat the read without end would keep the group on one site for good, since no wait tells a sector that will work again from one that never will.
+To keep the whole old image beneath the new one freed nothing that was replaced: a volume of 14 blocks took 42 after two resyncs.
+
+Now the copy keeps only the sectors that it could not read (`node/resync/kept.rs`). It journals their extents before it acknowledges the chunk. The next checkpoint notes their addresses, or the index page if it cannot read that,
+and no checkpoint frees those (`store/kept.rs`). The layers are flushed and folded as before. The copy tries the sectors again after 10 s, and then at pauses that double up to 320 s, through restarts and later resyncs.
+It saves what it can read into the same set of diverged data, and releases the blocks once that is durable. A sector that is read and fails its checksum is given up.
+The same holds for the sectors of a staged layer, before a resync or a promotion frees it.
+
+`a_sector_that_the_joiner_could_not_read_is_saved_once_it_can_be_read` replaces the known issue's test, in which the sector never worked again. The four tests after it cover the release, a drain, diverged blocks and the limit,
+and `a_promotion_keeps_those_staged_sectors_until_they_can_be_read` a staged layer. In the storage crate, `kept.rs` keeps sectors at every stage of a checkpoint, through failing reads, folds, deletions and power losses, and finds no block leaked.
+On real processes, a former survivor with two unreadable blocks was admitted after 66 s. Hosts rewrote them three times, and it was killed three times. Once the reads worked, it saved both as they had been.
+
+The checkpoint has a new field, and the journal a new record. A kept block takes about 25 bytes in each checkpoint's file. A kept page holds up to 256 blocks, and postpones the search for leaked blocks while it cannot be read.
+A release begins such a search, which reads the node's whole index in the background. While a sector stays bad, each try holds up the node's resyncs and scrubs for 2 s, and a drain of that copy does not end until the node is removed.
+A copy keeps at most 1 GiB, in 16,384 runs. Sectors that the same query found lost for good count too. A joiner that needs more is not admitted until it can read them or its folder is emptied, and the group stays on one site meanwhile.
+
+**What remains.** `status` does not show that a member keeps sectors, and neither does `node check`. Only diverged data from a promotion lists them, as `lost`. They go with the node's folder or with the group, and nothing else gives them up.
 
 **Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.
 Another looked for an overlay that serves stale data after a write, a trim, a fold, a deletion, the reuse of space or a power loss, by reading and in 8,000 cases of the property test, and found none.
@@ -59,3 +68,4 @@ On real processes, a block that failed for 20 s was saved only with the repeats 
 An independent review staged the repeats with reads of 2 s. With 1,024 unreadable blocks the copy was admitted after 78 s and had saved all the others (`a_thousand_unreadable_blocks_share_the_joiners_repeats`).
 Cuts of the link and restarts of the source or the witness did not renew the repeats. By its reading, a new configuration or a restart of the joiner does, and every further query that fails still takes its 2 s.
 It found that [writes to an unreadable block could keep the copy out](new-writes-outrun-a-joiners-saves.md), which is fixed.
+The keeping of sectors has had no review.

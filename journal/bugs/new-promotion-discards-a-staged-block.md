@@ -17,7 +17,7 @@ Two other ways were considered. Saving before the promotion would let a full dis
 **Cost.** After a promotion the copy reads what was staged, and as much of its image, 1 MiB at a time. The layer keeps its space until then, and for as long as the node has no room to save a sector that it has found.
 A sector that a sibling can still supply is saved too. The journal has a new record, and the checkpoint has changed.
 
-**What remains.** Hosts get errors for the sector until the operator writes it back. A staged sector that the disk still fails to read after 20 more tries in all is given up, [as in a resync](L4-passing-read-error.md).
+**What remains.** Hosts get errors for the sector until the operator writes it back. A staged sector that the disk still fails to read after 20 more tries in all is kept and saved later, [as in a resync](L4-passing-read-error.md).
 
 **Review.** An independent review found no fault. It ran the `lost_sectors` tests, and restarted the promoted copy in each of the 60 ms after the layer was set aside. In 55 runs the layer was freed, the lost sectors were saved, and the staged writes that it checked were not in the image.
 The other five stop between the record that frees the layer and its change to the store. The test cluster does not replay such changes, as recovery does, so that step was only read.

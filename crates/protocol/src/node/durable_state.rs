@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::at_risk::AtRisk;
 use super::damage::LogDamage;
 use super::lacking::Lacking;
-use super::resync::{DirtyLog, DirtyLogStep, Staging, StagingStep};
+use super::resync::{DirtyLog, DirtyLogStep, Kept, KeptStep, Staging, StagingStep};
 use crate::gateway::Failure;
 use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::claim::{Claim, Claims};
@@ -84,6 +84,7 @@ pub enum Step {
     GoOnWithout(Vec<NodeId>),
     /// This copy is out, and discards the part of its tail that the members never had.
     Truncate(TailLimit),
+    Kept(KeptStep),
 }
 
 impl Record {
@@ -178,6 +179,7 @@ impl DurableState {
                 } else if let Some(durable) = &removed {
                     self.dropped.insert(*group, durable.acceptor.without_image());
                 }
+                changes.extend(removed.iter().flat_map(|it| it.kept.release_all(*group)));
                 let volumes = removed.map(|durable| durable.log.volumes().clone());
                 changes.push(Change::DiscardStaged { group: *group });
                 let image = |volume| ImageId { group: *group, volume };
@@ -322,6 +324,8 @@ pub(super) struct DurableReplica {
     /// let the other members go on alone, so a further restart must not end the wait for them.
     pub(super) former_witnesses: SmallVec<WitnessId>,
     pub(super) staging: Option<Staging>,
+    /// The sectors that this copy has replaced, and has yet to read and save.
+    pub(super) kept: Kept,
     /// The entries that the latest commit refused, for the leader that has to answer them.
     #[serde(skip)]
     pub(super) refused: Vec<(Index, Failure)>,
@@ -352,6 +356,7 @@ impl DurableReplica {
             claims: Claims::default(),
             former_witnesses: SmallVec::new(),
             staging: None,
+            kept: Kept::default(),
             refused: Vec::new(),
         })
     }
@@ -442,6 +447,9 @@ impl DurableReplica {
             Step::BlocksLost if self.rescrub == Rescrub::Running => self.rescrub_again = true,
             Step::BlocksLost => self.rescrub = Rescrub::Wanted,
             Step::Staging(step) => self.stage(step, changes),
+            Step::Kept(step) => {
+                changes.extend(self.kept.apply(step, self.layout.group, self.timeline))
+            }
         }
     }
 

@@ -29,7 +29,9 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-pub use self::resync::{DirtyLogStep, DirtyMap, Diverged, MapPart, ReplicaSnapshot, StagingStep};
+pub use self::resync::{
+    DirtyLogStep, DirtyMap, Diverged, KeptStep, MapPart, ReplicaSnapshot, StagingStep,
+};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
 use crate::connections::{Change, Heard, Rejection};

@@ -47,6 +47,7 @@ impl DurableReplica {
             | Step::Readable(_, extents) => in_range(extents.iter().copied()),
             Step::DirtyLog(node, step) => step.check(self.dirty_logs.get(node).map(Box::as_ref)),
             Step::Staging(step) => self.check_staging(step),
+            Step::Kept(step) => step.check(),
             _ => Ok(()),
         }
     }

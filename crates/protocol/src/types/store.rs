@@ -19,6 +19,11 @@ newtype! {
     QueryId(u64)
 }
 
+newtype! {
+    /// Names the sectors of one [`Change::Keep`].
+    KeptId(u64)
+}
+
 /// The store's name for a volume. It includes the group, so that a replica cannot reach the data of
 /// another group, whichever volume its peers name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -109,6 +114,12 @@ pub enum Change {
     /// Empties the staged layer, but keeps its blocks for [`Query::ReadStaged`]. They never become
     /// part of the image. Each is freed once the same block has been staged again.
     SetStagedAside { group: GroupId },
+    /// Keeps these sectors as they are now for [`Query::ReadKept`], whatever then becomes of the
+    /// volume. They need not be readable. They are those of the image, or else those that
+    /// [`Query::ReadStaged`] would read. The extents ascend.
+    Keep { volume: ImageId, id: KeptId, staged: bool, extents: Vec<Extent> },
+    /// Frees what has been kept under this name.
+    Release { volume: ImageId, id: KeptId },
 }
 
 /// A replica names a volume by its [`VolumeId`], and the node adds the replica's group.
@@ -120,6 +131,8 @@ pub enum Query<Volume = ImageId> {
     /// The same for the staged layer, on top of those that were set aside. What none of them has
     /// reads as zeros.
     ReadStaged { volume: Volume, extents: Vec<Extent>, budget: u64 },
+    /// The same for sectors that have been kept. `extents` must lie within those.
+    ReadKept { volume: Volume, id: KeptId, extents: Vec<Extent>, budget: u64 },
     /// Finds the holes. The answer covers at least the first sector of `extent`.
     Map { volume: Volume, extent: Extent },
     /// Reads and fingerprints the blocks of the image, from block `from` on, that are not all
@@ -136,6 +149,9 @@ impl Query<VolumeId> {
             }
             Query::ReadStaged { volume, extents, budget } => {
                 Query::ReadStaged { volume: image(volume), extents, budget }
+            }
+            Query::ReadKept { volume, id, extents, budget } => {
+                Query::ReadKept { volume: image(volume), id, extents, budget }
             }
             Query::Map { volume, extent } => Query::Map { volume: image(volume), extent },
             Query::Digest { volume, from, limit } => {

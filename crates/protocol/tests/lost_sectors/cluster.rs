@@ -366,6 +366,24 @@ impl Cluster {
         self.hosts[node.0 as usize].store.image.extend(sectors.map(|it| (it, Some(value))));
     }
 
+    /// The same for sectors that the store keeps.
+    pub(crate) fn mend_kept(&mut self, node: NodeId, sectors: Range<u64>, value: u8) {
+        for kept in self.hosts[node.0 as usize].store.kept.values_mut() {
+            kept.range_mut(sectors.clone()).for_each(|(_, it)| *it = Some(value));
+        }
+    }
+
+    pub(crate) fn kept_sectors(&self, node: NodeId) -> usize {
+        self.hosts[node.0 as usize].store.kept.values().map(Sectors::len).sum()
+    }
+
+    pub(crate) fn fail_staged_reads(&mut self, node: NodeId, sectors: Range<u64>) {
+        let host = &mut self.hosts[node.0 as usize];
+        let content = Content::Lost((sectors.end - sectors.start) * SECTOR);
+        host.store.staged.push(Piece { offset: sectors.start * SECTOR, content });
+        host.fails_reads = true;
+    }
+
     /// As in the real store, this takes the sectors of the block that were never written too.
     pub(crate) fn rot_block(&mut self, node: NodeId, first_sector: u64) {
         let image = &mut self.hosts[node.0 as usize].store.image;

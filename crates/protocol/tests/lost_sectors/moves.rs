@@ -335,6 +335,18 @@ fn a_promotion_saves_the_staged_sectors_that_the_promoted_image_has_lost() {
 }
 
 #[test]
+fn a_promotion_keeps_those_staged_sectors_until_they_can_be_read() {
+    let mut cluster = survivor_lost_after_staging_a_rotten_block();
+    cluster.fail_staged_reads(B, 0..16);
+    promote_b(&mut cluster);
+    await_freed_layer(&mut cluster);
+    assert_eq!(cluster.kept_sectors(B), 8);
+    cluster.mend_kept(B, 0..8, 1);
+    cluster.run_until("they are released", |it| it.kept_sectors(B) == 0);
+    assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
+}
+
+#[test]
 fn a_promotion_of_a_sound_image_frees_the_staged_layer_and_saves_nothing() {
     let mut cluster = survivor_lost_after_staging_a_rotten_block();
     cluster.mend(B, 0..8, 1);

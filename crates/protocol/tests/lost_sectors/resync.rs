@@ -8,7 +8,7 @@ use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::{Site, VolumeId};
 use twinsite_protocol::types::scrub::{Completeness, LostSectors};
 
-use crate::cluster::{A, B, Cluster, SPARE_A};
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B};
 
 /// The sectors that are written while both sites are in sync.
 const OLD: Range<u64> = 1 << 20..(1 << 20) + 64;
@@ -291,14 +291,97 @@ fn a_joiner_is_admitted_while_hosts_keep_writing_a_block_that_it_cannot_read_to_
     assert_eq!(cluster.diverged(A), Vec::from_iter((0..16).map(saved)));
 }
 
-/// Until the read works again, this is the history of a sector that never does.
-#[test]
-#[should_panic(expected = "the sector was saved")]
-fn known_issue_a_resync_overwrites_a_sector_that_the_joiner_could_not_read_to_save_it() {
+/// Node b has been admitted without a block that it could not read to save it.
+fn with_a_kept_block() -> (Cluster, Range<u64>) {
     let (mut cluster, block) = with_a_block_to_save();
     cluster.fail_reads(B, block.clone());
     cluster.await_whole(&[A, B]);
-    cluster.run_for(25_000);
-    let is_kept = cluster.diverged(B).contains(&(block.start, Some(1)));
-    assert!(is_kept, "the sector was saved");
+    (cluster, block)
+}
+
+/// That is longer than the longest pause between two tries.
+fn run_for_six_minutes(cluster: &mut Cluster) {
+    (0..12).for_each(|_| cluster.run_for(30_000));
+}
+
+#[test]
+fn a_sector_that_the_joiner_could_not_read_is_saved_once_it_can_be_read() {
+    let (mut cluster, block) = with_a_kept_block();
+    cluster.write(Site::A, block.clone(), 3);
+    cluster.restart(B);
+    run_for_six_minutes(&mut cluster);
+    let saved = |end| Vec::from_iter((block.start..end).map(|sector| (sector, Some(1))));
+    for (end, kept) in [(block.start + 3, 8), (block.end, 0)] {
+        cluster.mend_kept(B, block.start..end, 1);
+        run_for_six_minutes(&mut cluster);
+        assert_eq!((cluster.diverged(B), cluster.kept_sectors(B)), (saved(end), kept));
+    }
+    assert!(cluster.holds(B, block, 3));
+}
+
+#[test]
+fn a_kept_sector_is_released_only_once_its_save_is_durable() {
+    let (mut cluster, block) = with_a_kept_block();
+    cluster.held_saves = Some(Vec::new());
+    cluster.mend_kept(B, block, 1);
+    cluster.run_for(50_000);
+    assert_eq!((cluster.held_saves.take().unwrap().len(), cluster.kept_sectors(B)), (1, 8));
+    cluster.restart(B);
+    cluster.run_until("the block is released", |it| it.kept_sectors(B) == 0);
+}
+
+#[test]
+fn a_copy_is_not_dropped_while_it_keeps_a_sector() {
+    let (mut cluster, block) = with_a_kept_block();
+    cluster.write(Site::A, block.clone(), 3);
+    cluster.place(&[A, SPARE_B], &[B]);
+    cluster.await_whole(&[A, SPARE_B]);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.run_for(5000);
+    assert!(cluster.status(B).is_some());
+    cluster.mend_kept(B, block.clone(), 1);
+    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
+    assert_eq!(cluster.diverged(B), Vec::from_iter(block.map(|sector| (sector, Some(1)))));
+}
+
+#[test]
+fn diverged_blocks_that_could_not_be_read_are_kept_once_and_saved_later() {
+    let mut cluster = with_unreadable_diverged_blocks(4);
+    cluster.held_saves = Some(Vec::new());
+    while cluster.kept_sectors(A) == 0 {
+        cluster.run_until("a save is asked for", |it| it.held_saves != Some(Vec::new()));
+        let held = cluster.held_saves.replace(Vec::new()).unwrap();
+        cluster.run_for(100);
+        if cluster.kept_sectors(A) == 0 {
+            held.into_iter().for_each(|save| cluster.tell(A, NodeInput::DivergedSaved(save)));
+        }
+    }
+    cluster.held_saves = None;
+    cluster.restart(A);
+    cluster.run_for(50_000);
+    cluster.await_members(&[A, B]);
+    assert_eq!(cluster.kept_sectors(A), 16);
+    cluster.mend_kept(A, 0..32, 2);
+    run_for_six_minutes(&mut cluster);
+    assert_eq!(cluster.diverged(A), Vec::from_iter((0..32).map(|sector| (sector, Some(2)))));
+}
+
+#[test]
+fn a_joiner_that_cannot_keep_all_its_unreadable_sectors_waits_until_it_can_read_them() {
+    let (mut cluster, end) = (split(), 2 * ((1 << 14) + 1));
+    cluster.write(Site::A, 0..end, 2);
+    cluster.stop(A);
+    cluster.run_for(5000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+    (0..end).step_by(2).for_each(|sector| cluster.fail_reads(A, sector..sector + 1));
+    cluster.heal_link();
+    cluster.restart(A);
+    (0..2).for_each(|_| cluster.run_for(50_000));
+    assert_eq!(cluster.serving_members(), Some([B].into()));
+    cluster.mend(A, 0..end, 2);
+    cluster.mend_kept(A, 0..end, 2);
+    cluster.await_members(&[A, B]);
+    run_for_six_minutes(&mut cluster);
+    assert!(cluster.diverged(A) == Vec::from_iter((0..end).map(|sector| (sector, Some(2)))));
 }

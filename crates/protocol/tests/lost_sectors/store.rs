@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
-use twinsite_protocol::types::store::{Answer, Change, Digests, Query};
+use twinsite_protocol::types::store::{Answer, Change, Digests, KeptId, Query};
 
 const SECTORS_PER_BLOCK: u64 = BLOCK / SECTOR;
 
@@ -16,6 +16,7 @@ pub(crate) struct Store {
     pub(crate) image: Sectors,
     pub(crate) staged: Vec<Piece>,
     pub(crate) set_aside: Vec<Piece>,
+    pub(crate) kept: BTreeMap<KeptId, Sectors>,
 }
 
 fn sectors(extent: Extent) -> Range<u64> {
@@ -38,7 +39,15 @@ impl Store {
     pub(crate) fn apply(&mut self, change: Change) {
         match change {
             Change::Write { piece, .. } => write(&mut self.image, &piece),
-            Change::DropVolume { .. } => *self = Store::default(),
+            Change::DropVolume { .. } => {
+                *self = Store { kept: std::mem::take(&mut self.kept), ..Store::default() }
+            }
+            Change::Keep { id, staged, extents, .. } => {
+                let mut kept = if staged { self.layer() } else { self.image.clone() };
+                kept.retain(|sector, _| extents.iter().any(|it| sectors(*it).contains(sector)));
+                self.kept.insert(id, kept);
+            }
+            Change::Release { id, .. } => _ = self.kept.remove(&id),
             Change::Stage { pieces, .. } => self.staged.extend(pieces),
             Change::AdmitStaged { .. } => {
                 self.set_aside.clear();
@@ -49,16 +58,24 @@ impl Store {
         }
     }
 
+    fn layer(&self) -> Sectors {
+        let mut layer = Sectors::new();
+        self.set_aside.iter().chain(&self.staged).for_each(|piece| write(&mut layer, piece));
+        layer
+    }
+
     pub(crate) fn answer(&self, query: Query) -> Answer {
         match query {
             Query::Read { extents, .. } => {
                 Answer::Read(extents.into_iter().flat_map(|extent| self.read(extent)).collect())
             }
             Query::ReadStaged { volume, extents, budget } => {
-                let mut layer = Store::default();
-                let pieces = self.set_aside.iter().chain(&self.staged);
-                pieces.for_each(|piece| write(&mut layer.image, piece));
+                let layer = Store { image: self.layer(), ..Store::default() };
                 layer.answer(Query::Read { volume, extents, budget })
+            }
+            Query::ReadKept { volume, id, extents, budget } => {
+                let kept = Store { image: self.kept[&id].clone(), ..Store::default() };
+                kept.answer(Query::Read { volume, extents, budget })
             }
             Query::Digest { from, limit, .. } => Answer::Digest(self.digests(from, limit as usize)),
             Query::Map { .. } => unreachable!("no host asks for a map"),

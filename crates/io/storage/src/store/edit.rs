@@ -9,7 +9,8 @@ use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::ImageId;
 
 use super::FrozenStore;
-use super::heap::{BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
+use super::heap::{Address, BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
+use super::kept::Kept;
 use super::layer::{Edits, Layer, Level};
 use super::leaf::{Block, Entry, Leaf};
 use super::leak_search::Leaks;
@@ -44,6 +45,9 @@ pub(super) struct CheckpointContext<'a, D> {
     pub(super) found_loss: bool,
     pub(super) overlay_room: Room,
     leaks: Leaks,
+    kept: Kept,
+    /// The index pages that `kept` refers to.
+    kept_pages: BTreeSet<Address>,
 }
 
 impl NewSnapshot {
@@ -54,6 +58,8 @@ impl NewSnapshot {
         let FrozenStore { stacks, snapshot: old, .. } = frozen;
         let (data, index) =
             (BlockWriter::new(old.data.clone()), BlockWriter::new(old.index.clone()));
+        let mut leaks = Leaks::after(old);
+        let kept = Kept::after(disk, old, &frozen.keeping, &mut leaks)?;
         let mut context = CheckpointContext {
             disk,
             data,
@@ -61,7 +67,9 @@ impl NewSnapshot {
             to_free: old.to_free.clone(),
             found_loss: false,
             overlay_room: Room::default(),
-            leaks: Leaks::after(old),
+            leaks,
+            kept_pages: kept.pages(),
+            kept,
         };
         let (mut layers, mut losses) = (old.layers.clone(), BTreeSet::new());
 
@@ -100,14 +108,16 @@ impl NewSnapshot {
         layers.retain(|_, layer| !layer.is_empty());
         context.free_dropped_leaves()?;
 
-        let CheckpointContext { disk, mut data, index, to_free, mut leaks, overlay_room, .. } =
-            context;
+        let CheckpointContext {
+            disk, mut data, index, to_free, mut leaks, overlay_room, kept, ..
+        } = context;
         let omits_unreadable = overlay_room.was_short;
         let leaves = layers.values().flat_map(|layer| layer.all_leaves()).chain(&to_free);
         leaks.advance(disk, leaves, &index.heap, &mut data)?;
+        data.spare(&kept.blocks());
         let mut to_punch = SegmentsToPunch::new();
         let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
-        let snapshot = Snapshot { stacks, layers, to_free, data, index, leaks };
+        let snapshot = Snapshot { stacks, layers, to_free, data, index, leaks, kept };
         // The last checkpoint and the journal are still whole if the process ends here.
         assert!(snapshot.is_valid(), "recovery would refuse this checkpoint");
         Ok(NewSnapshot {
@@ -127,7 +137,13 @@ impl<D: Disk> CheckpointContext<'_, D> {
 
     /// A leaf's entries, unless its page is damaged.
     pub(super) fn read_page(&mut self, leaf: &Leaf) -> Result<Option<Vec<Entry>>, DiskError> {
-        leaf.read(self.disk, &self.index.heap, Patience::Normal)
+        let entries = leaf.read(self.disk, &self.index.heap, Patience::Normal)?;
+        if let Some(entries) = &entries
+            && self.kept_pages.remove(&leaf.page)
+        {
+            self.kept.replace_page(leaf, entries);
+        }
+        Ok(entries)
     }
 
     /// Frees a leaf's page, given what was [read](CheckpointContext::read_page) from it.
@@ -269,8 +285,11 @@ impl<D: Disk> CheckpointContext<'_, D> {
 
     fn free_dropped_leaves(&mut self) -> Result<(), DiskError> {
         self.index.drain(self.disk)?;
-        let kept = self.to_free.len().saturating_sub(self.shape().free_leaves);
-        for leaf in self.to_free.split_off(kept) {
+        // The kept pages go to the front, and stay.
+        self.to_free.sort_by_key(|leaf| !self.kept_pages.contains(&leaf.page));
+        let kept = self.to_free.partition_point(|leaf| self.kept_pages.contains(&leaf.page));
+        let left = self.to_free.len().saturating_sub(self.shape().free_leaves).max(kept);
+        for leaf in self.to_free.split_off(left) {
             let entries = self.read_page(&leaf)?;
             self.free_page(&leaf, entries.as_deref(), Cause::Dropped);
             for entry in entries.unwrap_or_default() {

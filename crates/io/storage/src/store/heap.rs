@@ -239,6 +239,11 @@ impl BlockWriter {
         self.freed.push((address, cause));
     }
 
+    /// Takes back the frees of these blocks.
+    pub(super) fn spare(&mut self, kept: &BTreeSet<Address>) {
+        self.freed.retain(|(address, _)| !kept.contains(address));
+    }
+
     pub(super) fn drain(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
         let Some((first, _)) = self.ends.take() else { return Ok(()) };
         let (file, offset) = self.heap.locate(first);

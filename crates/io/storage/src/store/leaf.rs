@@ -26,7 +26,7 @@ const ENTRY_LEN: usize = 16;
 const ADDRESS_SHIFT: u32 = 32 + checksum::BLOCK_SUM_BITS;
 
 /// An index entry, which maps a block of the volume to its address in the data heap.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub(super) block: u64,
     pub(super) address: Address,

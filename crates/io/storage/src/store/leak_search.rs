@@ -61,6 +61,15 @@ impl Leaks {
         matches!(self, Leaks::SearchDue | Leaks::Searching(_))
     }
 
+    /// Has the blocks found that may have been leaked just now.
+    pub(super) fn search_again(&mut self) {
+        match self {
+            Leaks::None => *self = Leaks::SearchDue,
+            Leaks::Searching(search) => search.must_repeat = true,
+            Leaks::SearchDue | Leaks::Postponed(..) => {}
+        }
+    }
+
     /// Takes note of a page that is being freed. Its entries are `None` if it is damaged.
     pub(super) fn note_freed(&mut self, leaf: &Leaf, entries: Option<&[Entry]>) {
         match self {

@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use twinsite_protocol::types::extent::{BLOCK, Content, Piece, SECTOR};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use twinsite_protocol::types::store::{ImageId, KeptId};
 
 use super::Generation;
+use super::kept::{Place, Source};
 use super::layer::Layer;
 use super::leaf::{Block, Entry, Leaf};
 use super::overlay::Overlay;
@@ -46,13 +48,25 @@ impl Damage {
 /// The part of one layer that is in a generation or in the snapshot.
 enum LayerSource<'a> {
     Patches(&'a Patches),
-    KeptPage { leaf: &'a Leaf, blocks: &'a Ranges, open: Option<OpenLeaf> },
-    Saved { layer: &'a Layer, open: Option<OpenLeaf> },
+    KeptPage {
+        leaf: &'a Leaf,
+        blocks: &'a Ranges,
+        open: Option<OpenLeaf>,
+    },
+    Saved {
+        layer: &'a Layer,
+        open: Option<OpenLeaf>,
+    },
+    /// Sectors that are kept apart from every layer. All others read as lost.
+    Places {
+        places: &'a [Place],
+        open: Option<OpenLeaf>,
+    },
 }
 
 /// The last page that was read.
 struct OpenLeaf {
-    blocks: Range<u64>,
+    leaf: Leaf,
     entries: Result<Vec<Entry>, Damage>,
 }
 
@@ -64,7 +78,7 @@ pub(super) struct Span {
 
 enum Found {
     Content(Content),
-    DamagedPage(Damage),
+    DamagedPage(Leaf, Damage),
     /// Blocks that are adjacent both in the volume and on disk.
     Blocks(Vec<Entry>),
 }
@@ -99,6 +113,15 @@ impl<'a> Lookup<'a> {
         Lookup { sources, snapshot, patience, damage: None }
     }
 
+    pub(super) fn of_kept(
+        key: (ImageId, KeptId),
+        snapshot: &'a Snapshot,
+        patience: Patience,
+    ) -> Lookup<'a> {
+        let sources = vec![LayerSource::Places { places: snapshot.kept.places(key), open: None }];
+        Lookup { sources, snapshot, patience, damage: None }
+    }
+
     pub(super) fn damage(&self) -> Option<Damage> {
         self.damage
     }
@@ -115,13 +138,38 @@ impl<'a> Lookup<'a> {
     ) -> Result<Span, DiskError> {
         for source in &mut self.sources {
             if let Some(found) = source.probe(disk, self.snapshot, self.patience, &mut bytes)? {
-                if let Found::DamagedPage(damage) = found {
+                if let Found::DamagedPage(_, damage) = found {
                     self.damage = self.damage.max(Some(damage));
                 }
                 return Ok(Span { bytes, found });
             }
         }
         Ok(Span { found: Found::Content(Content::Zero(bytes.end - bytes.start)), bytes })
+    }
+
+    /// Finds where the start of `bytes` is stored. It goes on beneath a page that it cannot read, since
+    /// the page may have no entry for some blocks.
+    pub(super) fn place(
+        &mut self,
+        disk: &mut impl ReadDisk,
+        mut bytes: Range<u64>,
+    ) -> Result<Place, DiskError> {
+        let (mut sources, mut last) = (Vec::new(), None);
+        for source in &mut self.sources {
+            match source.probe(disk, self.snapshot, self.patience, &mut bytes)? {
+                None => continue,
+                Some(Found::DamagedPage(leaf, _)) => {
+                    sources.push(Source::Page(leaf));
+                    continue;
+                }
+                Some(Found::Blocks(entries)) => last = Some(Source::Entries(entries)),
+                Some(Found::Content(content)) => last = Some(Source::Content(content)),
+            }
+            break;
+        }
+        let extent = Extent { offset: bytes.start, len: bytes.end - bytes.start };
+        sources.push(last.unwrap_or(Source::Content(Content::Zero(extent.len))));
+        Ok(Place { extent, sources })
     }
 
     /// Reads a span up to the byte offset `end`, and appends the result to `pieces`.
@@ -139,7 +187,7 @@ impl<'a> Lookup<'a> {
                 pieces.push(Piece { offset: start, content: content.slice(0..end - start) });
                 return Ok(());
             }
-            Found::DamagedPage(_) => {
+            Found::DamagedPage(..) => {
                 pieces.push(Piece { offset: start, content: Content::Lost(end - start) });
                 return Ok(());
             }
@@ -252,6 +300,9 @@ impl LayerSource<'_> {
         let first = bytes.start / BLOCK;
         let (leaf, open) = match self {
             LayerSource::Patches(patches) => return Ok(probe_patches(patches, bytes)),
+            LayerSource::Places { places, open } => {
+                return probe_places(places, open, disk, snapshot, patience, bytes).map(Some);
+            }
             LayerSource::KeptPage { leaf, blocks, open } => {
                 (reaches(blocks.run_from(first), bytes).then_some(*leaf), open)
             }
@@ -266,22 +317,61 @@ impl LayerSource<'_> {
             }
         };
         let Some(leaf) = leaf else { return Ok(None) };
-        let entries = match &OpenLeaf::of(open, disk, snapshot, patience, leaf)?.entries {
-            Ok(entries) => entries,
-            Err(damage) => return Ok(Some(Found::DamagedPage(*damage))),
-        };
-        let from = entries.partition_point(|entry| entry.block < bytes.start / BLOCK);
-        let to = entries.partition_point(|entry| entry.block * BLOCK < bytes.end);
-        let mut runs = entries[from..to].chunk_by(|one, next| {
-            one.block + 1 == next.block && snapshot.data.adjoin(one.address, next.address)
-        });
-        let run = runs.next();
-        let blocks = run.map(|run| run[0].block..run[0].block + run.len() as u64);
-        Ok(run.filter(|_| reaches(blocks, bytes)).map(|run| Found::Blocks(run.to_vec())))
+        Ok(OpenLeaf::of(open, disk, snapshot, patience, leaf)?.probe(snapshot, bytes))
     }
 }
 
+fn probe_entries(entries: &[Entry], snapshot: &Snapshot, bytes: &mut Range<u64>) -> Option<Found> {
+    let from = entries.partition_point(|entry| entry.block < bytes.start / BLOCK);
+    let to = entries.partition_point(|entry| entry.block * BLOCK < bytes.end);
+    let mut runs = entries[from..to].chunk_by(|one, next| {
+        one.block + 1 == next.block && snapshot.data.adjoin(one.address, next.address)
+    });
+    let run = runs.next();
+    let blocks = run.map(|run| run[0].block..run[0].block + run.len() as u64);
+    run.filter(|_| reaches(blocks, bytes)).map(|run| Found::Blocks(run.to_vec()))
+}
+
+fn probe_places(
+    places: &[Place],
+    open: &mut Option<OpenLeaf>,
+    disk: &mut impl ReadDisk,
+    snapshot: &Snapshot,
+    patience: Patience,
+    bytes: &mut Range<u64>,
+) -> Result<Found, DiskError> {
+    let next = places.get(places.partition_point(|place| place.extent.end() <= bytes.start));
+    if let Some(Place { extent, sources }) = next.filter(|it| it.extent.offset <= bytes.start) {
+        bytes.end = bytes.end.min(extent.end());
+        for source in sources {
+            let found = match source {
+                Source::Page(leaf) => {
+                    OpenLeaf::of(open, disk, snapshot, patience, leaf)?.probe(snapshot, bytes)
+                }
+                Source::Entries(entries) => probe_entries(entries, snapshot, bytes),
+                Source::Content(content) => {
+                    let part = bytes.start - extent.offset..bytes.end - extent.offset;
+                    Some(Found::Content(content.slice(part)))
+                }
+            };
+            if let Some(found) = found {
+                return Ok(found);
+            }
+        }
+    } else if let Some(next) = next {
+        bytes.end = bytes.end.min(next.extent.offset);
+    }
+    Ok(Found::Content(Content::Lost(bytes.end - bytes.start)))
+}
+
 impl OpenLeaf {
+    fn probe(&self, snapshot: &Snapshot, bytes: &mut Range<u64>) -> Option<Found> {
+        match &self.entries {
+            Ok(entries) => probe_entries(entries, snapshot, bytes),
+            Err(damage) => Some(Found::DamagedPage(self.leaf, *damage)),
+        }
+    }
+
     fn of<'a>(
         open: &'a mut Option<OpenLeaf>,
         disk: &mut impl ReadDisk,
@@ -290,10 +380,10 @@ impl OpenLeaf {
         leaf: &Leaf,
     ) -> Result<&'a OpenLeaf, DiskError> {
         let failed_reads = disk.failed_reads();
-        let page = match open.take().filter(|open| open.blocks == leaf.blocks()) {
+        let page = match open.take().filter(|open| open.leaf == *leaf) {
             Some(page) => page,
             None => OpenLeaf {
-                blocks: leaf.blocks(),
+                leaf: *leaf,
                 entries: leaf
                     .read(disk, &snapshot.index, patience)?
                     .ok_or_else(|| Damage::since(disk, failed_reads)),

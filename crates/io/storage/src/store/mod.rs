@@ -15,11 +15,12 @@
 //!
 //! On disk, `heap` allocates blocks, and `leaf` defines the index pages that map a layer's blocks
 //! to addresses. `edit` writes a new snapshot, and `lookup` reads through the layers. `overlay` keeps
-//! what a checkpoint could not read.
+//! what a checkpoint could not read, and `kept` what a resync could not.
 
 mod edit;
 mod flushed;
 mod heap;
+mod kept;
 mod layer;
 mod leaf;
 mod leak_search;
@@ -44,6 +45,7 @@ pub(crate) use self::edit::NewSnapshot;
 use self::flushed::FlushedGeneration;
 pub use self::heap::Hole;
 use self::heap::SegmentsToPunch;
+use self::kept::{Request, Requests};
 use self::patches::Patches;
 pub use self::query::PendingRead;
 pub(crate) use self::snapshot::Snapshot;
@@ -64,6 +66,9 @@ pub struct Store {
     unsaved_drop: bool,
     /// The generation that a checkpoint is saving.
     frozen: Option<Arc<Generation>>,
+    /// The sectors that have been kept or released during each of those two generations.
+    keeping: Requests,
+    frozen_keeping: Arc<Requests>,
     flushed: FlushedGeneration,
     snapshot: Arc<Snapshot>,
     /// Where the snapshot's map is stored, if it is not in the checkpoint file itself.
@@ -81,6 +86,7 @@ type Generation = BTreeMap<LayerId, Patches>;
 pub(crate) struct FrozenStore {
     stacks: Arc<Stacks>,
     generation: Arc<Generation>,
+    keeping: Arc<Requests>,
     pub(crate) snapshot: Arc<Snapshot>,
     pub(crate) chain: Option<Chain>,
     pub(crate) filed_parts: Arc<FiledParts>,
@@ -94,6 +100,8 @@ impl Store {
             unsaved: 0,
             unsaved_drop: false,
             frozen: None,
+            keeping: Requests::new(),
+            frozen_keeping: Arc::default(),
             flushed: FlushedGeneration::default(),
             former: Weak::new(),
             to_punch: snapshot.empty_segments(),
@@ -126,6 +134,13 @@ impl Store {
                 self.unsaved_drop |= !self.stacks.image(volume).is_empty();
                 self.stacks_mut().drop_volume(volume);
             }
+            Change::Keep { volume, id, staged, extents } => {
+                let stack = self.stacks.to_read(volume, staged);
+                let gathered = stack.iter().filter_map(|id| self.active.get_key_value(id));
+                let patches = gathered.map(|(id, all)| (*id, all.copy_of(&extents))).collect();
+                self.keeping.insert((volume, id), Some(Request { extents, stack, patches }));
+            }
+            Change::Release { volume, id } => _ = self.keeping.insert((volume, id), None),
         }
     }
 
@@ -176,10 +191,12 @@ impl Store {
         let generation = Arc::new(std::mem::take(&mut self.active));
         assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
         (self.unsaved, self.unsaved_drop) = (0, false);
+        self.frozen_keeping = Arc::new(std::mem::take(&mut self.keeping));
         let (stacks, snapshot) = (self.stacks.clone(), self.snapshot.clone());
         FrozenStore {
             stacks,
             generation,
+            keeping: self.frozen_keeping.clone(),
             snapshot,
             chain: self.chain,
             filed_parts: self.filed_parts.clone(),
@@ -190,6 +207,7 @@ impl Store {
     pub(crate) fn finish_checkpoint(&mut self, new_snapshot: &NewSnapshot, chain: Option<Chain>) {
         self.chain = chain;
         self.flushed = FlushedGeneration::new(self.frozen.take());
+        self.frozen_keeping = Arc::default();
         self.former = Arc::downgrade(&self.snapshot);
         self.snapshot = new_snapshot.snapshot.clone();
         self.to_punch.extend(&new_snapshot.to_punch);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::extent::{BLOCK, Content, Piece, SECTOR};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 
 /// The pending contents of a layer, by byte offset. Each patch consists of whole sectors, and none
 /// overlaps another.
@@ -68,6 +68,14 @@ impl Patches {
             let (offset, to) = (from.max(start), (from + content.len()).min(end));
             Piece { offset, content: content.slice(offset - from..to - from) }
         })
+    }
+
+    /// The parts of patches that lie in `extents`, each with a buffer of its own.
+    pub(super) fn copy_of(&self, extents: &[Extent]) -> Patches {
+        let mut copy = Patches::default();
+        let pieces = extents.iter().flat_map(|extent| self.within(extent.offset..extent.end()));
+        pieces.for_each(|Piece { offset, content }| copy.insert_copy(offset, content));
+        copy
     }
 
     /// The blocks inside which a patch begins or ends, in order.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use twinsite_protocol::types::extent::{
     BLOCK, Content, Extent, Piece, Run, SECTOR, VOLUME_SIZE_MAX,
 };
-use twinsite_protocol::types::store::{Answer, Asker, Digests, Fingerprint, Query};
+use twinsite_protocol::types::store::{
+    Answer, Asker, Digests, Fingerprint, ImageId, KeptId, Query,
+};
 use twinsite_protocol::wire::message::PART_MAX;
 
 use super::lookup::{Damage, Lookup};
@@ -32,6 +34,8 @@ pub struct PendingRead {
     active: Generation,
     frozen: Option<Arc<Generation>>,
     snapshot: Arc<Snapshot>,
+    /// Set if it reads kept sectors that the snapshot has, in place of `stack`.
+    kept: Option<(ImageId, KeptId)>,
     asker: Asker,
 }
 
@@ -44,9 +48,14 @@ enum QueryKind {
 impl PendingRead {
     pub(super) fn new(store: &Store, query: Query) -> PendingRead {
         let is_staged = matches!(query, Query::ReadStaged { .. });
+        let mut kept = None;
         let (volume, mut extents, kind) = match query {
             Query::Read { volume, extents, budget }
             | Query::ReadStaged { volume, extents, budget } => {
+                (volume, extents, QueryKind::Read { budget })
+            }
+            Query::ReadKept { volume, id, extents, budget } => {
+                kept = Some((volume, id));
                 (volume, extents, QueryKind::Read { budget })
             }
             Query::Map { volume, extent } => (volume, vec![extent], QueryKind::Map),
@@ -55,14 +64,22 @@ impl PendingRead {
                 (volume, vec![Extent::of_blocks(from.min(end)..end)], QueryKind::Digest { limit })
             }
         };
-        let stack = match is_staged {
-            true => store.stacks.ever_staged(volume),
-            false => store.stacks.image(volume).to_vec(),
-        };
-        let gathered = stack.iter().filter_map(|id| store.active.get_key_value(id));
+        let (mut stack, mut patches) = (store.stacks.to_read(volume, is_staged), &store.active);
+        let mut frozen = store.frozen.clone();
+        if let Some(key) = kept {
+            // A request sees only the generations before its own.
+            frozen.take_if(|_| !store.keeping.contains_key(&key));
+            if let Some(Some(request)) = store.keeping.get(&key).or(store.frozen_keeping.get(&key))
+            {
+                (stack, patches, kept) = (request.stack.clone(), &request.patches, None);
+            } else {
+                stack.clear();
+            }
+        }
+        let gathered = stack.iter().filter_map(|id| patches.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
-        let (frozen, snapshot) = (store.frozen.clone(), store.snapshot.clone());
-        PendingRead { kind, extents, stack, active, frozen, snapshot, asker: Asker::Node }
+        let snapshot = store.snapshot.clone();
+        PendingRead { kind, extents, stack, active, frozen, snapshot, kept, asker: Asker::Node }
     }
 
     /// Says whom the answer is for. A host's read gives up sooner on a block that cannot be read.
@@ -100,7 +117,10 @@ impl PendingRead {
     fn look_up(&self, disk: &mut impl ReadDisk) -> Result<Answer, DiskError> {
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
-        let lookup = &mut Lookup::new(&self.stack, &generations, &self.snapshot, self.patience());
+        let lookup = &mut match self.kept {
+            Some(key) => Lookup::of_kept(key, &self.snapshot, self.patience()),
+            None => Lookup::new(&self.stack, &generations, &self.snapshot, self.patience()),
+        };
         match self.kind {
             QueryKind::Read { budget } => {
                 let pieces = read(disk, lookup, &self.extents, budget)?;

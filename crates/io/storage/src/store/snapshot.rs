@@ -1,5 +1,6 @@
 //! The store's part of a checkpoint.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::heap::{Heap, HeapKind, SegmentsToPunch};
+use super::kept::Kept;
 use super::layer::{self, Layer};
 use super::leaf::Leaf;
 use super::leak_search::Leaks;
@@ -29,6 +31,7 @@ pub(crate) struct Snapshot {
     pub(super) data: Heap,
     pub(super) index: Heap,
     pub(super) leaks: Leaks,
+    pub(super) kept: Kept,
 }
 
 impl Snapshot {
@@ -40,6 +43,7 @@ impl Snapshot {
             data: Heap::new(HeapKind::Data, shape),
             index: Heap::new(HeapKind::Index, shape),
             leaks: Leaks::None,
+            kept: Kept::default(),
         }
     }
 
@@ -50,6 +54,7 @@ impl Snapshot {
         self.data.is_valid(HeapKind::Data)
             && self.index.is_valid(HeapKind::Index)
             && self.stacks.is_valid()
+            && self.kept.is_valid(shape)
             && self.layers.values().all(|layer| layer.is_valid(shape))
             && self.to_free.iter().all(|leaf| layer::is_valid(leaf.blocks(), shape))
             && self.index.holds_once_each(self.leaves().map(|leaf| leaf.page))
@@ -76,7 +81,8 @@ impl Snapshot {
     }
 
     pub(super) fn has_cleanup_work(&self) -> bool {
-        !self.to_free.is_empty()
+        let kept = LazyCell::new(|| self.kept.pages());
+        self.to_free.iter().any(|leaf| !kept.contains(&leaf.page))
             || self.leaks.is_search_due()
             || self.stacks.folding().any(|(_, stack)| stack.len() > 1)
     }

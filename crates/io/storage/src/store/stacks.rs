@@ -44,9 +44,13 @@ impl Stacks {
     }
 
     /// The layers that have been set aside, and then the staged one.
-    pub(super) fn ever_staged(&self, volume: ImageId) -> Vec<LayerId> {
+    fn ever_staged(&self, volume: ImageId) -> Vec<LayerId> {
         let set_aside = self.set_aside.get(&volume).into_iter().flatten().copied();
         set_aside.chain(self.staged(volume)).collect()
+    }
+
+    pub(super) fn to_read(&self, volume: ImageId, is_staged: bool) -> Vec<LayerId> {
+        if is_staged { self.ever_staged(volume) } else { self.image(volume).to_vec() }
     }
 
     /// These include the layers that have been set aside.

@@ -48,8 +48,8 @@ impl Snapshot {
     }
 
     pub(crate) fn without_map(&self) -> Snapshot {
-        let leaks = self.leaks.are_possible().into();
-        Snapshot { stacks: self.stacks.clone(), leaks, ..Snapshot::empty(self.index.shape) }
+        let (leaks, kept) = (self.leaks.are_possible().into(), self.kept.clone());
+        Snapshot { stacks: self.stacks.clone(), leaks, kept, ..Snapshot::empty(self.index.shape) }
     }
 
     /// Passes `sink` each encoded step that leads from the map of `old` to this one.

@@ -7,6 +7,7 @@ mod file_faults;
 mod folder;
 mod forgery;
 mod journal;
+mod kept;
 mod lone_copy;
 mod model;
 mod parts;

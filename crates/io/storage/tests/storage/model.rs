@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
-use twinsite_protocol::types::store::{Answer, Change, ImageId, Query};
+use twinsite_protocol::types::store::{Answer, Change, ImageId, KeptId, Query};
 use twinsite_storage::{Disk, Store};
 
 pub(crate) const VOLUMES: u64 = 3;
@@ -51,6 +51,16 @@ pub(crate) enum Op {
     },
     Filler(Vec<u8>),
     Damaged,
+    Keep {
+        volume: u64,
+        id: u64,
+        staged: bool,
+        sectors: Range<u64>,
+    },
+    Release {
+        volume: u64,
+        id: u64,
+    },
 }
 
 /// Sectors by (volume, sector).
@@ -85,6 +95,13 @@ impl Op {
             Op::Discard { group } => Change::DiscardStaged { group: GroupId(group.into()) },
             Op::SetAside { group } => Change::SetStagedAside { group: GroupId(group.into()) },
             Op::Drop { volume } => Change::DropVolume { volume: image_id(volume) },
+            Op::Keep { volume, id, staged, ref sectors } => {
+                let extents = vec![piece(sectors.clone(), Sector::Zero).extent()];
+                Change::Keep { volume: image_id(volume), id: KeptId(id), staged, extents }
+            }
+            Op::Release { volume, id } => {
+                Change::Release { volume: image_id(volume), id: KeptId(id) }
+            }
             Op::Filler(_) | Op::Damaged => return None,
         })
     }
@@ -127,7 +144,7 @@ impl Model {
                 self.image.retain(|key, _| key.0 != volume);
                 self.staged.retain(|key, _| key.0 != volume);
             }
-            Op::Filler(_) | Op::Damaged => {}
+            Op::Filler(_) | Op::Damaged | Op::Keep { .. } | Op::Release { .. } => {}
         }
     }
 }

@@ -226,7 +226,10 @@ proptest! {
 }
 
 /// Makes the blocks of the store that `picks` chooses unreadable, and returns their places.
-fn fail_blocks(rig: &mut Rig, mut picks: impl FnMut(FileId) -> bool) -> Vec<(FileId, u64)> {
+pub(crate) fn fail_blocks(
+    rig: &mut Rig,
+    mut picks: impl FnMut(FileId) -> bool,
+) -> Vec<(FileId, u64)> {
     let kinds = [FileId::Data, FileId::Index, FileId::IndexCopy];
     let mut places = Vec::new();
     for file in (0..64).flat_map(|number| kinds.map(|kind| kind(number))) {
@@ -237,7 +240,7 @@ fn fail_blocks(rig: &mut Rig, mut picks: impl FnMut(FileId) -> bool) -> Vec<(Fil
     places
 }
 
-fn mend(rig: &mut Rig, places: Vec<(FileId, u64)>) {
+pub(crate) fn mend(rig: &mut Rig, places: Vec<(FileId, u64)>) {
     places.into_iter().for_each(|(file, offset)| rig.disk.set_unreadable(file, offset, false));
 }
 

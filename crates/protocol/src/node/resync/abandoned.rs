@@ -4,9 +4,12 @@
 //! it may have the last readable copy of a sector that the image has lost. So the copy reads the
 //! layer, and the image wherever the layer has data. It saves as diverged data what only the layer
 //! has, and then frees the layer. Hosts are served meanwhile, and a restart begins the search again.
+//! What it cannot read of those sectors is [`kept`].
 
-use super::diverged_export::{Diverged, READ_BUDGET, REPEAT_PAUSE, REPEATS_MAX, staged_at};
-use super::{Staging, StagingStep};
+use super::diverged_export::{
+    Diverged, READ_BUDGET, REPEAT_PAUSE, REPEATS_MAX, RETRY_PAUSE, staged_at,
+};
+use super::{Staging, StagingStep, kept};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
@@ -76,7 +79,7 @@ impl LayerSearch {
         if !is_of_layer {
             return self.save_lost(cx, &pieces);
         }
-        pieces.retain(|piece| piece.payload() > 0);
+        pieces.retain(|piece| piece.payload() > 0 || has_failed && piece.is_lost());
         if !pieces.is_empty() {
             let extents = pieces.iter().map(Piece::extent).collect();
             (self.staged, self.is_reading) = (pieces, true);
@@ -89,13 +92,21 @@ impl LayerSearch {
     fn save_lost(&mut self, cx: &mut Cx, image: &[Piece]) {
         let staged = std::mem::take(&mut self.staged);
         let lost = image.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
-        let pieces =
+        let mut pieces =
             Vec::from_iter(lost.flat_map(|run| staged.iter().filter_map(move |it| it.clip(run))));
-        if let Some((attempt, _)) = cx.durable.staging.as_ref().and_then(Staging::contents)
-            && !pieces.is_empty()
+        let Some((attempt, _)) = cx.durable.staging.as_ref().and_then(Staging::contents) else {
+            return;
+        };
+        let (salvaged_at, volume) = (Some(staged_at(attempt)), self.cursor.0);
+        // The record that frees the layer follows this one in the journal.
+        if let Some(first) = pieces.iter().find(|piece| piece.is_lost())
+            && kept::keep(cx, volume, salvaged_at, &pieces).is_none()
         {
+            (self.cursor.1, self.next_read_at) = (first.offset, cx.now + RETRY_PAUSE);
+        }
+        pieces.retain(|piece| !piece.is_lost());
+        if !pieces.is_empty() {
             let (group, key, timeline) = (cx.group, cx.durable.layout.key, cx.durable.timeline);
-            let (salvaged_at, volume) = (Some(staged_at(attempt)), self.cursor.0);
             let diverged = Diverged { group, key, timeline, salvaged_at, volume, pieces };
             cx.shared.save_diverged(self.id, diverged);
         }

@@ -15,7 +15,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::{Staging, unread_extents};
+use super::{Staging, kept, unread_extents};
 use crate::membership::Image;
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
@@ -23,7 +23,7 @@ use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::{Config, LogPoint, Timeline};
 use crate::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
-use crate::types::ids::{GroupId, GroupKey, VolumeId};
+use crate::types::ids::{GroupId, GroupKey, Lsn, VolumeId};
 use crate::types::log::{Applied, Index, Log};
 use crate::types::scrub::LostSectors;
 use crate::types::store::Query;
@@ -50,14 +50,14 @@ pub(super) const READ_BUDGET: u64 = 1 << 20;
 
 /// An export that could not read everything is repeated after this long, or after so many times as
 /// long as it took if that is more.
-const RETRY_PAUSE: Duration = Duration::from_secs(10);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_secs(10);
 const RETRY_FACTOR: u32 = 10;
 
 /// The pause before a single read that has failed is repeated.
 pub(super) const REPEAT_PAUSE: Duration = Duration::from_secs(1);
 
-/// How often a resync repeats its exports' failed reads, in all. Each repeat delays the admission,
-/// and nothing tells a sector that will work again from one that never will.
+/// How often a resync repeats its exports' failed reads, in all, before it has their sectors
+/// [`kept`]. Each repeat delays the admission.
 pub(super) const REPEATS_MAX: u32 = 20;
 
 /// It is above every log index.
@@ -66,6 +66,19 @@ const STAGED: u64 = 1 << 63;
 /// The [`Diverged::salvaged_at`] of a staged layer that `attempt` last added to.
 pub(super) fn staged_at(attempt: Attempt) -> Index {
     Index(STAGED + u64::from(attempt.0))
+}
+
+pub(super) fn is_staged(salvaged_at: Option<Index>) -> bool {
+    salvaged_at >= Some(Index(STAGED))
+}
+
+/// What an export does about the sectors that the disk has failed to read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Unread {
+    /// It goes past them, and must be done again before anything replaces them.
+    Skip,
+    Repeat,
+    Keep,
 }
 
 /// The old blocks that remain to be saved for a series of chunks, of which `last` is the last.
@@ -94,6 +107,8 @@ pub(super) struct DivergedExport {
     began: Option<Instant>,
     retry_at: Option<Instant>,
     next_read_at: Instant,
+    /// The last record that has the store keep what it could not read.
+    kept_by: Lsn,
 }
 
 /// Whether this replica served in one site alone, or an image older than its own may have been
@@ -245,7 +260,7 @@ impl DivergedExport {
     /// A read waits for the saves of the group's earlier exports, or else each new attempt would add
     /// to the queue of a driver that cannot save.
     pub(super) fn advance(&mut self, cx: &mut Cx, attempt: Attempt) {
-        if self.pending > 0 {
+        if self.pending > 0 || !cx.is_synced(self.kept_by) {
             return;
         }
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.extents.is_empty()) {
@@ -266,32 +281,48 @@ impl DivergedExport {
         }
     }
 
-    /// Saves what has been read. If it `repeats`, the sectors that were lost are read again later.
+    /// Saves what has been read. `unread` is set if the disk has failed to read some of it.
     pub(super) fn handle_read(
         &mut self,
         cx: &mut Cx,
         attempt: Attempt,
         mut pieces: Vec<Piece>,
-        repeats: bool,
+        unread: Option<Unread>,
     ) {
         // A source that begins one attempt twice leaves a read of the first export behind.
         let Some(batch) = self.batches.front_mut() else { return };
+        let salvaged_at = match batch.staged_by {
+            Some(attempt) => Some(staged_at(attempt)),
+            None => self.salvages.then(|| cx.durable.log.committed().index),
+        };
+        let pause = match unread {
+            Some(Unread::Repeat) => Some(REPEAT_PAUSE),
+            Some(Unread::Keep) => match kept::keep(cx, batch.volume, salvaged_at, &pieces) {
+                Some(lsn) => {
+                    self.kept_by = lsn;
+                    None
+                }
+                None => Some(RETRY_PAUSE),
+            },
+            Some(Unread::Skip) | None => None,
+        };
+        self.has_failed_read |= unread == Some(Unread::Skip);
         batch.extents = unread_extents(&batch.extents, &pieces);
-        for piece in pieces.iter().filter(|it| !(repeats && it.is_lost())) {
+        for piece in pieces.iter().filter(|it| !(pause.is_some() && it.is_lost())) {
             self.queued.remove(batch.volume, piece.extent());
         }
-        if repeats {
+        if let Some(pause) = pause {
             batch.extents.splice(..0, pieces.iter().filter(|it| it.is_lost()).map(Piece::extent));
-            self.next_read_at = cx.now + REPEAT_PAUSE;
+            self.next_read_at = cx.now + pause;
         }
         let (volume, log) = (batch.volume, &cx.durable.log);
-        let images = if let Some(attempt) = batch.staged_by {
+        let images = if batch.staged_by.is_some() {
             pieces.retain(|piece| piece.payload() > 0);
-            vec![(Some(staged_at(attempt)), pieces)]
+            vec![(salvaged_at, pieces)]
         } else if self.salvages {
             let newer = unapplied_writes(log, volume, &pieces);
             pieces.retain(|piece| piece.payload() > 0);
-            vec![(Some(log.committed().index), pieces), (Some(log.end().index), newer)]
+            vec![(salvaged_at, pieces), (Some(log.end().index), newer)]
         } else {
             vec![(None, pieces)]
         };

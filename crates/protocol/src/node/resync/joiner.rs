@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::abandoned::LayerSearch;
-use super::diverged_export::{DivergedExport, REPEATS_MAX, has_lost_volumes};
+use super::diverged_export::{DivergedExport, REPEATS_MAX, Unread, has_lost_volumes};
+use super::kept::KeptExport;
 use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
@@ -121,6 +122,8 @@ pub(in crate::node) struct Joiner {
     repeats: u32,
     /// The search of a layer that a promotion has abandoned. It outlasts configurations.
     search: Option<Box<LayerSearch>>,
+    /// The tries to read what the store keeps. They outlast configurations too.
+    kept_export: Option<Box<KeptExport>>,
 }
 
 fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
@@ -166,7 +169,7 @@ impl Joiner {
         if has_failed_read {
             cx.wake_at(cx.now + DELAY);
         }
-        !has_failed_read
+        !has_failed_read && cx.durable.kept.is_empty()
     }
 
     fn diverged_export(&mut self, attempt: Attempt) -> Option<&mut DivergedExport> {
@@ -179,6 +182,8 @@ impl Joiner {
     }
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
+        // An export that began for a drop has kept nothing of what it could not read.
+        self.whole_export.take_if(|(_, it)| self.postponed.is_some() && it.has_failed_read);
         if self.postponed.is_some() && self.export_whole_image(cx) {
             self.exported_timeline = Some(cx.durable.timeline);
             let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
@@ -193,6 +198,12 @@ impl Joiner {
         match cx.durable.staging.as_ref().is_some_and(Staging::is_abandoned) {
             true => self.search.get_or_insert_with(|| Box::new(LayerSearch::new(cx))).advance(cx),
             false => self.search = None,
+        }
+        match cx.durable.kept.is_empty() {
+            true => self.kept_export = None,
+            false => {
+                self.kept_export.get_or_insert_with(|| Box::new(KeptExport::new(cx))).advance(cx)
+            }
         }
         let Some(CurrentAttempt {
             source,
@@ -320,13 +331,19 @@ impl Joiner {
                 if let Some(search) = self.search.as_mut().filter(|it| it.id == attempt) {
                     return search.handle_read(cx, pieces, has_failed);
                 }
+                if let Some(export) = self.kept_export.as_mut().filter(|it| it.id == attempt) {
+                    return export.handle_read(cx, pieces, has_failed);
+                }
                 let is_resync =
                     self.current.is_some() || self.postponed.is_some() || self.discarding.is_some();
-                let repeats = has_failed && is_resync && self.repeats < REPEATS_MAX;
-                self.repeats += u32::from(repeats);
+                let unread = has_failed.then_some(match is_resync {
+                    true if self.repeats < REPEATS_MAX => Unread::Repeat,
+                    true => Unread::Keep,
+                    false => Unread::Skip,
+                });
+                self.repeats += u32::from(unread == Some(Unread::Repeat));
                 if let Some(diverged_export) = self.diverged_export(attempt) {
-                    diverged_export.has_failed_read |= has_failed;
-                    diverged_export.handle_read(cx, attempt, pieces, repeats);
+                    diverged_export.handle_read(cx, attempt, pieces, unread);
                 }
             }
             Answer::Map(_) => unreachable!("the answer does not match the query"),

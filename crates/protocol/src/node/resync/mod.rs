@@ -32,7 +32,7 @@
 //!   ([`DirtyLog`]), and the joiner saves whatever else a lost sector replaces.
 //! - A joiner inherits the dirty logs of the replicas that are still absent ([`map_transfer`]).
 //! - Acknowledged writes that only the joiner has are saved before they are replaced
-//!   ([`diverged_export`]).
+//!   ([`diverged_export`]). What it cannot read to save it is not freed, and is saved later ([`kept`]).
 //! - A promotion frees the staged layer only once what it has of the image's lost sectors is saved
 //!   ([`abandoned`]).
 
@@ -46,6 +46,7 @@ mod dirty_log;
 mod dirty_map;
 mod diverged_export;
 mod joiner;
+mod kept;
 mod lockstep;
 mod map_transfer;
 mod path;
@@ -67,6 +68,8 @@ pub use self::dirty_log::DirtyLogStep;
 pub use self::dirty_map::DirtyMap;
 pub use self::diverged_export::Diverged;
 pub(super) use self::joiner::Joiner;
+pub(super) use self::kept::Kept;
+pub use self::kept::KeptStep;
 pub use self::map_transfer::MapPart;
 pub(super) use self::reservations::SpaceReservations;
 pub(super) use self::scheduler::Scheduler;

@@ -2,7 +2,7 @@
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
-use twinsite_protocol::types::store::{Change, ImageId, Query};
+use twinsite_protocol::types::store::{Change, ImageId, KeptId, Query};
 use twinsite_storage::{
     Checkpoint, Disk, FileId, Geometry, OpenError, ReadDisk, Recovered, SimDisk,
 };
@@ -53,6 +53,9 @@ fn genuine() -> SimDisk {
     let mut disk = SimDisk::new();
     let mut recovered = recover(&mut disk).unwrap();
     change_and_save(&mut recovered, &mut disk, changes());
+    let extents = vec![Extent::of_blocks(0..3)];
+    let keep = Change::Keep { volume: VOLUME, id: KeptId(0), staged: false, extents };
+    change_and_save(&mut recovered, &mut disk, [keep]);
     disk
 }
 
@@ -90,6 +93,7 @@ fn use_all_of(recovered: &mut Recovered, disk: &mut SimDisk) {
     let (volume, extent) = (VOLUME, Extent::of_blocks(0..12));
     let queries = [
         Query::Read { volume, extents: vec![extent], budget: u64::MAX },
+        Query::ReadKept { volume, id: KeptId(0), extents: vec![extent], budget: u64::MAX },
         Query::Map { volume, extent },
         Query::Digest { volume, from: 0, limit: 16 },
     ];
