@@ -12,8 +12,19 @@ The witness [said that it could not decide](H6-witness-with-a-hung-disk.md) only
 
 **Cost.** None.
 
-**What remains.** Saves that take seconds, but end, still stall a change. With saves of 3.5 s, writes fail for 22 s (`known_issue_saves_of_just_under_four_seconds_stop_a_group_whose_copy_is_moved`).
-The likely cause is that the members set the admission aside after 3 s, while the witness stays aside only after a save of 4 s. So it announces the admission, and the joiner has to catch up again through more such saves.
-No fix has been tried. To stay aside after a shorter save would also stop a slow witness from arbitrating.
+**Saves of 3 to 4 s.** An independent review found that these still stopped the group, for 22 s with saves of 3.5 s. With saves of 3.01 to 3.1 s it served nothing for all the 40 s that we watched.
+The members set the admission aside 3 s after its save had begun, but the witness stayed aside only after a save of 4 s. So it announced an admission whose joiner had given up its seal.
+The members then stopped until the joiner had been removed, which takes several more such saves.
 
-**Review.** An independent review read the fix, and found nothing. Another repeated the drain three times with real processes, and no request failed. It found what remains on a simulated clock.
+Now a witness with a slow save among its last twelve does not announce a change that the members have set aside. Their reports already show that: a member that has accepted a proposal gives the end of its log only while it commits nothing.
+From 1.5 to 3 s after it has stepped aside it also waits for such reports, so that its announcement does not cross them. It goes on as before if a member has a suspect, asks to leave, has restarted or is not heard,
+or if the change cannot be set aside. So a slow witness still arbitrates. This only delays announcements, which the model already allows. No rule of membership and no message has changed.
+
+`saves_of_just_under_four_seconds_do_not_stop_a_group_whose_copy_is_moved` replaces the known issue's test. `a_move_that_was_set_aside_ends_once_the_witnesss_disk_is_quick` has one and two copies a site,
+and `a_witness_that_stays_aside_for_a_move_still_arbitrates` adds a cut or a restart. On a simulated clock, with saves of 1.2 to 4.5 s that begin at 20 moments of a move, the longest stall is 5.5 s, and 3.1 s with saves of 2.5 s or more.
+
+The cost is that such a move does not end until twelve saves in a row have taken under a second. With saves of 2.5 to 3 s the joiner now gives up its seal, and is resynced again.
+
+**What remains.** A second fault while the saves take seconds is arbitrated late, as it is without a move.
+
+**Review.** An independent review read the fix, and found nothing. Another repeated the drain three times with real processes, and no request failed. It found what remains on a simulated clock. Staying aside has had no review.

@@ -79,7 +79,8 @@ pub struct Report {
     /// index at the last health check instead.
     pub log_point: LogPoint,
     /// The end of a trusted member's log, while a proposal that it has accepted keeps it from committing.
-    /// No rule here reads it: the witness makes a [`TailLimit`] of it.
+    /// No rule here reads it. The witness makes a [`TailLimit`] of it, and sees by it whether the member
+    /// has set the proposal aside.
     pub final_log_end: Option<Position>,
     /// The end of the log of a member that has restarted and cannot reach a peer, if nothing is known
     /// against that log. The witness compares it with the other site's, as the peer would have done.

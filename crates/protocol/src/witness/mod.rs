@@ -10,6 +10,9 @@
 //! So the witness keeps testing its disk, and starts no change for a group in sync while a save is
 //! overdue. It removes no member until a save has ended that began with the health check. If the disk has hung, it tells those groups that it cannot decide, and they go on as if
 //! it were down. A survivor keeps its lease, so that it can read, and write if it has another recorder.
+//!
+//! Members that have set a change aside serve, and would stop again on hearing of it, because its joiner
+//! has given up its seal. So the witness then stays aside until its disk is quick, or a member needs it.
 
 mod group_record;
 mod quota;
@@ -131,6 +134,8 @@ struct DiskState {
     is_too_slow: bool,
     /// Whether the present save or the last one has taken [`DISK_TIMEOUT`].
     has_hung: bool,
+    /// Whether any of the latest saves has taken [`SLOW_SAVE`].
+    was_slow: bool,
 }
 
 impl Witness {
@@ -342,6 +347,7 @@ impl Witness {
             is_too_slow: self.disk.long_for(present) >= TOO_SLOW_SAVE
                 || self.disk.is_long_on_average(),
             has_hung: longest >= DISK_TIMEOUT,
+            was_slow: self.disk.longest_of_latest() > SLOW_SAVE,
         };
         if std::mem::replace(&mut self.disk_state, state) != state {
             self.groups.keys().for_each(|group| self.pending.push(*group));
@@ -428,7 +434,7 @@ impl Witness {
                 return None;
             }
         }
-        let DiskState { is_slow, has_hung, .. } = self.disk_state;
+        let DiskState { is_slow, has_hung, was_slow, .. } = self.disk_state;
         let state = self.groups.get_mut(&group)?;
         state.proposer.hold_admissions(is_slow || has_hung);
         let is_mirrored = state.proposer.active_config().is_some_and(|it| it.exposed.is_empty());
@@ -443,8 +449,11 @@ impl Witness {
                 state.announce(group, &mut self.connections);
             }
             if has_hung || state.shown.is_some() {
-                state.step_aside(group, &mut self.connections);
+                state.step_aside(now, group, &mut self.connections);
             }
+            return Some(());
+        }
+        if was_slow && state.is_change_set_aside(now, |at| self.timers.set(group, at)) {
             return Some(());
         }
         let timeout = self.groups.get(&group)?.timeout(now, self.connections.awake_since());
@@ -476,7 +485,7 @@ impl Witness {
         state.answer_requests(now, group, &mut self.disk, &mut self.connections);
         match state.shown {
             None => state.announce(group, &mut self.connections),
-            Some(_) if is_slow => state.step_aside(group, &mut self.connections),
+            Some(_) if is_slow => state.step_aside(now, group, &mut self.connections),
             Some(_) => {}
         }
         Some(())

@@ -133,6 +133,10 @@ impl Saves {
         self.last_took < LONG_BATCH && self.latest.iter().any(|took| *took >= LONG_BATCH)
     }
 
+    pub(super) fn longest_of_latest(&self) -> Duration {
+        self.latest.into_iter().max().unwrap_or_default()
+    }
+
     pub(super) fn last_took(&self) -> Duration {
         self.last_took
     }

@@ -1,6 +1,7 @@
 //! What a witness holds in memory for one group: the proposer, the group record, the timer, and
 //! what each copy was last sent.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::quota::Charges;
@@ -22,6 +23,10 @@ const HEAD_START: Duration = Duration::from_millis(700);
 /// hung disk falls silent sooner than this, so a disk that is only slow is never taken for hung.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// So long after a witness has stepped aside, the members are about to set its change aside, or their word
+/// that they have is on its way. They wait for two seconds.
+const SETTING_ASIDE: Range<Duration> = Duration::from_millis(1500)..Duration::from_secs(3);
+
 #[derive(Default)]
 pub(super) struct GroupState {
     /// The first key that was shown for the group.
@@ -36,6 +41,8 @@ pub(super) struct GroupState {
     pub(super) shown: Option<Option<GroupRecord>>,
     /// Whether a change of an exposed group has become durable since the last announcements.
     pub(super) is_unannounced: bool,
+    /// When the copies were told that this witness cannot decide, if it has announced nothing since.
+    aside_since: Option<Instant>,
     /// The last health check, and the save that is this witness's own answer to it.
     pub(super) probe: Option<((Term, HealthCheck), SaveId)>,
     /// The health check or proposal that is being timed, and when it began.
@@ -146,7 +153,13 @@ impl GroupState {
 
     /// Tells the copies that this witness cannot decide, so that they try a standby. It is called
     /// when the next announcement waits for a slow disk, or the disk has hung.
-    pub(super) fn step_aside(&mut self, group: GroupId, connections: &mut Connections) {
+    pub(super) fn step_aside(
+        &mut self,
+        now: Instant,
+        group: GroupId,
+        connections: &mut Connections,
+    ) {
+        self.aside_since.get_or_insert(now);
         for (node, told) in self.told.iter_mut().filter(|(_, told)| told.decides) {
             told.decides = false;
             connections.revoke(
@@ -157,8 +170,25 @@ impl GroupState {
         }
     }
 
+    /// Whether the members serve without having heard that a change is active, or are about to. In the
+    /// second case the witness must look again at the time that `look_again` is given.
+    pub(super) fn is_change_set_aside(
+        &self,
+        now: Instant,
+        look_again: impl FnOnce(Instant),
+    ) -> bool {
+        let Some((since, all_have)) = self.aside_since.zip(self.proposer.is_set_aside()) else {
+            return false;
+        };
+        let is_imminent = !all_have && SETTING_ASIDE.contains(&now.since(since));
+        if is_imminent {
+            look_again(since + SETTING_ASIDE.end);
+        }
+        all_have || is_imminent
+    }
+
     pub(super) fn announce(&mut self, group: GroupId, connections: &mut Connections) {
-        self.is_unannounced = false;
+        (self.is_unannounced, self.aside_since) = (false, None);
         for node in self.proposer.audience() {
             let connected = &|node| connections.is_up(Peer::Node(node));
             let announcement =

@@ -8,8 +8,9 @@ use twinsite_protocol::gateway::{
     Acknowledged, Command, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag,
     VolumeAddress,
 };
+use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::node::{
-    DurableState, GiveUpId, Node, NodeInput, NodeOptions, NodeOutput, Record,
+    DurableState, GiveUpId, Node, NodeInput, NodeOptions, NodeOutput, Record, Step,
 };
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
@@ -313,6 +314,19 @@ impl Cluster {
 
     pub(crate) fn journal_len(&self, node: NodeId) -> usize {
         self.hosts[node.0 as usize].journal.len()
+    }
+
+    /// Whether the node has accepted a proposal, and has not heard what became of it.
+    pub(crate) fn has_accepted(&self, node: NodeId) -> bool {
+        let last = self.hosts[node.0 as usize].journal.iter().rev().find_map(|it| match it {
+            Record::Step(_, Step::Acceptor(step)) => match **step {
+                AcceptorStep::Accept(_) => Some(true),
+                AcceptorStep::Active(_) => Some(false),
+                _ => None,
+            },
+            _ => None,
+        });
+        last == Some(true)
     }
 
     /// Takes a stopped node's disk back to when its journal had so many records.

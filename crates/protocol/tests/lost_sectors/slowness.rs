@@ -9,7 +9,7 @@ use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site};
 use twinsite_protocol::types::scrub::Completeness;
 
-use crate::cluster::{A, B, Cluster, SPARE_B, WITNESS};
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, THIRD_A, WITNESS};
 
 const BLOCK: Range<u64> = 0..8;
 const GATEWAYS: [Peer; 2] = [Peer::Gateway(GatewayId(0)), Peer::Gateway(GatewayId(1))];
@@ -446,9 +446,64 @@ fn a_witness_whose_saves_take_seconds_does_not_stop_a_group_whose_copy_is_moved(
     [1500, 2500, 4500, 8000].into_iter().for_each(move_a_copy_beside_a_slow_witness);
 }
 
-/// See `journal/bugs/new-slow-witness-during-a-change.md`.
 #[test]
-#[should_panic(expected = "a write has failed")]
-fn known_issue_saves_of_just_under_four_seconds_stop_a_group_whose_copy_is_moved() {
-    move_a_copy_beside_a_slow_witness(3500);
+fn saves_of_just_under_four_seconds_do_not_stop_a_group_whose_copy_is_moved() {
+    [2975, 3025, 3500, 3990].into_iter().for_each(move_a_copy_beside_a_slow_witness);
+}
+
+/// Writes once a second, and demands that no write fail.
+#[track_caller]
+fn demand_service(cluster: &mut Cluster, site: Site, seconds: u64) {
+    let writes = Vec::from_iter((0..seconds).map(|_| {
+        let tag = cluster.submit(site, BLOCK, 2);
+        cluster.run_for(1000);
+        tag
+    }));
+    cluster.run_until("all are answered", |it| writes.iter().all(|tag| it.outcome(*tag).is_some()));
+    assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a write has failed");
+}
+
+/// The witness's saves take `millis` from the moment when it has proposed to admit a moved copy.
+fn slow_down_at_admission(cluster: &mut Cluster, joiner: NodeId, millis: u64) {
+    cluster.run_until("the copy has accepted its admission", |it| it.has_accepted(joiner));
+    cluster.witness_save_time = Duration::from_millis(millis);
+}
+
+#[test]
+fn a_move_that_was_set_aside_ends_once_the_witnesss_disk_is_quick() {
+    for (before, old, new) in
+        [(&[A, B][..], B, SPARE_B), (&[A, B, SPARE_A, SPARE_B], SPARE_A, THIRD_A)]
+    {
+        let mut cluster = Cluster::in_sync();
+        cluster.place(before, &[]);
+        cluster.await_whole(before);
+        let after = Vec::from_iter(before.iter().map(|it| if *it == old { new } else { *it }));
+        cluster.place(&after, &[old]);
+        slow_down_at_admission(&mut cluster, new, 3500);
+        for millis in [3500, 5000, 3500, 2000, 10] {
+            cluster.witness_save_time = Duration::from_millis(millis);
+            demand_service(&mut cluster, Site::A, 15);
+        }
+        cluster.await_whole(&after);
+    }
+}
+
+#[test]
+fn a_witness_that_stays_aside_for_a_move_still_arbitrates() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::in_sync();
+        cluster.place(&[A, SPARE_B], &[B]);
+        slow_down_at_admission(&mut cluster, SPARE_B, 3500);
+        demand_service(&mut cluster, Site::A, 10);
+        cluster.witness_save_time = Duration::from_millis(1200);
+        demand_service(&mut cluster, Site::A, 10);
+        assert!(cluster.has_accepted(SPARE_B));
+        if restarts {
+            cluster.restart(B)
+        } else {
+            cluster.cut_link()
+        }
+        cluster.run_for(30_000);
+        assert!(is_served(&mut cluster, Site::A));
+    }
 }

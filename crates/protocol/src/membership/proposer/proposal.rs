@@ -1,7 +1,7 @@
 //! Proposing a configuration, and waiting for all its members to accept it.
 
 use super::{Phase, Proposer, Standing, StepContext, Timeout};
-use crate::membership::Report;
+use crate::membership::{Fitness, Report};
 use crate::types::config::{Config, ConfigId};
 use crate::types::ids::NodeId;
 use crate::types::status::Rule;
@@ -38,6 +38,30 @@ impl Proposer {
             }
         }
         None
+    }
+
+    /// Whether the members wait only to hear that the active configuration is active, and may set it aside
+    /// if they do not. If so, it says whether they all have. No rule of the proposer reads this.
+    pub(crate) fn is_set_aside(&self) -> Option<bool> {
+        let active = self.active_config.as_ref()?;
+        let waits = |it: &&Report| {
+            it.fitness == Fitness::Trusted
+                && it.accepted_id() == Some(active.id)
+                && it.active_config_id() < Some(active.id)
+        };
+        let first = active.members.iter().find_map(|it| self.live(it.node).filter(waits))?;
+        let (base, mut all_have) = (first.active_config.as_ref()?, true);
+        for member in &base.members {
+            let report = self.live(member.node);
+            let needs_witness = |it: &Report| !it.is_fully_connected() || it.shut_out.is_some();
+            if !base.may_outlast(active, member.shard) || report.is_some_and(needs_witness) {
+                return None;
+            }
+            if active.has(member.node) {
+                all_have &= report.filter(waits)?.final_log_end.is_none();
+            }
+        }
+        Some(all_have)
     }
 
     /// Whether a member will never accept `proposal`: it has restarted, its disk has turned out to
