@@ -13,8 +13,14 @@ And it waits if the route closes no later than 2 s after it was told to drop a c
 
 **Cost.** If a survivor stops serving, errors begin up to 2 s later. Those at a site that loses a split begin as before, unless a copy has just been dropped.
 
-**What remains.** If the manager stops at that very moment, gateways do not know the new copy until another runs, and hosts get errors while the other site's copy is down.
-`known_issue_a_gateway_needs_the_manager_to_find_a_copy_whose_move_was_cancelled_too_late` shows it. The catalog would have to list a cancelled copy until no proposal can admit it, or gateways to keep it on disk. Neither has been built.
+**If the manager stops.** A known issue's test showed that gateways then did not know the new copy until another manager ran. Hosts got errors meanwhile if the other site's copy was down.
+Now the catalog keeps a placement that it has taken back, and lists it to the gateways only. It forgets it once that node reports no copy, at least 3 s after the group's last change, or has been removed.
+A node drops its copy only when the witness has said that no configuration or proposal has it.
+
+`gateways_keep_the_copy_of_a_cancelled_move_until_its_node_has_dropped_it`, in the manager's tests, replaces the known issue's test. That gave a gateway the shorter list itself, which the manager no longer sends.
+The moment has not been staged on real processes. A group's record has a new optional field. While the node of a cancelled move is away, gateways keep dialling it, and the manager looks at its groups more often.
+
+**What remains.** Nothing known.
 
 **Review.** An independent review read the first rule and found no fault. It staged the copy that goes just before, and added the second rule. Another read that rule and found no fault: it only delays errors,
-never past the 2 s that follow the last open route, and sends nothing to a closed one. It did not stage the moment on real processes.
+never past the 2 s that follow the last open route, and sends nothing to a closed one. It did not stage the moment on real processes. The listing of cancelled placements has had no review.

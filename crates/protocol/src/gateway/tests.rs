@@ -280,18 +280,6 @@ fn a_route_that_closes_as_a_replica_is_dropped_has_its_whole_grace_period() {
     assert_eq!(after_a_cancelled_move().run(CUT_OFF, 2100), Some(false));
 }
 
-/// See `journal/bugs/new-cancelled-move-fails-requests.md`. The manager has stopped, so it does not
-/// list node 2 again.
-#[test]
-#[should_panic(expected = "the only copy that serves is not asked")]
-fn known_issue_a_gateway_needs_the_manager_to_find_a_copy_whose_move_was_cancelled_too_late() {
-    let mut fixture = after_a_cancelled_move();
-    let has_failed = fixture.run(CUT_OFF, 2100) == Some(false);
-    let shard = fixture.gateway.shards.get_mut((GROUP, ShardIndex(0))).unwrap();
-    let is_asked = shard.has_replica_on(NodeId(2));
-    assert!(is_asked || !has_failed, "the only copy that serves is not asked");
-}
-
 #[test]
 fn a_shard_that_was_never_open_has_no_grace_period() {
     assert_eq!(Fixture::new(REFUSED).run(REFUSED, 0), Some(false));

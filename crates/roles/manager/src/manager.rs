@@ -238,9 +238,11 @@ impl Manager {
         loop {
             // Counts whose saving was put off are saved even if no further report changes anything.
             let has_unsaved = reconcile::unsaved_last_known(&self.state()).next().is_some();
+            // A cancelled placement may be forgotten just because time has passed.
+            let has_cancelled = self.state().wanted.groups().any(|it| !it.cancelled.is_empty());
             tokio::select! {
                 () = self.shared.unreconciled.notified() => {}
-                () = tokio::time::sleep(CATALOG_RETRY), if has_unsaved => {}
+                () = tokio::time::sleep(CATALOG_RETRY), if has_unsaved || has_cancelled => {}
             }
             let planned = self.edit(|state| {
                 let began = Instant::now();

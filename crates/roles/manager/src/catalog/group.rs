@@ -40,6 +40,10 @@ pub(crate) struct Group {
     /// Placements that have been replaced, but whose copies the group may still need.
     #[serde(default)]
     pub vacating: Vec<Placement>,
+    /// Placements that were taken back while their copies may have been admitted unheard. Only the
+    /// gateways are told of them, so that they find such a copy without a manager.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cancelled: Vec<Placement>,
     /// Whether creation has finished: every copy has reported a configuration.
     pub founded: bool,
     pub volumes: Vec<Volume>,
@@ -156,6 +160,7 @@ impl Group {
             options,
             placements,
             vacating: Vec::new(),
+            cancelled: Vec::new(),
             founded: false,
             volumes: Vec::new(),
             deleted_volumes: Vec::new(),
@@ -201,6 +206,15 @@ impl Group {
     /// Every placement that may hold a copy: the wanted ones, and those that are being vacated.
     pub(crate) fn holders(&self) -> impl Iterator<Item = &Placement> {
         self.placements.iter().chain(&self.vacating)
+    }
+
+    pub(crate) fn has_holder(&self, node: NodeId) -> bool {
+        self.holders().any(|placement| placement.node == node)
+    }
+
+    /// Every placement whose copy may serve.
+    pub(crate) fn possible_members(&self) -> impl Iterator<Item = &Placement> {
+        self.holders().chain(self.cancelled.iter().filter(|it| !self.has_holder(it.node)))
     }
 
     pub(crate) fn wants(&self, node: NodeId) -> bool {

@@ -39,6 +39,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| confirm_volumes(state, group))
         .or_else(|| fences::follow(state, group))
         .or_else(|| fences::pass_given_up_epochs(state, group))
+        .or_else(|| relocation::forget_cancelled(state, group))
 }
 
 /// Gateways are told of a volume once it is confirmed. Its fences are taken from the reports in the

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::time::Duration;
 
 use twinsite_api::admin::AdminState;
 use twinsite_protocol::types::config::Config;
@@ -17,7 +18,8 @@ use super::placement::moves::{Move, MoveReason};
 use super::placement::{NodeInfo, Placer};
 use super::revisions;
 use crate::catalog::Group;
-use crate::state::State;
+use crate::clock;
+use crate::state::{REPORT_TTL, State};
 
 /// A node with less than this fraction (one in so many) of its disk free is ranked as short of
 /// space.
@@ -149,6 +151,25 @@ fn start_move(group: &mut Group, config: &Config, from: Placement, to: NodeId) {
     group.replace_placement(from, to);
     group.vacating.extend(config.absent.iter().filter(|it| **it == from));
     group.vacating = vacating(&group.placements, &group.vacating, config);
+    group.cancelled.retain(|it| it.node != from.node);
+    group.cancelled.extend((!group.has_holder(from.node)).then_some(from));
+}
+
+/// Returns the group without the cancelled placements whose copies can no longer be admitted unheard. A
+/// node drops its copy only once the witness has said that no configuration or proposal has it.
+pub(crate) fn forget_cancelled(state: &State, group: &Group) -> Option<Group> {
+    let is_settled = |placement: &Placement| {
+        let node = placement.node;
+        // A revision is no earlier than its change. An older report may be from before the copy was made.
+        let age = Duration::from_millis(clock::wall_time().0.saturating_sub(group.revision));
+        let has_no_copy = age > REPORT_TTL * 2
+            && state.reports.hears(node, state.now)
+            && state.reports.all_copies(group.id).all(|(holder, _)| holder != node);
+        let is_gone = state.fleet.get(node).is_none_or(|it| it.duty == AdminState::Removed);
+        has_no_copy || is_gone || group.has_holder(node)
+    };
+    let cancelled = Vec::from_iter(group.cancelled.iter().copied().filter(|it| !is_settled(it)));
+    (cancelled != group.cancelled).then(|| Group { cancelled, ..group.clone() })
 }
 
 /// Returns the group's next revision, in which `node` gets back the placement that it is vacating.

@@ -65,7 +65,7 @@ impl Orders {
     /// Sends `volumes` to the gateways. Only a copy in service shows that the catalog has forgotten no
     /// detachment, so until one of its shard has been heard, they get no new volume or attachment.
     pub(super) fn list(&mut self, group: &Group, volumes: &[Volume]) {
-        let placements = Vec::from_iter(group.holders().copied());
+        let placements = Vec::from_iter(group.possible_members().copied());
         for volume in volumes {
             let Some(size) = volume.committed else { continue };
             let (id, shard) = (volume.spec.id, volume.spec.shard);

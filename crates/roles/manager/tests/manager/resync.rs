@@ -151,6 +151,29 @@ fn a_copy_goes_back_to_its_predecessor_while_the_other_sites_copy_has_nowhere_to
     eventually("a-node-0".to_owned(), || staying_at_a(&lab));
 }
 
+/// The new copy may have been admitted just before, and the manager may stop before it hears of that.
+#[test]
+fn gateways_keep_the_copy_of_a_cancelled_move_until_its_node_has_dropped_it() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", 1 << 20).unwrap();
+    let listed_at_a = |lab: &Deployment| {
+        let listing = lab.world().directory.volumes.get("v").cloned();
+        let placements = listing.into_iter().flat_map(|it| it.placements);
+        Vec::from_iter(placements.filter(|it| it.site == Site::A).map(|it| it.node))
+    };
+    let old = lab.group().copies.into_iter().find(|copy| copy.site == Site::A).unwrap().node;
+    lab.client.drain_node(&name(&old)).unwrap();
+    eventually(2, || listed_at_a(&lab).len());
+    let [new, old_id] = listed_at_a(&lab)[..] else { unreachable!() };
+    lab.nodes.remove(&new);
+    lab.client.undrain_node(&name(&old)).unwrap();
+    eventually(vec![old_id, new], || listed_at_a(&lab));
+
+    lab.start_node(new);
+    eventually(vec![old_id], || listed_at_a(&lab));
+}
+
 /// A copy is being moved when it drops out and leaves its group crossed. Neither node has room to
 /// catch up. The placement must go back to the copy with the newer image, and stay there.
 fn expect_one_move_back_in_a_crossed_group(old_is_draining: bool, new_was_member: bool) {
