@@ -97,7 +97,7 @@ pub struct Export<V> {
 /// What is known of a request before its payload is read.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestInfo {
-    /// The number of data bytes that the request reads or writes.
+    /// The number of data bytes that the request reads or writes, or that its block status may take.
     pub bytes: u64,
     pub writes: bool,
     /// When the request began to wait for the server. See [`Reply::waited`].
@@ -130,14 +130,6 @@ pub enum Answer {
     Written,
     /// Covers a prefix of the range, which is not empty.
     Map(Vec<Run>),
-}
-
-impl Answer {
-    /// The number of data bytes that the answer holds in memory.
-    pub(crate) fn data_len(&self) -> u64 {
-        let Answer::Read(chunks) = self else { return 0 };
-        chunks.iter().filter(|chunk| matches!(chunk, Chunk::Data(_))).map(Chunk::len).sum()
-    }
 }
 
 /// One part of the result of a read.

@@ -3,7 +3,7 @@
 use bytes::{BufMut, BytesMut};
 
 use super::frames::Frames;
-use super::request::ReplyContext;
+use super::request::{RUN_BYTES, ReplyContext};
 use crate::wire::{allocation, chunk, command, command_flag, errno, magic};
 use crate::{Answer, Chunk, Failure, Run};
 
@@ -17,11 +17,22 @@ pub(super) fn reply(out: &mut Frames, context: &ReplyContext, result: Result<Ans
     match (context.header.command, result) {
         (_, Err(failure)) => error(out.header(), context, failure),
         (command::READ, Ok(Answer::Read(chunks))) => read(out, context, chunks),
-        (command::BLOCK_STATUS, Ok(Answer::Map(runs))) => map(out.header(), context, runs),
+        (command::BLOCK_STATUS, Ok(Answer::Map(runs))) => map(out, context, runs),
         (command::READ | command::BLOCK_STATUS, _) | (_, Ok(Answer::Read(_) | Answer::Map(_))) => {
             panic!("the backend gave the wrong kind of answer to {:?}", context.header)
         }
         (_, Ok(Answer::Written)) => simple_header(out.header(), context, 0),
+    }
+}
+
+/// The number of data bytes that the reply with this answer holds in memory, at most.
+pub(super) fn data_len(context: &ReplyContext, answer: &Answer) -> u64 {
+    match answer {
+        Answer::Read(chunks) => {
+            chunks.iter().filter(|chunk| matches!(chunk, Chunk::Data(_))).map(Chunk::len).sum()
+        }
+        Answer::Map(runs) => context.data_bytes.min(RUN_BYTES * runs.len() as u64),
+        Answer::Written => 0,
     }
 }
 
@@ -109,7 +120,7 @@ fn sparse_read(out: &mut Frames, context: &ReplyContext, chunks: Vec<Chunk>) {
     }
 }
 
-fn map(out: &mut BytesMut, context: &ReplyContext, mut runs: Vec<Run>) {
+fn map(frames: &mut Frames, context: &ReplyContext, mut runs: Vec<Run>) {
     runs.retain(|run| run.len > 0);
     let covered: u64 = runs.iter().map(|run| run.len).sum();
     assert!((1..=context.header.len.into()).contains(&covered), "a map must cover a prefix");
@@ -118,15 +129,17 @@ fn map(out: &mut BytesMut, context: &ReplyContext, mut runs: Vec<Run>) {
         run.len += if alike { next.len } else { 0 };
         alike
     });
-    if context.header.flags & command_flag::ONE_RUN != 0 {
-        runs.truncate(1);
-    }
-    chunk_header(out, context, chunk::BLOCK_STATUS, true, 4 + 8 * runs.len() as u64);
-    out.put_u32(allocation::ID);
+    runs.truncate((context.data_bytes / RUN_BYTES) as usize);
+    let len = RUN_BYTES * runs.len() as u64;
+    chunk_header(frames.header(), context, chunk::BLOCK_STATUS, true, 4 + len);
+    frames.header().put_u32(allocation::ID);
+    // The buffer for headers never shrinks, so the runs get one that is freed when they are sent.
+    let mut out = BytesMut::with_capacity(len as usize);
     for run in runs {
         out.put_u32(run.len as u32);
         out.put_u32(if run.hole { allocation::HOLE | allocation::ZERO } else { 0 });
     }
+    frames.data(out.freeze());
 }
 
 fn simple_header(out: &mut BytesMut, context: &ReplyContext, error: u32) {

@@ -228,7 +228,7 @@ impl Outbox {
         if state.closed {
             return;
         }
-        let data = result.as_ref().map_or(0, Answer::data_len);
+        let data = result.as_ref().map_or(0, |answer| encode::data_len(context, answer));
         if [command::WRITE, command::WRITE_ZEROES, command::TRIM].contains(&context.header.command)
         {
             state.has_last_write_failed = result.is_err();

@@ -6,6 +6,13 @@ use crate::handshake::Negotiated;
 use crate::wire::{RequestHeader, command, command_flag};
 use crate::{BLOCK_MIN, Failure, PAYLOAD_MAX, RequestInfo};
 
+/// The most runs in a block status reply. The client asks again for the rest. So many take 16 KiB,
+/// which a backend can still treat as a small request.
+const RUNS_MAX: u32 = 2048;
+
+/// The size of one run in a block status reply.
+pub(super) const RUN_BYTES: u64 = 8;
+
 #[derive(Clone, Copy)]
 pub(super) struct Request {
     pub(super) action: Result<Action, Failure>,
@@ -32,7 +39,8 @@ impl Action {
 pub(super) struct ReplyContext {
     pub(super) header: RequestHeader,
     pub(super) structured: bool,
-    /// The number of data bytes that the request holds in memory.
+    /// The number of data bytes that the request holds in memory. For block status it is the most
+    /// that the reply may take.
     pub(super) data_bytes: u64,
     /// When the request began to wait for the server.
     pub(super) since: Instant,
@@ -43,6 +51,8 @@ impl Request {
         let action = action(header, negotiated);
         let data_bytes = match action {
             Ok(Action::Read | Action::Write) => header.len.into(),
+            Ok(Action::Map) if header.flags & command_flag::ONE_RUN != 0 => RUN_BYTES,
+            Ok(Action::Map) => RUN_BYTES * u64::from(RUNS_MAX.min(header.len / BLOCK_MIN)),
             _ => 0,
         };
         Request {

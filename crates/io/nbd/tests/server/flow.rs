@@ -9,10 +9,10 @@ use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use twinsite_nbd::wire::command::*;
-use twinsite_nbd::wire::errno;
+use twinsite_nbd::wire::{RequestHeader, command_flag, errno};
 use twinsite_nbd::{
     Answer, Backend, Chunk, Command, ConnectionError, ConnectionId, Export, Failure, Limits, Reply,
-    RequestInfo,
+    RequestInfo, Run,
 };
 
 use crate::client::*;
@@ -184,6 +184,51 @@ fn replies_that_are_not_taken_do_not_pile_up() {
         client.receive(read).await;
         assert_eq!(holder.count().await, 1);
     });
+}
+
+const STATUS: RequestHeader =
+    RequestHeader { flags: 0, command: BLOCK_STATUS, cookie: 0, offset: 0, len: 1 << 30 };
+
+fn fragmented() -> Answer {
+    Answer::Map((0..4096).map(|n| Run { len: 4096, hole: n % 2 == 0 }).collect())
+}
+
+/// Sends `request` 1,000 times and reads no reply. Returns how many the server has taken.
+async fn leave_status_unread(limits: Limits, request: RequestHeader) -> (usize, Client) {
+    let holder = Rc::new(Holder::default());
+    let mut client = Client::raw(holder.clone(), limits, 32 << 10).open(true).await;
+    let mut taken = 0;
+    for _ in 0..1000 {
+        client.send(request, 0).await;
+        if holder.count().await == 1 {
+            holder.latest().send(Ok(fragmented()));
+            taken += 1;
+        }
+    }
+    (taken, client)
+}
+
+#[test]
+fn block_status_replies_that_are_not_taken_do_not_pile_up() {
+    run(async {
+        let (taken, mut client) = leave_status_unread(Limits::default(), STATUS).await;
+        let bytes = taken * 8 * client.receive(STATUS).await.runs.len();
+        assert!(bytes < 5 << 20, "the server holds {bytes} bytes of replies");
+    });
+}
+
+#[test]
+fn block_status_replies_count_towards_the_slow_client_buffer_by_their_size() {
+    for (flags, is_cut_off) in [(0, true), (command_flag::ONE_RUN, false)] {
+        run(async {
+            let limits = Limits { slow_client_bytes: 1 << 20, ..Limits::default() };
+            let (taken, client) =
+                leave_status_unread(limits, RequestHeader { flags, ..STATUS }).await;
+            assert_eq!(taken < 100, is_cut_off, "{taken} requests were taken");
+            tokio::time::sleep(Duration::from_secs(3600)).await;
+            assert_eq!(client.server.is_finished(), is_cut_off);
+        });
+    }
 }
 
 /// Leaves a client stalled with 1 MiB, of a reply or of a payload, for an hour.
