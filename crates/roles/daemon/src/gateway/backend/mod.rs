@@ -21,7 +21,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::task::spawn_local;
+use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::sleep;
 use twinsite_api::sync::{Directory, Listing};
 use twinsite_busy_poll::BusyPoll;
@@ -105,6 +105,8 @@ struct Running {
     probes_before: usize,
     /// Whether it was abandoned so early that its failure says nothing about the service.
     was_left_early: bool,
+    /// The task that has last begun to check its host. A write needs one check at a time.
+    check: Cell<Option<JoinHandle<()>>>,
 }
 
 impl NbdBackend {
@@ -318,13 +320,14 @@ impl NbdBackend {
         };
         handle.volume.stamp.set(stamp);
         let probes = handle.probes() - write.probes_before + head_start(write.data_bytes);
-        spawn_local(async move {
+        let check = spawn_local(async move {
             let now = tokio::time::Instant::now();
             handle.volume.queue.push(match handle.renew_stamp(now, probes).await {
                 Ok(()) => GatewayInput::Confirmed(tag, handle.stamp()),
                 Err(_) => GatewayInput::Abandon(tag),
             });
         });
+        write.check.set(Some(check));
     }
 
     /// Ends a connection's hold on the stamp once the last of its writes has `finished`.
@@ -345,12 +348,13 @@ impl NbdBackend {
             return self.queue.push(GatewayInput::Abandon(tag));
         };
         let (client, queue) = (handle.client().clone(), self.queue.clone());
-        spawn_local(async move {
+        let check = spawn_local(async move {
             queue.push(match client.is_still_there().await {
                 true => GatewayInput::HostChecked(tag),
                 false => GatewayInput::Abandon(tag),
             });
         });
+        self.running.borrow()[&tag].check.set(Some(check));
     }
 
     /// Makes a connection's first write wait for the volume's running writes, if the same host has
@@ -511,6 +515,7 @@ impl Backend for NbdBackend {
             data_bytes,
             probes_before: handle.probes(),
             was_left_early: false,
+            check: Cell::new(None),
         };
         self.running.borrow_mut().insert(tag, running);
         self.queue.push(GatewayInput::Request(tag, volume.address, command, waited));
@@ -567,6 +572,10 @@ impl Environment<Gateway> for &NbdBackend {
         let Some(mut running) = self.running.borrow_mut().remove(&tag) else {
             return self.queue.answer_call(tag, result);
         };
+        // A check that went on would use up bytes of the next reply.
+        if let Some(check) = running.check.take() {
+            check.abort();
+        }
         if running.writes {
             self.release_stamp_after(&running);
         }

@@ -4,7 +4,8 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_api::sync::wire::RunId;
@@ -22,8 +23,8 @@ const READ: u16 = 0;
 const WRITE: u16 = 1;
 const EIO: u32 = 5;
 
-struct Client {
-    stream: DuplexStream,
+struct Client<S = DuplexStream> {
+    stream: S,
     size: u64,
 }
 
@@ -32,9 +33,8 @@ impl Client {
         Client::try_connect(backend, id).await.unwrap()
     }
 
-    /// The shortest handshake: fixed newstyle, no zeros, `NBD_OPT_EXPORT_NAME`.
     async fn try_connect(backend: &Rc<NbdBackend>, id: u64) -> Option<Client> {
-        let (mut stream, server) = tokio::io::duplex(1 << 16);
+        let (stream, server) = tokio::io::duplex(1 << 16);
         let backend = backend.clone();
         spawn_local(async move {
             let (reader, writer) = tokio::io::split(server);
@@ -47,6 +47,13 @@ impl Client {
             )
             .await
         });
+        Client::greet(stream).await
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Client<S> {
+    /// The shortest handshake: fixed newstyle, no zeros, `NBD_OPT_EXPORT_NAME`.
+    async fn greet(mut stream: S) -> Option<Client<S>> {
         stream.read_exact(&mut [0; 18]).await.unwrap();
         stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x01v").await.unwrap();
         let size = stream.read_u64().await.ok()?;
@@ -514,4 +521,49 @@ async fn a_large_write_holds_the_stamp_from_its_first_refusal_until_it_is_answer
         )));
     })
     .await;
+}
+
+/// Gives `test` a write of a host over TCP, whose checks use up the first bytes of its next reply.
+async fn with_write_over_tcp(test: impl AsyncFnOnce(&NbdBackend, Tag, ClientProbe, &TcpStream)) {
+    with_backend(async |backend, _manager, _other| {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        spawn_local(nbd::serve(listener.into(), None, backend.clone(), nbd::Limits::default()));
+        let connect = async {
+            let mut client = Client::greet(stream).await.unwrap();
+            client.send(WRITE).await;
+            client
+        };
+        let (client, write) = tokio::join!(connect, next_request(&backend));
+        let probe = backend.running.borrow()[&write].handle.upgrade().unwrap().client().clone();
+        test(&backend, write, probe, &client.stream).await;
+    })
+    .await;
+}
+
+/// Checks the host until no byte is left, and waits until the last check no longer counts.
+async fn use_up_checks(probe: &ClientProbe) {
+    while probe.checks_since_reply() < 7 {
+        probe.is_present().await;
+    }
+    sleep(Duration::from_millis(150)).await;
+}
+
+#[tokio::test]
+async fn a_check_that_its_write_no_longer_needs_uses_no_byte_of_the_next_reply() {
+    for question in [GatewayOutput::CheckHost, |tag| GatewayOutput::Confirm(tag, WriterStamp(7))] {
+        with_write_over_tcp(async |mut backend, write, probe, host| {
+            use_up_checks(&probe).await;
+            // The filter drops all that arrives, so the host is late to acknowledge the reply.
+            let filter = [socket2::SockFilter::new(0x06, 0, 0, 0)];
+            socket2::SockRef::from(host).attach_filter(&filter).unwrap();
+            backend.output(question(write));
+            let wait = || tokio::time::timeout(Duration::from_millis(100), next_inputs(backend));
+            _ = wait().await;
+            answer(backend, write, Err(Failure::Unavailable));
+            _ = wait().await;
+            assert_eq!(probe.checks_since_reply(), 0, "a byte was sent with no request waiting");
+        })
+        .await;
+    }
 }
