@@ -97,6 +97,7 @@ expected_to_fail! {
     both_sites_lose_their_last_writes: ByTiming,
     promotion_beside_a_hidden_survivor: ByTiming,
     overload_gives_eio: ByTiming,
+    rolling_restart_fails_a_long_write: ByTiming,
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,
     survivor_loses_witness_then_site_returns: Always,

@@ -589,3 +589,34 @@ fn known_issue_a_write_that_has_waited_in_its_gateway_is_sent_without_a_check() 
     fixture.run(IN_SYNC, 100);
     assert!(fixture.applied.is_empty(), "its host has not been checked");
 }
+
+/// See `journal/bugs/new-rolling-restart-uses-up-checks.md`. The write is larger than the window, so
+/// it has parts left to send throughout. Each node is restarted twice, which stands for four nodes.
+#[test]
+#[should_panic(expected = "a host can answer only five")]
+fn known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer() {
+    let open = [IN_SYNC[0]; 2];
+    let mut fixture = writable();
+    fixture.run(open, 100);
+    fixture.replies = false;
+    fixture.write(1, 32 << 20);
+    let run = |fixture: &mut Fixture, routes| {
+        let before = fixture.host_checks;
+        fixture.run(routes, 100);
+        if fixture.host_checks > before {
+            fixture.tell(GatewayInput::HostChecked(Tag(0)));
+        }
+        assert_eq!(fixture.run(routes, 300), None);
+    };
+    run(&mut fixture, open);
+    for node in [0, 1, 0, 1] {
+        let mut stopped = open;
+        stopped[node] = None;
+        fixture.gateway.handle(fixture.now, Event::Disconnected(Peer::Node(NodeId(node as u32))));
+        fixture.connected[node] = false;
+        run(&mut fixture, stopped);
+        run(&mut fixture, open);
+    }
+    let checks = fixture.host_checks;
+    assert!(checks <= 5, "it needs {checks} checks, and a host can answer only five");
+}

@@ -1,0 +1,32 @@
+# A rolling restart fails a long write over TCP, because the gateway runs out of checks of its host
+
+This bug is open. The fix of [L7](L7-closed-connection.md) caused it.
+
+**How it showed.** An independent tester of the clients made one write of 32 MiB with `qemu-io`, which takes 2.8 s on a link of 100 Mb/s. The group's four nodes were restarted cleanly meanwhile, one after another.
+The write got `EIO` in five runs of five, and in none over a Unix socket. No data was wrong. With a write of about 7 s, two restarts were enough in 2 runs of 12.
+
+**Cause.** A write's unsent parts wait for a check of its host whenever a route opens, or a connection is lost with requests in flight. A restart does that once or twice. Each check uses one of the five bytes with which every structured reply begins,
+or of seven with simple replies, and one had been used before the first restart. The write needed its sixth byte after 3.2 s. It then waited for a reply to another request, and the connection had none.
+
+**The attempt.** We built a gateway that skips no check, but postpones the last two, so that each covers several restarts. The fourth byte was not used until the write had waited for 3 s, nor the fifth until 5.5 s.
+
+| Case | Without it | With it |
+|---|---|---|
+| The tester's, with a restart every 1.4 s | 4 of 4 failed | 0 of 5 failed |
+| A restart every 1.8 s | Not run | 2 of 3 failed |
+| A write of 7.4 to 8.2 s, and the other site's two nodes restarted | 1 of 6 failed | 0 of 6 failed, but they took 0.5 to 0.8 s longer |
+
+So it only changes which pace of restarts fails. The gateway cannot know whether another restart follows its last check, and a write makes no progress while a check is postponed. That time counts against the write's 8.7 s,
+and a small write whose connection had used three bytes would stall for 3 s in a failover. We did not keep it.
+
+| Other design | Why not |
+|---|---|
+| Skip the check if another route stayed open, or after a short gap | A route counts as open until its node has been found silent. So a cut can hold up both the write and its host's close, and the route that opens afterwards may be the only sign of it. A write that is stopped today would land. |
+| Trust the last check once the bytes are used up | A closed connection's write could land again. |
+| Send a chunk that is not the last of the write's reply | NBD has no such chunk for a write that succeeds. |
+| Go on with the bytes of a successful reply, which allows 19 checks | Not built, and left to try. A write that then failed could only close its connection, and the host would send it again. The connection's other replies would wait behind it. |
+| Check with an empty TLS record | Not built, and left to try. It would not help a host without TLS. |
+
+**Test.** `known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer` in `crates/protocol/src/gateway/tests.rs` counts the checks. `rolling_restart_fails_a_long_write` in `checks/known-issues` stages the tester's case.
+
+**How to avoid it.** Wait 10 s between restarts, so that no write meets two, or connect over a Unix socket. A connection that gets other replies meanwhile has new bytes after each.
