@@ -424,6 +424,10 @@ impl Backend for NbdBackend {
     fn connected(&self, handle: &Rc<ExportHandle>, client: ClientProbe) {
         handle.client.get_or_init(|| client);
         if handle.unconfirmed_size.get().is_some() {
+            spawn_local(ExportHandle::await_managers_word(
+                Rc::downgrade(handle),
+                self.volumes.clone(),
+            ));
             spawn_local(ExportHandle::keep_confirming_size(
                 Rc::downgrade(handle),
                 self.volumes.clone(),

@@ -33,7 +33,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct UnconfirmedSize {
     bytes: u64,
-    /// The manager that vouched for it, unless a growth was under way.
+    /// When the handshake began.
+    since: Instant,
+    /// A manager that has shown since then that it had not begun a growth.
     manager: Option<RunId>,
 }
 
@@ -46,30 +48,49 @@ impl ExportHandle {
             _ = timeout(HANDSHAKE_WAIT, shard_failed.notified()).await;
             volumes.vouching_manager(began.checked_sub(WORD_HOLDS).unwrap_or(began)).await
         };
-        let manager = tokio::select! {
+        tokio::select! {
             biased;
             Ok(description) = from_shard => {
                 self.set_first_stamp(description.stamp);
                 self.is_contested.set(description.is_contested);
                 return listed.max(description.size);
             }
-            Some(manager) = from_manager => Some(manager),
-            else => None,
-        };
-        self.is_size_in_doubt.set(manager.is_none());
+            Some(_) = from_manager => {}
+            else => self.is_size_in_doubt.set(true),
+        }
         let directory = volumes.current();
         let listing = directory.volumes.get(self.volume.name.as_str());
         let listing = listing.filter(|it| it.address == self.volume.address);
         let bytes = listing.map_or(listed, |it| it.size);
-        let is_growing = listing.and_then(|it| it.growth).is_some_and(|it| it.to > bytes);
-        let manager = manager.filter(|_| !is_growing);
-        self.unconfirmed_size.set(Some(UnconfirmedSize { bytes, manager }));
+        self.unconfirmed_size.set(Some(UnconfirmedSize { bytes, since: began, manager: None }));
         bytes
     }
 
+    /// Notes the first manager to answer a call that began after the handshake, unless it had begun
+    /// a growth by then. The word that the handshake took may be a second older.
+    pub(super) async fn await_managers_word(handle: Weak<ExportHandle>, volumes: Volumes) {
+        while let Some(told) = handle.upgrade().and_then(|it| it.unconfirmed_size.get()) {
+            let Some(manager) = volumes.vouching_manager(told.since).await else {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            let Some(handle) = handle.upgrade() else { return };
+            let directory = volumes.current();
+            let listing = directory.volumes.get(handle.volume.name.as_str());
+            if listing.is_some_and(|it| it.growth.is_none_or(|it| it.to <= told.bytes)) {
+                let noted = UnconfirmedSize { manager: Some(manager), ..told };
+                handle.unconfirmed_size.set(handle.unconfirmed_size.get().and(Some(noted)));
+            }
+            return;
+        }
+    }
+
     pub(super) async fn confirm_size(&self, volumes: &Volumes) -> Result<(), Failure> {
-        let Some(told) = self.unconfirmed_size.get() else { return Ok(()) };
+        if self.unconfirmed_size.get().is_none() {
+            return Ok(());
+        }
         let size = self.describe().await?.size;
+        let Some(told) = self.unconfirmed_size.get() else { return Ok(()) };
         let has_grown_since = |listing: &Listing| {
             listing.address == self.volume.address
                 && listing.growth.is_some_and(|it| {

@@ -351,6 +351,34 @@ async fn only_a_growth_since_an_outages_handshake_leaves_its_connection_open() {
     .await;
 }
 
+/// Whether a connection stays open although its gateway has last heard the manager just before the
+/// handshake, and hears next of a growth. That may have come before or after the handshake.
+async fn outlasts_a_growth_of_unknown_time() -> bool {
+    let mut stays_open = false;
+    let until = tokio::time::Instant::now() + Duration::from_secs(10);
+    with_manager_heard_until(until, async |backend, manager, old| {
+        drop(old);
+        tokio::time::sleep_until(until + Duration::from_millis(1)).await;
+        let client = Client::connect(&backend, 2).await;
+        sleep(Duration::from_millis(1)).await;
+        grow(&manager, 1, 4096);
+        stays_open = is_served(&backend, client).await;
+    })
+    .await;
+    stays_open
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_growth_that_may_have_come_before_the_handshake_closes_the_connection() {
+    assert!(!outlasts_a_growth_of_unknown_time().await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the growth came after the handshake")]
+async fn known_issue_a_growth_closes_a_connection_whose_gateway_has_not_heard_the_manager_since() {
+    assert!(outlasts_a_growth_of_unknown_time().await, "the growth came after the handshake");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_handshake_names_no_size_until_the_shard_or_the_manager_has_answered() {
     // Its word holds for a second.
