@@ -10,3 +10,5 @@ In the other, an older image was promoted at the survivor's own site. After each
 **Test.** `a_promotion_holds_a_site_that_was_resumed_during_its_resync` and `promoting_an_older_image_at_the_survivors_site_holds_both_sites`.
 
 **Cost.** After such a promotion, each site of a `--resume manual` group needs `group resume`, even one that had been resumed before.
+
+**Review.** An independent tester found that [a standby which had missed the split](new-standby-promotes-an-older-image.md) still held nobody.

@@ -163,6 +163,6 @@ pub enum WitnessOrder {
     Promote(GroupId, OrderId, Promotion),
     DeleteGroup(GroupId),
     /// The last known state of each group that has had a change. It is the first order that a
-    /// witness gets from a manager.
+    /// witness gets from a manager, and is repeated after a restore and before a promotion.
     Recall(Vec<Recollection>),
 }

@@ -207,24 +207,21 @@ impl Role for Witnesses {
         let feed = &state.orders.witnesses;
         // The recall counts as the first version, so that it is sent once even if the feed is empty.
         let recall = (version <= state.orders.recall_version).then(|| {
-            let known =
-                state.last_known_states.iter().filter(|(_, it)| it.config.id != Default::default());
-            let configs = known.filter_map(|(group, it)| {
-                let (config, watermarks) = (it.config.clone(), it.watermarks.clone());
-                Some(Recollection {
-                    group: *group,
-                    key: state.wanted.get(*group)?.key,
-                    config,
-                    watermarks,
-                    tail_limits: it.tail_limits.clone(),
-                })
-            });
-            WitnessOrder::Recall(configs.collect())
+            let groups = state.last_known_states.keys();
+            WitnessOrder::Recall(groups.filter_map(|group| state.recollection(*group)).collect())
         });
         let mine =
             feed.since(version.saturating_sub(1)).filter(|(to, _)| to.is_none_or(|to| to == id));
-        let orders = recall.into_iter().chain(mine.map(|(_, order)| order.clone()));
-        (orders.collect(), feed.version() + 1)
+        let mut orders = Vec::from_iter(recall);
+        for (_, order) in mine {
+            // The witness may be a standby that has missed removals, and would take an older image
+            // for a current one.
+            if let WitnessOrder::Promote(group, ..) = order {
+                orders.extend(state.recollection(*group).map(|it| WitnessOrder::Recall(vec![it])));
+            }
+            orders.push(order.clone());
+        }
+        (orders, feed.version() + 1)
     }
 }
 
@@ -254,6 +251,19 @@ fn square_if_large(copies: usize) -> usize {
 }
 
 impl State {
+    /// What a witness must know of a group, if that has had a change.
+    fn recollection(&self, group: GroupId) -> Option<Recollection> {
+        let known = self.last_known_states.get(&group);
+        let known = known.filter(|it| it.config.id != Default::default())?;
+        Some(Recollection {
+            group,
+            key: self.wanted.get(group)?.key,
+            config: known.config.clone(),
+            watermarks: known.watermarks.clone(),
+            tail_limits: known.tail_limits.clone(),
+        })
+    }
+
     /// Drops the node's report if it has too many large groups that the catalog lacks. Anybody can
     /// make those up, and each `status` describes them all.
     fn limit_unlisted_groups(&mut self, node: NodeId) -> Result<(), Error> {
