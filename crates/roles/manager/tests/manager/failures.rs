@@ -144,19 +144,52 @@ fn a_running_witness_is_told_what_a_restored_catalog_knows() {
     eventually(Some(12), || lab.world().recalled.first().map(|it| it.watermarks[0].1.0));
 }
 
-#[test]
-fn a_restored_promotion_outranks_a_serving_copy_that_has_missed_it() {
+/// Site b is promoted, and backed up. Site a, which has missed that, goes on with each set of sites
+/// in `history`. Returns whether a restore then brings the promotion back.
+fn is_promotion_restored(history: &[&[Site]]) -> bool {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
     let before = lab.world().only_group().config.clone();
-    lab.world().promote(B).unwrap();
+    let mut world = lab.world();
+    world.promote(B).unwrap();
+    world.only_group().config.losses[B.index()] += 1;
+    drop(world);
     let backup = backup_with(&lab, r#""promotions":1"#);
     lab.world().only_group().config = before;
+    for sites in history {
+        lab.arbitrate(sites, Rule::Preference);
+    }
     lab.lose_catalog(LONG);
     lab.await_roles();
     lab.client.restore_catalog(backup).unwrap();
-    let promotions = || lab.world().recalled.first().map(|it| it.config.id.timeline.promotions);
-    eventually(Some(1), promotions);
+    lab.witness = None;
+    lab.world().recalled.clear();
+    lab.start_witness();
+    eventually(1, || lab.world().recalled.len());
+    lab.world().recalled[0].config.id.timeline.promotions > 0
+}
+
+#[test]
+fn a_restored_promotion_outranks_a_serving_copy_that_has_missed_it() {
+    assert!(is_promotion_restored(&[]));
+}
+
+#[test]
+fn a_restored_promotion_is_ignored_if_its_copy_has_joined_the_survivor_since() {
+    assert!(!is_promotion_restored(&[&[A, B]]));
+    assert!(!is_promotion_restored(&[&[A, B], &[A]]));
+}
+
+#[test]
+fn a_witness_is_told_the_last_known_configuration_before_a_promotion() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    eventually(SingleSite, || lab.group().state);
+    let split = lab.world().only_group().config.id;
+    lab.nodes.remove(&A0);
+    eventually(Unavailable, || lab.group().state);
+    lab.client.promote(&name("g"), PROMOTE_B).unwrap();
+    assert_eq!(lab.world().recalled.first().map(|it| it.config.id), Some(split));
 }
 
 #[test]
