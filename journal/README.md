@@ -113,6 +113,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [L9](bugs/L9-detached-host-writes-on.md): `volume detach` succeeds, and the host goes on writing.
 - [L10](bugs/L10-fenced-client-returns.md): A fenced client takes its volume back, and the rightful writer is fenced.
 - [L11](bugs/L11-sites-disagree-after-a-rollback.md): After a rollback, two sites that were in sync held different data.
+- [L12](bugs/L12-gateway-forgets-its-last-second.md): L12 and L24: A gateway that crashed forgot the writes of its last second.
 - [L12](bugs/L12-journal-end.md): One fault at the end of the journal lost durable records with no report of damage.
 - [L12](bugs/L12-survivor-loses-newest-writes.md): A survivor lost its newest writes in silence, by a short rollback or one flipped bit.
 - [L13](bugs/L13-failed-write-lands-late.md): A write that had failed landed later, at a node whose clock stood still.
@@ -196,6 +197,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-adoption-takes-another-groups-volume.md): An adoption could give one group the volume of another.
 - [New](bugs/new-allowance-outlives-its-resync.md): Writes waited for up to a second after a resync had ended.
 - [New](bugs/new-cancelled-move-fails-requests.md): Cancelling a move gave hosts errors while the other site's copy was down.
+- [New](bugs/new-check-outlives-its-write.md): A check of a host outlives its write, and uses up bytes of the next reply.
 - [New](bugs/new-check-passes-a-former-survivor.md): `node check` passed a former survivor that had yet to save its diverged data.
 - [New](bugs/new-check-passes-a-replaced-copy.md): `node check` passed a replaced copy that had the last copy of a lost block.
 - [New](bugs/new-checker-believes-a-replaced-witness.md): The simulator took a known wait for a new outage.
@@ -204,10 +206,13 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-cut-of-a-new-group.md): For three seconds after a group was created, `status` gave no advice about a cut.
 - [New](bugs/new-discard-is-repeated.md): A discard could also erase the diverged data that a node saved after it.
 - [New](bugs/new-distant-witness-closes-the-windows.md): Large reads and writes failed at a survivor whose witness was far away.
+- [New](bugs/new-diverged-complete-without-the-survivor.md): `group diverged` called the set complete while a former survivor was down.
 - [New](bugs/new-diverged-data-lacks-a-write.md): The checker wanted a sector in the diverged data that a write in doubt had replaced.
 - [New](bugs/new-diverged-sector-stays-lost.md): Diverged data kept a sector as lost although it had been read since.
 - [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
+- [New](bugs/new-doctor-trusts-a-partial-resync.md): `doctor` said that the witness could be lost while one shard depended on it.
 - [New](bugs/new-dropped-replica-forgot.md): A node that dropped its copy forgot its promise and its configuration.
+- [New](bugs/new-empty-witness-clears-a-node.md): `node check` cleared the only current copy after the third site had been rebuilt.
 - [New](bugs/new-epochs-rest-on-the-clock.md): New: a fence rested on the manager's clock.
 - [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
 - [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
@@ -218,6 +223,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-given-up-volume-never-converges.md): The simulator never converged once a volume that was given up had been promoted.
 - [New](bugs/new-given-up-volume-resynced-unsaved.md): A resync erased a volume that was given up, if its shard had not started again.
 - [New](bugs/new-given-up-writes-stay-queued.md): A survivor that could not commit kept every write that its gateways had given up.
+- [New](bugs/new-growth-closes-a-connection.md): A growth closed a connection that was made during an outage.
 - [New](bugs/new-growth-over-a-lost-block.md): A volume grew over the lost end of its last block.
 - [New](bugs/new-hold-behind-a-hung-disk.md): A witness with a hung disk stopped a survivor by proposing a hold.
 - [New](bugs/new-idle-gateway-with-a-broken-path.md): `status` and `doctor` passed while an idle gateway could not reach its own site's node.
@@ -233,16 +239,21 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-longer-log-resynced-unsaved.md): A copy whose log was longer than the witness knew saved nothing after a promotion.
 - [New](bugs/new-lost-blocks-need-room.md): A resync asked for room for blocks that its source had lost, and stopped at `no-room`.
 - [New](bugs/new-lost-index-needs-twice-the-room.md): The repair of a lost index file fills a disk that is more than half full.
+- [New](bugs/new-lost-reader-spares-the-former-writer.md): A takeover with the rank of a lost reader spared the writer that it replaced.
 - [New](bugs/new-lost-sectors-not-asked-again.md): Sectors that no member could read were not repaired when a copy that had them returned.
+- [New](bugs/new-lost-shard-after-a-restore.md): After `catalog restore`, a group with a lost shard could never be recovered.
 - [New](bugs/new-manager-misses-changes.md): New: a manager that its nodes had left and come back to showed their old state as fresh.
 - [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
 - [New](bugs/new-many-scrubs-starve-resync.md): The scrubs of many groups keep a node's resyncs from ending.
 - [New](bugs/new-move-back-is-not-counted.md): A manager built with overflow checks panicked when a copy went back to its predecessor.
+- [New](bugs/new-name-given-out-after-adoption.md): After an adoption, a live volume's name was given to an empty one.
 - [New](bugs/new-name-given-out-again.md): A manager with an old catalog gave the name of a live volume to an empty one.
 - [New](bugs/new-neither-witness-settles-a-change.md): Neither of two witnesses can settle a change, after a node and a witness have both lost their disks.
 - [New](bugs/new-no-alert-for-advice.md): No metric or alert followed most of the faults for which `status` is not OK.
 - [New](bugs/new-no-space-on-an-old-lease.md): After its clock had stood still, a removed node refused a write for lack of space.
 - [New](bugs/new-node-dies-as-a-standby-takes-over.md): A node that dies just as a standby takes over stops the group.
+- [New](bugs/new-old-backup-clears-the-last-image.md): After the restore of an old backup, `node check` cleared a group's last image.
+- [New](bugs/new-old-report-clears-a-survivor.md): `node check` passed a former survivor on a report from before it had its copy.
 - [New](bugs/new-open-session-hides-a-lost-one.md): A connection that was already open hides one that is lost, and its fenced client takes the volume back.
 - [New](bugs/new-out-of-range-on-an-old-lease.md): After its clock had stood still, a removed node refused a valid write as out of range.
 - [New](bugs/new-overflowed-record-never-clears.md): A record of lost sectors that had overflowed stayed so after every block had been written again.
@@ -250,6 +261,8 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
 - [New](bugs/new-planted-bug-never-settles.md): A deliberate bug made a copy loop until the simulator had used all memory.
 - [New](bugs/new-promotion-discards-a-staged-block.md): A promotion discards a staged block that the promoted image has lost.
+- [New](bugs/new-promotion-forgets-a-fenced-client.md): A promotion forgot a client that the survivor had fenced.
+- [New](bugs/new-promotion-holds-nobody.md): A promotion did not hold the hosts of a `--resume manual` group.
 - [New](bugs/new-queries-wait-in-turn.md): Queued queries each wait for their bad sectors in turn, and hold up the journal.
 - [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
 - [New](bugs/new-recorder-missing-from-an-old-layout.md): A survivor on an old disk did not wait for a recorder that was placed later.
@@ -262,6 +275,8 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-reset-at-the-host.md): A reset that reaches only the host lets a fenced client take its volume back.
 - [New](bugs/new-restarted-site-waits-for-the-others-witness.md): A site that has restarted waits until the other site reaches its last witness.
 - [New](bugs/new-restore-drops-what-the-backup-knew.md): New: a restore left out the backup's fences, and which nodes keep diverged data.
+- [New](bugs/new-restore-is-not-recalled.md): A restored catalog never reminded a running witness.
+- [New](bugs/new-rolling-restart-uses-up-checks.md): A rolling restart fails a long write over TCP, because the gateway runs out of checks of its host.
 - [New](bugs/new-salvage-discarded-while-members-are-down.md): The last copy of lost blocks could be discarded while the members were down.
 - [New](bugs/new-salvage-misses-the-log.md): A copy saved older data in place of an acknowledged write that it had only in its log.
 - [New](bugs/new-saved-points-go-unused.md): A gateway that had saved how far it had written did not always stop a group that had gone back.
@@ -275,11 +290,15 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-source-forgets-what-it-left-out.md): A source forgot the lost sectors that it left out of a chunk, and counted as in sync without them.
 - [New](bugs/new-staged-trims-in-one-checkpoint.md): One checkpoint folds all the trims that a resync has staged.
 - [New](bugs/new-standby-forgets-a-split.md): A witness that had missed a split still brought back the losing side.
+- [New](bugs/new-standby-promotes-an-older-image.md): A standby that had missed a removal promoted an older image unasked.
 - [New](bugs/new-status-ok-where-doctor-failed.md): `status` said OK for three faults for which `doctor` failed.
 - [New](bugs/new-stuck-saver-queue-grows.md): Each new attempt added to the queue of a node that could not save diverged data.
 - [New](bugs/new-survivor-needs-both-witnesses-at-once.md): A survivor that has restarted needs both witnesses at once.
 - [New](bugs/new-tail-grows-with-each-view.md): A survivor's uncommitted tail could grow until no view could open.
 - [New](bugs/new-trims-overflow-the-count-at-risk.md): A host that trimmed without end could keep its group on one site for good.
+- [New](bugs/new-two-names-with-one-hash.md): Two hosts whose names had the same hash did not fence each other.
+- [New](bugs/new-unfence-forgets-the-writer.md): `volume unfence` forgot the current writer.
+- [New](bugs/new-unread-block-status.md): Block status replies that a host does not read swell the gateway.
 - [New](bugs/new-unsaved-diverged-data-is-overwritten.md): Diverged data that could not be saved was overwritten once another group had saved its own.
 - [New](bugs/new-unsent-requests-escape-doctor.md): New: `doctor` missed the requests that failed before they were sent.
 - [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.

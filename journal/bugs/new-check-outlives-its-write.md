@@ -1,6 +1,6 @@
 # A check of a host outlives its write, and uses up bytes of the next reply
 
-**How it showed.** It was found by reading, and a test then confirmed it. A write failed while its host was being [checked](L7-closed-connection.md). The check went on, and sent the first byte of the next reply with no request waiting.
+**How it showed.** An independent tester of the clients found it by reading, and a test then confirmed it. A write failed while its host was being [checked](L7-closed-connection.md). The check went on, and sent the first byte of the next reply with no request waiting.
 The connection's next write then had fewer checks left. No write could land because of it.
 
 **Cause.** The checks for `GatewayOutput::CheckHost` and `GatewayOutput::Confirm` run as tasks of their own, and nothing ended them.
