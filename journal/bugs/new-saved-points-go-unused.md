@@ -16,7 +16,7 @@ Its log is not marked as damaged, because it has lost nothing of its own timelin
 **Cost.** A gateway keeps more connections. If the manager has forgotten a promotion too, the next one may rank below it, and must then be repeated. A gateway that wrote in the forgotten timeline stops the group until then, even if other gateways have been served meanwhile.
 A thief with a gateway's credential can name a timeline that no promotion reaches, and one with a node's can have a gateway name it for that node's group. The members must then be restarted once the thief is out, and [that gateway must forget the point](new-forgery-outlasts-removal.md) first.
 
-**What remains.** A gateway that has lost its copy of the directory speaks only when a host uses the shard. The rest is L24.
+**What remains.** A gateway that has lost its copy of the directory speaks only [once it has reached a manager](new-cache-lacks-a-group.md). The rest is L24.
 
 **Review.** An independent review took the disks of both sites, the witness and the catalog back to before a promotion, once, on real processes. No read was served, and `status` named `group promote`.
 The first promotion ended with an error, and the second brought the group back. See `every_disk_goes_back_to_before_a_promotion`.

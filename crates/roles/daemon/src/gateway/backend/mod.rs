@@ -72,6 +72,9 @@ pub(super) struct NbdBackend {
     /// The placements that the state machine has been given. They cover only groups that hosts have
     /// used.
     placements: RefCell<HashMap<GroupId, KnownPlacements>>,
+    /// The groups that an earlier run has written to. They are followed whether or not hosts use
+    /// them, and the cached directory may lack them.
+    inherited_groups: RefCell<HashSet<GroupId>>,
     admission_queue: AdmissionQueue,
     running: RefCell<HashMap<Tag, Running>>,
     queue: Rc<InputQueue>,
@@ -122,6 +125,7 @@ impl NbdBackend {
             acl,
             open,
             placements,
+            inherited_groups: RefCell::default(),
             admission_queue,
             running,
             queue,
@@ -165,9 +169,11 @@ impl NbdBackend {
         });
     }
 
-    /// Passes on the placements of the groups that an earlier run has written to.
+    /// Passes on the placements of the groups that an earlier run has written to, now or once
+    /// they are listed.
     pub(super) fn follow_groups_of(&self, points: &Acknowledged) {
         let groups = points.keys().map(|(group, _)| *group).collect();
+        self.inherited_groups.borrow_mut().clone_from(&groups);
         self.update_idle_placements(groups, &self.volumes.current());
     }
 
@@ -191,7 +197,8 @@ impl NbdBackend {
         let mut volumes = self.volumes.clone();
         while volumes.changed().await {
             let directory = volumes.current();
-            let mut idle = HashSet::from_iter(self.placements.borrow().keys().copied());
+            let mut idle = self.inherited_groups.borrow().clone();
+            idle.extend(self.placements.borrow().keys());
             self.open.borrow_mut().retain(|_, volume| {
                 let Some(volume) = volume.upgrade() else { return false };
                 idle.remove(&volume.address.group);

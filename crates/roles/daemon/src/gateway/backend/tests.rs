@@ -12,9 +12,10 @@ use twinsite_api::sync::wire::RunId;
 use twinsite_api::sync::{Directory, Growth};
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{Command, Description, Outcome};
+use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::fence::{SessionChange, StampHold};
-use twinsite_protocol::types::ids::{GatewayId, Site};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, ShardIndex, Site};
 
 use super::*;
 use crate::gateway::directory::tests::directory_of;
@@ -594,4 +595,22 @@ async fn a_check_that_its_write_no_longer_needs_uses_no_byte_of_the_next_reply()
         })
         .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_with_a_saved_point_is_followed_although_the_cached_directory_lacks_it() {
+    with_backend(async |backend, manager, _client| {
+        let group = GroupId(2);
+        let point = (LogPoint::default(), NodeId(0));
+        backend.follow_groups_of(&[((group, ShardIndex(0)), point)].into());
+        let mut directory = directory_of(&[("v", 1, 4096), ("w", 2, 4096)]);
+        directory.volumes.get_mut("w").unwrap().address.group = group;
+        // The first news from the manager need not have the group either.
+        manager.send_modify(|_| {});
+        settle().await;
+        manager.send_replace(directory);
+        let inputs = next_inputs(&backend).await;
+        assert!(matches!(inputs[..], [GatewayInput::Placements(it, _)] if it == group));
+    })
+    .await;
 }
