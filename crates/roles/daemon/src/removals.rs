@@ -1,5 +1,6 @@
 //! The list of removed nodes on disk, so that a process refuses them while the manager is down.
 
+use std::io;
 use std::path::Path;
 
 use twinsite_api::sync::{KnownRemovals, SavedRemovals};
@@ -11,9 +12,21 @@ use crate::checksummed;
 
 const FILE: &str = "removed-nodes";
 
+/// Replaces the file.
+type Save = Box<dyn FnOnce() -> io::Result<()> + Send>;
+
 /// Returns the list for the exchange with the manager, and the set for the network, which follows
 /// it. The folder must have been claimed.
 pub(crate) fn load(dir: &Path, credential: &Credential) -> (KnownRemovals, Revocations) {
+    load_with(dir, credential, |save| save())
+}
+
+/// Like [`load`], but each save is carried out by `run`.
+pub(crate) fn load_with(
+    dir: &Path,
+    credential: &Credential,
+    run: impl Fn(Save) -> io::Result<()> + Send + Sync + 'static,
+) -> (KnownRemovals, Revocations) {
     let (path, revocations) = (dir.join(FILE), Revocations::default());
     let (authorities, mut durable): (Vec<Vec<u8>>, SavedRemovals) = checksummed::load(&path);
     // The list names the nodes of the authorities that were trusted when it was saved. The folder
@@ -26,7 +39,8 @@ pub(crate) fn load(dir: &Path, credential: &Credential) -> (KnownRemovals, Revoc
     let (enforced, credential) = (revocations.clone(), credential.clone());
     let known = KnownRemovals::new(durable, move |removals| {
         enforced.set(removals.enforced.removed_nodes().map(Peer::Node));
-        checksummed::save(&path, &(credential.authorities(), removals))
+        let (path, credential, removals) = (path.clone(), credential.clone(), removals.clone());
+        run(Box::new(move || checksummed::save(&path, &(credential.authorities(), removals))))
     });
     (known, revocations)
 }

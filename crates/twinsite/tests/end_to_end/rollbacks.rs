@@ -201,3 +201,34 @@ fn a_gateway_whose_syncs_hang_still_remembers_its_writes_after_a_crash() {
     set_gateway_fault(&lab, "sync-hangs");
     crash_the_gateway_as_both_sites_lose_their_last_writes(&lab);
 }
+
+#[test]
+fn a_gateway_whose_disk_hangs_goes_on_hearing_the_manager() {
+    let lab = Lab::up("--nodes-per-site 2");
+    lab.add_volume("v", "g", "a", "8MiB");
+    lab.wait_in_sync();
+    control(&lab, "kill", &["a-gateway-0"]);
+    // A save never ends if its draft is a pipe that nobody reads.
+    for file in ["directory-6", "removed-nodes", "sessions-1", "cuts-1"] {
+        let draft = format!("{}/{file}.draft", folder(&lab, "a-gateway-0"));
+        lab.run("rm", &format!("-f {draft}")).succeeds();
+        lab.run("mkfifo", &draft).succeeds();
+    }
+    control(&lab, "start", &["a-gateway-0"]);
+    let create_and_use = |volume| {
+        lab.admin(&format!("volume create {volume} --group g --size 1MiB")).succeeds();
+        eventually("the gateway serves the new volume", || {
+            Connection::open(&lab.gateway("a"), volume)
+                .is_ok_and(|mut host| host.write(0, &[7; BLOCK as usize]).is_ok())
+        });
+    };
+    create_and_use("w");
+    create_and_use("x");
+
+    let copies = lab.group("g")["copies"].take();
+    let is_spare = |node: &&str| copies.as_array().unwrap().iter().all(|it| it["node"] != *node);
+    let spare = ["b-node-0", "b-node-1"].into_iter().find(is_spare).unwrap();
+    lab.admin(&format!("node remove {spare}")).succeeds();
+    create_and_use("y");
+    create_and_use("z");
+}

@@ -29,6 +29,9 @@ pub const WITNESS_PATH: &str = "/sync/8/witness";
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
 
+/// For how long after its last call the manager takes a process to be in reach.
+pub const REPORT_TTL: Duration = Duration::from_millis(1500);
+
 /// A random id of one run of a process, from its start to its exit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunId(pub u64);

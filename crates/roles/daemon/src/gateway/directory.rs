@@ -1,5 +1,6 @@
 //! The gateway's copy of the manager's directory of volumes.
 
+use std::io;
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -9,6 +10,7 @@ use twinsite_api::sync::{self, Contact, Directory, Listing, SyncThread};
 use twinsite_settings::GatewaySettings;
 
 use super::cache;
+use super::saver::Saver;
 
 /// For this long after start-up, a lookup waits for the manager's update before it uses the cached
 /// directory.
@@ -29,8 +31,11 @@ pub(super) struct Volumes {
 
 impl Volumes {
     /// Loads the cached directory, and starts the thread that updates both it and the cache.
-    pub(super) fn follow(settings: &GatewaySettings, manager: &Contact) -> (Volumes, SyncThread) {
-        let dir = settings.dir.clone();
+    pub(super) fn follow(
+        settings: &GatewaySettings,
+        manager: &Contact,
+    ) -> io::Result<(Volumes, SyncThread)> {
+        let (dir, saver) = (settings.dir.clone(), Saver::start("save-directory")?);
         let cached = cache::load(&dir);
         let (publisher, directory) = watch::channel(cached.clone());
         let (confirmer, current_at) = watch::channel(None);
@@ -38,12 +43,13 @@ impl Volumes {
             move |(at, manager)| _ = confirmer.send_replace(Some((Instant::from_std(at), manager)));
         let publish = move |directory: &Directory| {
             publisher.send_replace(directory.clone());
-            if let Err(error) = cache::save(&dir, directory) {
+            let (dir, directory) = (dir.clone(), directory.clone());
+            if let Err(error) = saver.run(move || cache::save(&dir, &directory)) {
                 tracing::warn!(%error, "cannot cache the directory");
             }
         };
         let thread = sync::gateway(manager, settings.id, cached, publish, confirm);
-        (Volumes::new(directory, current_at), thread)
+        Ok((Volumes::new(directory, current_at), thread))
     }
 
     pub(super) fn new(

@@ -24,6 +24,7 @@ mod memory_budget;
 mod points;
 mod queue_timeout;
 mod saved;
+mod saver;
 mod translate;
 
 use std::cell::OnceCell;
@@ -44,6 +45,7 @@ use self::backend::NbdBackend;
 use self::directory::Volumes;
 use self::listen::ExportAcl;
 use self::points::PointsFile;
+use self::saver::Saver;
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
@@ -70,9 +72,11 @@ async fn serve(
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
-    let (removals, revocations) = removals::load(&settings.dir, &credential);
+    let saver = Saver::start("save-removals")?;
+    let (removals, revocations) =
+        removals::load_with(&settings.dir, &credential, move |save| saver.run(save));
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
-    let (volumes, _manager) = Volumes::follow(&settings, &manager);
+    let (volumes, _manager) = Volumes::follow(&settings, &manager)?;
     let revoked = revocations.subscribe();
     let network = Network::start(Options {
         credential,

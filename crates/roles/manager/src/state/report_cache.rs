@@ -18,7 +18,7 @@ use crate::error::Error;
 pub(crate) type Moment = Duration;
 
 /// How long a report counts as fresh. A process with no fresher report is *silent*.
-pub(crate) const REPORT_TTL: Duration = Duration::from_millis(1500);
+pub(crate) const REPORT_TTL: Duration = twinsite_api::sync::wire::REPORT_TTL;
 
 /// The most that the statuses of one process may weigh. Anybody can make up groups to report.
 const WEIGHT_MAX: usize = 256 << 20;
