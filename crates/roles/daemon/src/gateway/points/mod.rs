@@ -80,6 +80,10 @@ impl PointsFile {
             Vec::new()
         });
         let (table, points) = Table::decode(bytes);
+        if table.damaged_slots > 0 {
+            let slots = table.damaged_slots;
+            tracing::warn!(slots, "ignored the damaged slots of {}", path.display());
+        }
         let disk = RealDisk { dir: dir.into(), file: Mutex::default() };
         Ok((PointsFile::start(table, disk)?, points))
     }

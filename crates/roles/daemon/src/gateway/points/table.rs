@@ -9,6 +9,8 @@ use twinsite_protocol::gateway::{Acknowledged, PointChanges};
 use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 
+use crate::checksummed;
+
 const COPY_LEN: usize = 64;
 const SLOT_LEN: usize = 2 * COPY_LEN;
 const PAGE_LEN: usize = 4096;
@@ -25,15 +27,24 @@ pub(super) struct Table {
     free: BTreeSet<usize>,
     /// The offsets of the pages that have yet to be written.
     dirty: BTreeSet<usize>,
+    /// How many slots were neither empty nor valid when the file was read.
+    pub(super) damaged_slots: usize,
 }
 
 impl Table {
     /// Returns the points in `bytes` too. Whatever is damaged is left out.
     pub(super) fn decode(mut bytes: Vec<u8>) -> (Table, Acknowledged) {
+        if let Some(points) = decode_first_layout(&bytes) {
+            let mut table = Table::default();
+            table.apply(points.iter().map(|(id, point)| (*id, Some(*point))).collect());
+            return (table, points);
+        }
         bytes.resize(bytes.len().next_multiple_of(PAGE_LEN), 0);
         let (mut table, mut points) = (Table { bytes, ..Table::default() }, Acknowledged::new());
         for at in (0..table.bytes.len()).step_by(SLOT_LEN) {
-            let entry = table.bytes[at..][..SLOT_LEN].chunks(COPY_LEN).find_map(decode_copy);
+            let slot = &table.bytes[at..][..SLOT_LEN];
+            let entry = slot.chunks(COPY_LEN).find_map(decode_copy);
+            table.damaged_slots += usize::from(entry.is_none() && *slot != [0; SLOT_LEN]);
             // A shard has two slots if the write that freed one was lost.
             match entry.filter(|(id, point)| points.get(id) < Some(point)) {
                 Some((id, point)) => {
@@ -90,6 +101,12 @@ impl Table {
     }
 }
 
+/// The file once held all the points under one checksum. A file that has been cut off after its first
+/// copy passes that checksum too, so the points must also encode to the same bytes.
+fn decode_first_layout(bytes: &[u8]) -> Option<Acknowledged> {
+    checksummed::decode(bytes).ok().filter(|points| checksummed::encode(points) == bytes)
+}
+
 /// The entry is padded with zeros, so that the checksum comes last.
 fn encode_copy(entry: Entry) -> [u8; COPY_LEN] {
     let mut copy = [0; COPY_LEN];
@@ -100,5 +117,5 @@ fn encode_copy(entry: Entry) -> [u8; COPY_LEN] {
 }
 
 fn decode_copy(copy: &[u8]) -> Option<Entry> {
-    crate::checksummed::decode(copy).ok()
+    checksummed::decode(copy).ok()
 }

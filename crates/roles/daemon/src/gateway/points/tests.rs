@@ -290,3 +290,26 @@ async fn a_real_file_keeps_the_points_of_earlier_runs_and_is_made_again_if_it_is
         file.save(changes(&points([group], 2))).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_in_the_first_layout_keeps_its_points() {
+    let _clock = stop_clock();
+    for groups in [0, 1, 1000] {
+        let dir = tempfile::tempdir().unwrap();
+        checksummed::save(&dir.path().join(FILE), &points(0..groups, 1)).unwrap();
+        let (mut file, found) = PointsFile::open(dir.path()).unwrap();
+        assert_eq!(found, points(0..groups, 1));
+        file.save(changes(&points([groups], 1))).await;
+        let (table, found) = Table::decode(fs::read(dir.path().join(FILE)).unwrap());
+        assert_eq!((table.damaged_slots, found), (0, points(0..=groups, 1)));
+    }
+}
+
+#[test]
+fn a_slot_that_is_neither_empty_nor_valid_counts_as_damaged() {
+    let (_, mut file) = table_of(&points(0..2, 1));
+    file[0] ^= 1;
+    assert_eq!(Table::decode(file.clone()).0.damaged_slots, 0);
+    file[64] ^= 1;
+    assert_eq!(Table::decode(file).0.damaged_slots, 1);
+}
