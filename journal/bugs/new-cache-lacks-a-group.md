@@ -7,7 +7,10 @@ The gateway acknowledged 50 writes and restarted, and none of its hosts opened t
 
 **Fix.** It looks those groups up at every change of the directory.
 
-**Test.** `a_group_with_a_saved_point_is_followed_although_the_cached_directory_lacks_it`.
+The [saved sessions](L10-fenced-client-returns.md) had the same fault, which was found by reading. One whose volume the cache lacked was dropped, so its client could pass for a new one.
+It now stays saved until its volume is listed or deleted, and is recalled before any new connection to that volume.
+
+**Test.** `a_group_with_a_saved_point_is_followed_although_the_cached_directory_lacks_it` and `a_lost_session_is_kept_and_recalled_although_the_cached_directory_lacks_its_volume`.
 
 **Cost.** None.
 

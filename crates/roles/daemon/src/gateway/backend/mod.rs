@@ -31,7 +31,9 @@ use twinsite_protocol::gateway::{
     Acknowledged, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, PointChanges, Tag,
     VolumeAddress,
 };
-use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
+use twinsite_protocol::types::fence::{
+    Access, Ending, Fenced, FencingToken, SessionNumber, WriterStamp,
+};
 use twinsite_protocol::types::ids::{GroupId, Peer, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::Instant;
@@ -90,6 +92,8 @@ pub(super) struct NbdBackend {
     /// The last changes that the state machine has asked to have saved. It asks for one save at a time.
     point_changes: watch::Sender<PointChanges>,
     unclosed: Unclosed,
+    /// The sessions that an earlier run has lost, and whose volumes have yet to be listed.
+    unrecalled: RefCell<Vec<(SessionNumber, VolumeId)>>,
 }
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -136,6 +140,7 @@ impl NbdBackend {
             cuts: watch::Sender::default(),
             point_changes: watch::Sender::default(),
             unclosed: Unclosed::default(),
+            unrecalled: RefCell::default(),
         }
     }
 
@@ -146,13 +151,31 @@ impl NbdBackend {
 
     /// Tells the logs of the sessions that an earlier run has lost. It must precede any connection.
     pub(super) fn recall(&self, lost: UnclosedSessions) {
+        for session in BTreeSet::from_iter(lost.into_values()) {
+            let number = SessionNumber(self.queue.new_tag().0);
+            self.unrecalled.borrow_mut().push((number, session.volume));
+            self.unclosed.insert(number, session);
+        }
+        self.recall_listed();
+    }
+
+    /// Recalls the lost sessions whose volumes are listed by now. The cached directory may lack some.
+    fn recall_listed(&self) {
+        if self.unrecalled.borrow().is_empty() {
+            return;
+        }
         let directory = self.volumes.current();
         let listings: HashMap<_, _> =
             directory.volumes.iter().map(|(name, it)| (it.address.volume, (name, it))).collect();
-        for session in BTreeSet::from_iter(lost.into_values()) {
-            if let Some((name, listing)) = listings.get(&session.volume) {
+        let deleted: HashSet<_> = directory.deleted.iter().map(|(_, volume)| *volume).collect();
+        for (number, volume) in self.unrecalled.take() {
+            if let Some((name, listing)) = listings.get(&volume) {
                 self.placement(listing);
-                self.open_volume(name.as_str(), listing.address).recall_session(session);
+                self.open_volume(name.as_str(), listing.address).recall_session(number);
+            } else if deleted.contains(&volume) {
+                self.unclosed.remove(number);
+            } else {
+                self.unrecalled.borrow_mut().push((number, volume));
             }
         }
     }
@@ -196,6 +219,7 @@ impl NbdBackend {
     pub(super) async fn follow_directory(self: Rc<NbdBackend>) {
         let mut volumes = self.volumes.clone();
         while volumes.changed().await {
+            self.recall_listed();
             let directory = volumes.current();
             let mut idle = self.inherited_groups.borrow().clone();
             idle.extend(self.placements.borrow().keys());
@@ -400,6 +424,7 @@ impl Backend for NbdBackend {
         host: Option<&str>,
     ) -> Option<Export<Rc<ExportHandle>>> {
         let listing = self.volumes.find(name, |listing| self.acl.allows(listing, host)).await?;
+        self.recall_listed();
         self.placement(&listing);
         let attachment = self.acl.attachment(&listing, host);
         let volume = self.open_volume(name, listing.address).handle(

@@ -118,9 +118,7 @@ impl OpenVolume {
 
     /// Tells the log of a session that an earlier run has lost. Later sessions follow this, since
     /// the lock is fair.
-    pub(super) fn recall_session(self: Rc<Self>, session: UnclosedSession) {
-        let number = SessionNumber(self.queue.new_tag().0);
-        self.unclosed.insert(number, session);
+    pub(super) fn recall_session(self: Rc<Self>, number: SessionNumber) {
         spawn_local(async move {
             let _guard = self.session_lock.lock().await;
             self.recall(number).await;

@@ -614,3 +614,26 @@ async fn a_group_with_a_saved_point_is_followed_although_the_cached_directory_la
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_session_is_kept_and_recalled_although_the_cached_directory_lacks_its_volume() {
+    with_backend(async |backend, manager, _client| {
+        let lost = |id| {
+            let session = unclosed::UnclosedSession { volume: VolumeId(id), host: None, was_logged: false };
+            (SessionNumber(id), session)
+        };
+        let saved = backend.unclosed_sessions();
+        let is_saved = |id| saved.borrow().values().any(|it| it.volume == VolumeId(id));
+        backend.recall([lost(2), lost(3)].into());
+        assert!(is_saved(2) && is_saved(3));
+        let mut directory = directory_of(&[("v", 1, 4096), ("w", 2, 4096)]);
+        directory.deleted.insert((GroupId(1), VolumeId(3)));
+        manager.send_replace(directory);
+        let is_recall = |input: &GatewayInput| {
+            matches!(input, GatewayInput::Request(_, at, Command::Session(_, SessionChange::Recall { .. }), _) if at.volume == VolumeId(2))
+        };
+        while !take_inputs(&backend).await.iter().any(is_recall) {}
+        assert!(is_saved(2) && !is_saved(3));
+    })
+    .await;
+}
