@@ -24,6 +24,8 @@ and the disks of both sites went back to before the write. The gateway started a
   A torn write leaves the old point or the new. A slot that is damaged has no point, which stops nothing.
 
 **Test.** `both_sites_lose_their_last_writes_and_the_gateway_crashes` and `a_gateway_whose_syncs_hang_still_remembers_its_writes_after_a_crash` run on real processes, and both fail without the fix.
+An independent review found that they are easier than the script: they lose 20 writes, start the gateway first, and allow for a slow disk. So the script's own case is the scenario `one_write_lost_as_gateway_crashes` of the promise check.
+It is not in CI. On a busy machine the gateway may stop waiting for its disk, or connect after the log has grown past the one write.
 `a_gateway_whose_disk_fails_takes_writes` makes the disk slow, hung, full and read-only. `a_write_is_acknowledged_only_after_a_save_that_began_after_its_commit` and the tests beside it cover the held commits.
 `gateway/points/tests.rs` covers a loss of power with 12,000 groups, the limits on the wait, and a file that is torn at each byte. A loss of power was staged only there, on a simulated disk.
 The simulator's gateways have no folder, so they hold nothing. With a temporary change that held each save for up to 0.42 s, 600 seeds each of `mixed`, `failovers`, `rollbacks`, `stopped-clocks` and `availability` passed.

@@ -117,7 +117,6 @@ async def only_idle_gateway_remembers(s):
         for start in SCRIPTED[:: 4 * KIB][:200]:
             await s.write_patiently(host, start, 4 * KIB)
         host.drop()
-        await sleep(3)  # A gateway saves how far it has written within a second.
         await s.lab.power_loss("a", "b", "witness")
         await restore(s, saved)
         await s.lab.undo_all()
@@ -127,6 +126,30 @@ async def only_idle_gateway_remembers(s):
         if not await recover_or_promote(s, lossless=False):
             return
         await s.load.stop()
+
+
+@scenario(load="later")
+async def one_write_lost_as_gateway_crashes(s):
+    """Both sites lose one write that the witness has not heard of, and its gateway crashes with them. The read is sent at once, through that gateway."""
+    nodes, host = ["a-node-0", "b-node-0"], s.host("writer", "a", s.volumes["g0"])
+    await s.write_patiently(host, SCRIPTED.start, 4 * KIB)
+    await sleep(1.5)
+    await s.lab.pause("witness-0")
+    saved = {node: await s.lab.save_disk(node) for node in nodes}
+    await s.write_patiently(host, SCRIPTED.start, 4 * KIB)
+    await s.lab.crash("witness-0", "a-gateway-0", *nodes)
+    host.drop()
+    await restore(s, saved)
+    for name in "witness-0", "a-gateway-0", *nodes:
+        await s.lab.start(name)
+    reader, deadline = s.host("reader", "a", s.volumes["g0"]), s.recorder.now() + 12
+    while s.recorder.now() < deadline:
+        with suppress(ConnectionError):
+            if (await reader.request("read", SCRIPTED.start, 4 * KIB))["result"] == "ok":
+                break
+        await sleep(0.05)
+    reader.drop()
+    await recover_or_promote(s, lossless=False)
 
 
 for layout in ("one_copy", "two_copies_standby", "two_shards"):
