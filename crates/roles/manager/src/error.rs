@@ -155,7 +155,7 @@ pub(crate) enum Error {
     #[error(
         "this manager cannot know what {0} holds, because that node has not reported since it \
          started, and the others' reports do not rule out a group that the catalog has forgotten; \
-         keep its disk, start the nodes that are down, and try again"
+         keep its disk, start the nodes and witnesses that are down, and try again"
     )]
     HoldingsUnknown(Name),
     #[error(

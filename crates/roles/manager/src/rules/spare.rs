@@ -18,8 +18,13 @@ pub(crate) fn require_spare(
     moment: Moment,
 ) -> Result<(), Error> {
     // The catalog may be old, so somebody must have said what the node holds.
+    // The nodes that are heard may have lost their disks, so a witness is needed too.
+    let mut others = state.fleet.present().filter(|other| other.id != id);
+    let has_heard_enough = state.reports.has_heard_a_witness()
+        || others.all(|other| state.reports.has_heard(other.id));
     let is_known = state.reports.has_heard(id)
-        || names::unheard_at_both_sites(state).is_none()
+        || has_heard_enough
+            && names::unheard_at_both_sites(state).is_none()
             && names::unheard_in_directories(state).all(|node| node != id);
     if !is_known {
         return Err(Error::HoldingsUnknown(node.clone()));

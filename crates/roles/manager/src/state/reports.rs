@@ -187,6 +187,11 @@ impl Reports {
         status.is_some_and(|status| !status.sets.is_empty())
     }
 
+    /// Whether a witness has reported its groups, at any time since this manager started.
+    pub(crate) fn has_heard_a_witness(&self) -> bool {
+        self.witnesses.values().any(ReportCache::has_a_report)
+    }
+
     pub(crate) fn hears_a_witness(&self, now: Moment) -> bool {
         self.witnesses(now).any(|(_, heard)| heard)
     }

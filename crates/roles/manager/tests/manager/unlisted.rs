@@ -408,3 +408,16 @@ fn the_last_image_is_kept_after_the_restore_of_a_backup_from_before_its_move() {
     assert_refused(lab.client.remove_node(&node), "may have the only");
     assert_refused(lab.client.delete_group(&name("g")), "still has 1 volume");
 }
+
+#[test]
+fn an_unheard_node_is_kept_while_no_witness_has_been_heard() {
+    let (mut lab, [survivor, emptied]) = with_a_rebuilt_third_site();
+    let sibling = NodeId(survivor.0 ^ 2);
+    lab.witness = None;
+    lab.nodes.remove(&sibling);
+    lab.restart_manager(SHORT);
+    lab.start_node(emptied);
+    lab.await_roles();
+    let node = name(&format!("a-node-{}", survivor.0 / 2));
+    assert_refused(lab.client.check_node(&node), "cannot know what");
+}
