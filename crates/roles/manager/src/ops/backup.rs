@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, Restored, ResyncControl};
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::fence::{Access, FencePolicy};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
+use twinsite_protocol::types::status::ReplicaState;
 use twox_hash::XxHash3_64;
 
 use super::record;
@@ -223,7 +225,9 @@ fn plan(
                 }
             }
             Record::LastKnown(group, last_known) => {
-                drop(last_known_states.insert(group, last_known))
+                if !is_abandoned_promotion(state, group, &last_known.config)? {
+                    last_known_states.insert(group, last_known);
+                }
             }
             Record::Event(..) => {}
             Record::Gateways(mut gateways) => {
@@ -253,6 +257,30 @@ fn plan(
         .iter_mut()
         .for_each(|(group, last_known)| *last_known = last_known_states.remove(group));
     Ok((edits, (restored, restored_states)))
+}
+
+/// Whether `saved` follows a promotion that the group has since gone on without. Fails if only a
+/// silent node can tell that from a promotion that the serving copies have missed.
+fn is_abandoned_promotion(state: &State, group: GroupId, saved: &Config) -> Result<bool, Error> {
+    let is_heard = |node| state.reports.hears(node, state.now);
+    let copies = state.reports.all_copies(group);
+    let serving = copies.filter(|(node, it)| is_heard(*node) && it.state == ReplicaState::Serving);
+    let newest = serving.filter_map(|(_, it)| it.config.as_ref()).max_by_key(|it| it.id);
+    let Some(serving) = newest.filter(|it| it.id.timeline < saved.id.timeline) else {
+        return Ok(false);
+    };
+    let is_removed = |node| state.fleet.get(node).is_some_and(|it| it.duty == AdminState::Removed);
+    let mut members = saved.members.iter().map(|it| it.node);
+    match members.find(|it| !is_heard(*it) && !serving.has(*it) && !is_removed(*it)) {
+        // A node that is heard with the promotion passes it on by itself.
+        None => Ok(true),
+        Some(node) => Err(refusal(format!(
+            "group {group} serves without a promotion that the backup knows of, so its hosts may \
+             be reading old data; start {node}, on an empty folder if its disk is lost, or stop the \
+             nodes that serve the group, and restore again",
+            node = state.fleet.name(node),
+        ))),
+    }
 }
 
 /// Returns `current` with the names in `saved`, wherever it was adopted without its own.

@@ -35,7 +35,6 @@ use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, Event, EventKind, ProcessFault, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
-use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
@@ -224,11 +223,11 @@ impl State {
     /// Advances the last known state of a restored group, from the backup and from any reports that
     /// arrived while the group was unknown.
     pub(crate) fn restore_last_known(&mut self, id: GroupId, last_known: Option<LastKnown>) {
-        // A copy in service knows the configuration better than any backup does, unless it is a
-        // survivor that has missed a promotion.
+        // A copy in service knows the configuration better than any backup does, unless it has
+        // missed a promotion and has stopped since. A restore passes on no other such promotion.
         let last_known = last_known.filter(|saved| {
             let mut configs = self.reports.serving_copies(id).flat_map(|it| &it.config);
-            configs.all(|it| has_missed_promotion(it, &saved.config))
+            configs.all(|it| it.id.timeline < saved.config.id.timeline)
         });
         if let Some(saved) = last_known {
             let known = self.last_known_states.entry(id).or_insert_with(|| saved.clone());
@@ -292,19 +291,6 @@ impl State {
         }
         self.release_left_out(id);
     }
-}
-
-/// Whether `serving` is a survivor's that `later` has deposed. If the promoted copies have joined it
-/// since, their images are gone, and that promotion has been abandoned.
-fn has_missed_promotion(serving: &Config, later: &Config) -> bool {
-    let has_stayed_out = |site: Site| {
-        later.has_site(site)
-            && later.members.iter().all(|it| it.site != site || !serving.has(it.node))
-            && serving.losses[site.index()] < later.losses[site.index()]
-    };
-    serving.id.timeline < later.id.timeline
-        && serving.sole_site().is_some()
-        && Site::BOTH.into_iter().any(has_stayed_out)
 }
 
 /// Whether a loaded record is valid. An invalid one is treated as lost: the group keeps serving,

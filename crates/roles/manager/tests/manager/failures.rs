@@ -144,24 +144,22 @@ fn a_running_witness_is_told_what_a_restored_catalog_knows() {
     eventually(Some(12), || lab.world().recalled.first().map(|it| it.watermarks[0].1.0));
 }
 
-/// Site b is promoted, and backed up. Site a, which has missed that, goes on with each set of sites
-/// in `history`. Returns whether a restore then brings the promotion back.
-fn is_promotion_restored(history: &[&[Site]]) -> bool {
+/// Site b is promoted, and backed up. The catalog is then lost, while site a serves as if that had
+/// not happened and site b is down. Returns the backup too.
+fn with_a_forgotten_promotion() -> (Deployment, Vec<u8>) {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
     let before = lab.world().only_group().config.clone();
-    let mut world = lab.world();
-    world.promote(B).unwrap();
-    world.only_group().config.losses[B.index()] += 1;
-    drop(world);
+    lab.world().promote(B).unwrap();
     let backup = backup_with(&lab, r#""promotions":1"#);
     lab.world().only_group().config = before;
-    for sites in history {
-        lab.arbitrate(sites, Rule::Preference);
-    }
+    lab.nodes.remove(&B0);
     lab.lose_catalog(LONG);
     lab.await_roles();
-    lab.client.restore_catalog(backup).unwrap();
+    (lab, backup)
+}
+
+fn is_promotion_recalled(lab: &mut Deployment) -> bool {
     lab.witness = None;
     lab.world().recalled.clear();
     lab.start_witness();
@@ -170,14 +168,22 @@ fn is_promotion_restored(history: &[&[Site]]) -> bool {
 }
 
 #[test]
-fn a_restored_promotion_outranks_a_serving_copy_that_has_missed_it() {
-    assert!(is_promotion_restored(&[]));
+fn a_promotion_that_a_serving_copy_has_missed_is_restored_once_that_has_stopped() {
+    let (mut lab, backup) = with_a_forgotten_promotion();
+    assert_refused(lab.client.restore_catalog(backup.clone()), "serves without a promotion");
+    lab.nodes.clear();
+    lab.await_roles();
+    lab.client.restore_catalog(backup).unwrap();
+    assert!(is_promotion_recalled(&mut lab));
 }
 
 #[test]
-fn a_restored_promotion_is_ignored_if_its_copy_has_joined_the_survivor_since() {
-    assert!(!is_promotion_restored(&[&[A, B]]));
-    assert!(!is_promotion_restored(&[&[A, B], &[A]]));
+fn a_restored_promotion_is_ignored_if_its_copy_is_heard_without_it() {
+    let (mut lab, backup) = with_a_forgotten_promotion();
+    lab.start_node(B0);
+    lab.await_roles();
+    lab.client.restore_catalog(backup).unwrap();
+    assert!(!is_promotion_recalled(&mut lab));
 }
 
 #[test]
