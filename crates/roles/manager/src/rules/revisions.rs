@@ -125,11 +125,17 @@ pub(super) fn with_layout_of(
 }
 
 /// Returns the report with the highest layout revision above the catalog's. Nodes that neither have
-/// a placement nor are needed by the configuration are ignored.
+/// a placement nor are needed by the configuration are ignored. A restored record has no layout that
+/// could be sent, so for it any absent copy counts too: that may be the group's last image.
 fn newer_layout<'a>(state: &'a State, group: &Group) -> Option<&'a ReplicaStatus> {
+    let counts = |config: &Config, node| {
+        config.has(node)
+            || config.falls_back_on(node)
+            || group.is_restored() && config.absent.iter().any(|it| it.node == node)
+    };
     let has_placement = |node| {
         group.holders().any(|placement| placement.node == node)
-            || state.config(group.id).is_some_and(|it| it.has(node) || it.falls_back_on(node))
+            || state.config(group.id).is_some_and(|config| counts(config, node))
     };
     let copies = state.reports.all_copies(group.id);
     let newer =

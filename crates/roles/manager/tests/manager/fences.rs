@@ -6,7 +6,7 @@ use twinsite_protocol::types::fence::{
     Access, AccessEpoch, Attachment, AttachmentEpoch, Detachment, FencePolicy, NameHash,
     Revocations,
 };
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::status::Rule;
 use twinsite_protocol::witness::PromotionRefused;
 
@@ -379,4 +379,34 @@ fn a_volume_that_is_made_exclusive_again_after_a_promotion_outranks_a_given_up_s
     assert!(raised > given_up);
     set(&lab, Access::Exclusive);
     assert_eq!(committed(&lab).access, raised);
+}
+
+#[test]
+fn the_last_image_gets_its_fences_after_the_restore_of_a_backup_from_before_its_move() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    set(&lab, Access::Exclusive);
+    let backup = lab.client.back_up_catalog().unwrap();
+    let moved_from = lab.world().only_group().config.members[1].node;
+    let moved_to = NodeId(moved_from.0 ^ 2);
+    lab.manager = None;
+    lab.nodes.clear();
+    {
+        // Site b's copy moves and drops out, and no other copy is left.
+        let mut world = lab.world();
+        let mut layouts = world.layouts.remove(&moved_from).unwrap();
+        for layout in layouts.values_mut() {
+            layout.revision += 1;
+            layout.placements.iter_mut().find(|it| it.node == moved_from).unwrap().node = moved_to;
+        }
+        world.layouts = [(moved_to, layouts)].into();
+        world.only_group().config.members[1].node = moved_to;
+        world.arbitrate(&[Site::A], Rule::Silence);
+    }
+    lab.start_node(moved_to);
+    lab.lose_catalog(COMMAND_TIMEOUT);
+    lab.client.restore_catalog(backup).unwrap();
+    lab.await_roles();
+    lab.client.promote(&name("g"), PROMOTE_B).unwrap();
 }
