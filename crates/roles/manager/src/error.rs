@@ -137,7 +137,8 @@ pub(crate) enum Error {
     NodeKeepsDiverged { node: Name, group: Name },
     #[error(
         "{node} may have the only copy of writes that a promotion of group {group} gave up; keep \
-         its disk, and start the node on it if you can, so that it saves them"
+         its disk, and start the node on it if you can, so that it saves them. If the disk is \
+         gone for good, `twinsite node remove` takes --accept-data-loss"
     )]
     NodeWasLeftOut { node: Name, group: Name },
     #[error(

@@ -186,6 +186,7 @@ pub(crate) async fn remove(
                 require_empty(state, node.id, name.clone())?;
             }
             spare::require_spare(state, node.id, &name, Moment::ZERO)?;
+            spare::require_not_left_out(state, node.id, &name)?;
         }
         let revision = next_removal_revision(state, node.id);
         Ok(node.with_removal(Removal { revision, removed: true }))

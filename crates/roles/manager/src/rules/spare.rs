@@ -70,8 +70,7 @@ pub(crate) fn require_spare(
     unlisted::groups(state).iter().try_for_each(|it| check(&it.group, it.health(state, moment)))
 }
 
-/// Fails if the node may have diverged data that it has yet to save. Such a node may be removed, since
-/// that leaves its disk as it is, and it can be added again.
+/// Fails if the node may have diverged data that it has yet to save.
 pub(crate) fn require_not_left_out(state: &State, id: NodeId, node: &Name) -> Result<(), Error> {
     let has_left_out = |group: &&Group| {
         state.last_known_states.get(&group.id).is_some_and(|it| it.left_out.contains(&id))

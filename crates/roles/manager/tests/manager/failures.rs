@@ -416,6 +416,24 @@ fn a_disk_that_a_promotion_left_out_may_be_emptied_only_after_it_has_returned() 
     lab.client.check_node(&name("a-node-0")).unwrap();
 }
 
+#[test]
+fn a_lost_node_that_a_promotion_left_out_is_removed_only_if_the_loss_is_accepted() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    let id = lab.world().only_group().config.members[0].node;
+    promote_b_after_losing_a(&mut lab);
+    // No node counts as lost while its whole site is silent.
+    lab.start_node(NodeId(id.0 ^ 2));
+    lab.settings.repair_after_seconds = Some(1);
+    lab.restart_manager(LONG);
+    let survivor = || lab.client.nodes().unwrap().nodes.into_iter().find(|it| it.id == id).unwrap();
+    eventually(Liveness::Lost, || survivor().presence);
+    lab.await_roles();
+    let node = name(&survivor().name);
+    assert_refused(lab.client.remove_node(&node), "that a promotion of group g gave up");
+    lab.client.remove_node_with_its_data(&node).unwrap();
+}
+
 /// Site a runs alone and is lost, and site b is promoted by a manager that has started since.
 fn promote_b_after_losing_a(lab: &mut Deployment) {
     lab.arbitrate(&[A], Rule::Preference);
