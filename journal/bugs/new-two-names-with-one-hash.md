@@ -8,6 +8,6 @@
 
 **Test.** `hosts_whose_names_collide_in_a_hash_of_32_bits_fence_each_other`. The pinned value in `the_hash_of_a_name_is_pinned` has changed.
 
-**Cost.** Each hash in a write's token is up to five bytes longer, and a token has at most two. The hashes in a catalog or a backup of an earlier version no longer match their names. The nodes refuse that version's folders anyway.
+**Cost.** Each hash in a write's token is up to five bytes longer, and a token has at most two. The hashes in a catalog or a backup of an earlier version no longer match their names. So [those are refused](new-catalog-with-old-hashes.md), as that version's folders are.
 
 **What remains.** Two names collide by chance once in 2^64 pairs. The hash is not cryptographic, so an operator who searches for such a pair can still issue one.

@@ -23,7 +23,7 @@ use super::{Catalog, CatalogError, Edit, Record};
 /// The etcd key that names the leading manager. It is deleted when that manager's lease expires.
 pub(crate) const LEADER_KEY: &str = "twinsite/office";
 const HEAD: &str = "twinsite/head";
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const CHUNK_BYTES: usize = 512 << 10;
 const CHUNKS_PER_READ: u32 = 64;
 /// The log is compacted once it exceeds twice the size of the live records by this many bytes.

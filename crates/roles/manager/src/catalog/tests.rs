@@ -152,6 +152,20 @@ fn an_embedded_catalog_with_a_flipped_bit_is_refused() {
 }
 
 #[test]
+fn a_catalog_in_etcd_from_when_names_had_shorter_hashes_is_refused() {
+    let (etcd, key) = (Member::start(), "twinsite/head");
+    etcd.open_as("one").commit(&[put(1, "db-1")]).unwrap();
+    let head = etcd.client.get(key).unwrap().unwrap().value;
+    let mut head: serde_json::Value = serde_json::from_slice(&head).unwrap();
+    head["format"] = 3.into();
+    let head = head.to_string().into_bytes();
+    assert!(etcd.client.transact(&[], &[Op::Put(key, &head)]).unwrap());
+    let error = Etcd::open(&etcd.client, b"one").map(drop).unwrap_err();
+    assert!(error.to_string().contains("a catalog of format 3"), "{error}");
+    assert_eq!(etcd.client.get(key).unwrap().unwrap().value, head);
+}
+
+#[test]
 fn a_catalog_in_etcd_with_a_flipped_bit_is_refused() {
     let etcd = Member::start();
     etcd.open_as("one").commit(&[put(1, "db-1")]).unwrap();

@@ -24,7 +24,7 @@ use crate::manager::Manager;
 use crate::rules::{fences, unlisted};
 use crate::state::{REPORT_TTL, State};
 
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Backup {

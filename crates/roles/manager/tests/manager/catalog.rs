@@ -419,6 +419,14 @@ fn a_backup_is_checked_before_anything_is_restored() {
 }
 
 #[test]
+fn a_backup_from_when_names_had_shorter_hashes_is_refused() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let mut backup = export(&lab);
+    backup["twinsite_catalog_format"] = json!(4);
+    assert_refused(import(&lab, &backup), "the backup has format 4");
+}
+
+#[test]
 fn a_backup_with_a_flipped_bit_is_refused() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     let backup = lab.client.back_up_catalog().unwrap();
