@@ -48,6 +48,8 @@ struct Host {
     /// Whether the store's lost sectors are reads that fail, and not wrong checksums.
     fails_reads: bool,
     diverged: Sectors,
+    /// The offset at which the saved pieces end, including those of zeros.
+    diverged_end: u64,
     is_running: bool,
     /// The store's answers, each with the time at which it is ready.
     answers: VecDeque<(Instant, NodeInput)>,
@@ -131,6 +133,7 @@ impl Cluster {
             store: Store::default(),
             fails_reads: false,
             diverged: Sectors::new(),
+            diverged_end: 0,
             is_running: true,
             answers: VecDeque::new(),
             query_delay: Duration::ZERO,
@@ -413,6 +416,10 @@ impl Cluster {
     /// The sectors that the node has saved as diverged data, with their values.
     pub(crate) fn diverged(&self, node: NodeId) -> Vec<(u64, Option<u8>)> {
         self.hosts[node.0 as usize].diverged.clone().into_iter().collect()
+    }
+
+    pub(crate) fn diverged_end(&self, node: NodeId) -> u64 {
+        self.hosts[node.0 as usize].diverged_end
     }
 
     pub(crate) fn status(&self, node: NodeId) -> Option<ReplicaStatus> {
@@ -730,6 +737,8 @@ impl Cluster {
                 }
                 Some(NodeOutput::GiveUp(save, diverged)) => {
                     diverged.pieces.iter().for_each(|it| store::write(&mut host.diverged, it));
+                    let ends = diverged.pieces.iter().map(|it| it.extent().end());
+                    host.diverged_end = ends.fold(host.diverged_end, u64::max);
                     match &mut self.held_saves {
                         Some(held) => held.push(save),
                         None => self.tell(id, NodeInput::DivergedSaved(save)),

@@ -1,5 +1,6 @@
 //! A volume that was given up is kept by the copies that have it, and is never created again.
 
+use twinsite_protocol::types::extent::SECTOR;
 use twinsite_protocol::types::ids::{Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, VolumeSpec};
 
@@ -89,4 +90,25 @@ fn a_survivor_saves_a_volume_that_was_given_up_and_that_the_promoted_image_lacks
 fn a_survivor_does_not_save_a_volume_that_was_deleted() {
     let cluster = survivor_returns_after(|it| it.deleted_volumes.push(it.volumes.remove(0).id));
     assert_eq!(cluster.diverged(A), []);
+}
+
+#[test]
+fn a_survivor_saves_nothing_beyond_a_volume_that_ends_within_a_block() {
+    let mut cluster = Cluster::in_sync();
+    let last = cluster.status(A).unwrap().volumes[0].1 / SECTOR;
+    cluster.change_layout(|layout| layout.volumes[0].size += SECTOR);
+    cluster.run_for(2000);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, last..last + 1, 1);
+    cluster.stop(A);
+    cluster.restart(B);
+    cluster.run_for(3000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[B]);
+
+    cluster.restart(A);
+    cluster.await_members(&[A, B]);
+    assert_eq!(cluster.diverged(A), [(last, Some(1))]);
+    assert_eq!(cluster.diverged_end(A), (last + 1) * SECTOR);
 }

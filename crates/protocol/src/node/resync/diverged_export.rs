@@ -322,9 +322,9 @@ impl DivergedExport {
         } else if self.salvages {
             let newer = unapplied_writes(log, volume, &pieces);
             pieces.retain(|piece| piece.payload() > 0);
-            vec![(salvaged_at, pieces), (Some(log.end().index), newer)]
+            vec![(salvaged_at, within_volume(log, volume, pieces)), (Some(log.end().index), newer)]
         } else {
-            vec![(None, pieces)]
+            vec![(None, within_volume(log, volume, pieces))]
         };
         self.pending = 0;
         for (salvaged_at, pieces) in images.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
@@ -338,6 +338,13 @@ impl DivergedExport {
     pub(super) fn handle_saved(&mut self) {
         self.pending = self.pending.saturating_sub(1);
     }
+}
+
+/// Cuts what was read from the store at the volume's end. A resync replaces whole blocks, but a
+/// volume may end within one.
+fn within_volume(log: &Log, volume: VolumeId, pieces: Vec<Piece>) -> Vec<Piece> {
+    let Some(&len) = log.volumes().get(&volume) else { return pieces };
+    pieces.iter().filter_map(|piece| piece.clip(Extent { offset: 0, len })).collect()
 }
 
 /// What the tail of `log` would write to the sectors that have been `read`, in ascending order.
