@@ -17,3 +17,7 @@ The manager's other requests were read for the same flaw, and none has it. An ex
 **What remains.** Nothing is known.
 
 **Review.** An independent review read both changes, and ran promotions on real processes, but staged no late answer there. It found nothing.
+
+**A witness that is paused with the order.** An independent tester suspected that it might promote much later. That was staged six times with real processes: the witness was stopped just after it had read the order, and continued about 30 s later.
+Meanwhile the standby had promoted the site, or the survivor had returned, with the link cut or healed. Three times the witness granted the order, on what it had heard before the pause. No grant took effect, and no write was lost.
+A witness drops a promotion when it loses its connection to a promoted copy, and such a pause ends every connection. A pause during which the witness's clock stands still was not staged. The order has no expiry, so the advice to keep the survivor off stands.
