@@ -3,7 +3,7 @@
 //! It works out from the order of requests and answers alone which connections must be fenced by
 //! now. Their later writes must be refused, and their earlier ones may not land on later writes.
 
-use twinsite_protocol::gateway::Outcome;
+use twinsite_protocol::gateway::{Outcome, Tag};
 use twinsite_protocol::types::fence::{Access, Fenced};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
@@ -184,21 +184,46 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
         let promoted = !evidence.membership(write.address.group).timeline_began().is_zero();
         let is_fresh =
             is_fresh(connections, index) && connections.exclusive_since < connection.requested;
-        let may_have_been_writer = connections.writes.iter().any(|(tag, it)| {
-            *tag != write.tag && connections.all[*it].gateway == connection.gateway
-        });
-        let may_fence = |rival: &usize| {
+        let may_fence = |(tag, rival): (&Tag, &usize)| {
             let other = &connections.all[*rival];
             // A takeover fences the former writer's older sessions, even with the rank of a lost one.
-            let may_replace =
-                may_have_been_writer && other.has_session() && other.opened >= connection.requested;
+            let may_replace = || {
+                other.has_session()
+                    && other.opened >= connection.requested
+                    && may_take_over_from(evidence, *tag, write)
+            };
             other.gateway != connection.gateway
-                && (may_replace || !(is_fresh && ranks_below(connections, *rival, connection)))
+                && (!(is_fresh && ranks_below(connections, *rival, connection)) || may_replace())
         };
-        promoted || !connection.is_open() || connections.writes.values().any(may_fence)
+        promoted || !connection.is_open() || connections.writes.iter().any(may_fence)
     });
     require!(possible, "P10 a host was fenced for no reason", "{write}: {fenced:?}");
     Ok(())
+}
+
+/// Whether the gateway of `refused` may have been the volume's writer when the write `tag` took effect.
+fn may_take_over_from(evidence: &Evidence, tag: Tag, refused: &Request) -> bool {
+    let gateway = refused.gateway;
+    let request = |tag: &Tag| &evidence.history.requests[tag.0 as usize];
+    let writes = || evidence.connections.writes.keys().map(request);
+    let answered = |write: &Request| write.answer.map_or(NEVER, |(at, _)| at);
+    let taker = request(&tag);
+    let is_overtaken = |own: &Request| {
+        writes().any(|it| {
+            it.gateway != gateway
+                && answered(own) < it.issued
+                && matches!(it.answer, Some((at, Ok(()))) if at < taker.issued)
+        })
+    };
+    let may_have_landed = |write: &Request| fence_before(evidence, write).is_none();
+    may_have_landed(taker)
+        && writes().any(|own| {
+            own.gateway == gateway
+                && own.tag != refused.tag
+                && own.issued <= answered(taker)
+                && may_have_landed(own)
+                && !is_overtaken(own)
+        })
 }
 
 /// Whether a connection is certainly older than `new`, or has taken the place of one that was.
