@@ -15,3 +15,5 @@ The promise check's `exclusive_takeover` relied on one command to clear both hos
 **What remains.** A command that finds no fenced session, such as a repeated one, still forgets the writer: `known_issue_an_unfence_with_no_fence_to_lift_forgets_a_writer_that_is_cut_off`.
 The log sees the same entries if the operator has killed the writer, runs the command to say so, starts a guest elsewhere and then moves it back. The promise check's `exclusive_unfence_spares_no_connection` takes those steps, and expects that write to land.
 A command that names the client to let in would tell them apart. That has not been built.
+
+**The promise check.** `exclusive_takeover` had relied on this bug between its rounds. Its first replacement ran `volume unfence` twice, and so relied on what remains. An independent tester had the writer close cleanly instead, so that one command must be enough.
