@@ -488,3 +488,21 @@ fn a_folder_has_one_manager() {
     assert!(error.to_string().contains("cannot use the folder"), "{error}");
     lab.create_volume("w", MIB).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "a deleted group is awaited")]
+fn known_issue_a_group_that_was_deleted_without_a_tombstone_is_awaited() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.world().blank.extend([A0, B0]);
+    lab.world().only_group().volumes.clear();
+    eventually(true, || lab.group().warnings.iter().any(|it| it.contains("no node holds")));
+    lab.client.delete_group(&name("g")).unwrap();
+    lab.world().layouts.clear();
+    lab.world().groups.clear();
+    lab.nodes.remove(&B0);
+    lab.restart_manager(SHORT);
+    lab.await_roles();
+    // An adoption waits for the gateways' directories.
+    let _ = lab.client.adopt(Default::default());
+    assert_eq!(lab.client.status().unwrap().awaited_node, None, "a deleted group is awaited");
+}
