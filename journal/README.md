@@ -196,7 +196,9 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-acknowledged-after-a-promotion.md): A paused gateway acknowledged a write that a promotion had given up.
 - [New](bugs/new-adoption-takes-another-groups-volume.md): An adoption could give one group the volume of another.
 - [New](bugs/new-allowance-outlives-its-resync.md): Writes waited for up to a second after a resync had ended.
+- [New](bugs/new-cache-lacks-a-group.md): A gateway that restarted did not tell a saved point if its cached directory lacked the group.
 - [New](bugs/new-cancelled-move-fails-requests.md): Cancelling a move gave hosts errors while the other site's copy was down.
+- [New](bugs/new-catalog-with-old-hashes.md): A catalog with the old hashes of names was accepted.
 - [New](bugs/new-check-outlives-its-write.md): A check of a host outlives its write, and uses up bytes of the next reply.
 - [New](bugs/new-check-passes-a-former-survivor.md): `node check` passed a former survivor that had yet to save its diverged data.
 - [New](bugs/new-check-passes-a-replaced-copy.md): `node check` passed a replaced copy that had the last copy of a lost block.
@@ -204,10 +206,12 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-chunk-with-too-many-pieces.md): A resync could stop at a range that had been trimmed block by block.
 - [New](bugs/new-counter-spoils-backups.md): One node or gateway could make every later backup impossible to restore.
 - [New](bugs/new-cut-of-a-new-group.md): For three seconds after a group was created, `status` gave no advice about a cut.
+- [New](bugs/new-deleted-group-is-awaited.md): After the deletion of a group that no node held, `wait` fails while one of its nodes is down.
 - [New](bugs/new-discard-is-repeated.md): A discard could also erase the diverged data that a node saved after it.
 - [New](bugs/new-distant-witness-closes-the-windows.md): Large reads and writes failed at a survivor whose witness was far away.
 - [New](bugs/new-diverged-complete-without-the-survivor.md): `group diverged` called the set complete while a former survivor was down.
 - [New](bugs/new-diverged-data-lacks-a-write.md): The checker wanted a sector in the diverged data that a write in doubt had replaced.
+- [New](bugs/new-diverged-extents-pass-the-end.md): Diverged extents ran past the end of their volume.
 - [New](bugs/new-diverged-sector-stays-lost.md): Diverged data kept a sector as lost although it had been read since.
 - [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
 - [New](bugs/new-doctor-trusts-a-partial-resync.md): `doctor` said that the witness could be lost while one shard depended on it.
@@ -216,8 +220,10 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-epochs-rest-on-the-clock.md): New: a fence rested on the manager's clock.
 - [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
 - [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
+- [New](bugs/new-fences-stuck-after-a-restore.md): The last image could not be promoted after the restore of a backup from before its move.
 - [New](bugs/new-folder-stays-locked.md): A folder could stay locked for a moment after it had been let go.
 - [New](bugs/new-forgery-outlasts-removal.md): A forged commit stopped a group after its node had been removed.
+- [New](bugs/new-former-survivor-removed.md): `node remove` took a former survivor that had yet to save its diverged data.
 - [New](bugs/new-full-nodes-swap-a-placement.md): In a crossed group, two full nodes swapped a placement for ever.
 - [New](bugs/new-gateway-forgotten-at-a-restart.md): A restart of the manager made `status` OK while a volume's only gateway at one site was down.
 - [New](bugs/new-given-up-volume-never-converges.md): The simulator never converged once a volume that was given up had been promoted.
@@ -226,6 +232,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-growth-closes-a-connection.md): A growth closed a connection that was made during an outage.
 - [New](bugs/new-growth-over-a-lost-block.md): A volume grew over the lost end of its last block.
 - [New](bugs/new-hold-behind-a-hung-disk.md): A witness with a hung disk stopped a survivor by proposing a hold.
+- [New](bugs/new-hung-disk-stops-the-gateways-sync.md): A gateway whose disk hung stopped hearing the manager.
 - [New](bugs/new-idle-gateway-with-a-broken-path.md): `status` and `doctor` passed while an idle gateway could not reach its own site's node.
 - [New](bugs/new-invented-group-blocks-commands.md): A group that one node invents could stall the manager, and still blocks some commands.
 - [New](bugs/new-joiner-lacks-a-recovered-block.md): An unreadable block of zeros was lost to one read and not to the next.
@@ -260,6 +267,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-overtaken-promotion-judged.md): The simulator called an image old after a promotion that never served.
 - [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
 - [New](bugs/new-planted-bug-never-settles.md): A deliberate bug made a copy loop until the simulator had used all memory.
+- [New](bugs/new-points-dropped-in-silence.md): A gateway dropped saved points in silence if their file was damaged or had the older layout.
 - [New](bugs/new-promotion-discards-a-staged-block.md): A promotion discards a staged block that the promoted image has lost.
 - [New](bugs/new-promotion-forgets-a-fenced-client.md): A promotion forgot a client that the survivor had fenced.
 - [New](bugs/new-promotion-holds-nobody.md): A promotion did not hold the hosts of a `--resume manual` group.
