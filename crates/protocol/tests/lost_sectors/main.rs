@@ -17,6 +17,7 @@ mod pacing;
 mod passed_over;
 mod paused_gateway;
 mod refill;
+mod repairs;
 mod resync;
 mod slowness;
 mod stopped_clock;

@@ -32,6 +32,7 @@ use crate::membership::Fitness;
 use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
+use crate::types::extent::Extent;
 use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
 use crate::types::log::View;
 use crate::types::scrub::{Completeness, Rescrub};
@@ -48,9 +49,18 @@ use crate::wire::message::{
 /// rules that undid each other would go on, and queue messages until the machine had no memory left.
 const ROUNDS_MAX: u32 = 1000;
 
+/// A gateway's read or block status request that is at the store.
+pub(super) struct ClientQuery {
+    pub(super) caller: Caller,
+    pub(super) volume: VolumeId,
+    pub(super) extent: Extent,
+    /// Whether some of its sectors have been repaired since it was sent there.
+    pub(super) precedes_repair: bool,
+}
+
 /// Why a query was sent to the store, which decides who handles the answer.
 pub(super) enum Purpose {
-    Client(Caller, VolumeId),
+    Client(ClientQuery),
     View(View, ViewQuery),
     Source(NodeId, Attempt, SourceQuery),
     Survey(Attempt),
@@ -526,8 +536,8 @@ impl Replica {
 
     pub(super) fn handle_answer(&mut self, cx: &mut Cx, purpose: Purpose, answer: Answer) {
         match purpose {
-            Purpose::Client(caller, volume) => {
-                super::view::answer_caller(cx, self.view.as_mut(), caller, volume, answer);
+            Purpose::Client(query) => {
+                super::view::answer_caller(cx, self.view.as_mut(), query, answer);
             }
             Purpose::View(view, query) => {
                 if let Some(open) = self.view.as_mut().filter(|open| open.id() == view) {

@@ -9,6 +9,7 @@ use crate::pace::ReadPace;
 use crate::types::ids::GroupId;
 use crate::types::store::QueryId;
 use crate::types::time::Instant;
+use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{Attempt, Preference};
 
 /// The queries that the store has yet to answer. It may answer them in any order.
@@ -47,6 +48,15 @@ impl Queries {
             self.pace.note_answer(id);
         }
         Some((group, purpose))
+    }
+
+    /// Marks the hosts' reads whose answers will not reflect a repair of their sectors.
+    pub(in crate::node) fn note_repaired(&mut self, group: GroupId, repaired: &ExtentSet) {
+        for (_, purpose) in self.pending.values_mut().filter(|(of, _)| *of == group) {
+            if let Purpose::Client(read) = purpose {
+                read.precedes_repair |= repaired.within(read.volume, read.extent).next().is_some();
+            }
+        }
     }
 
     /// Times the hosts' reads over the `span` since the last tick. Returns whether the verdict is new.

@@ -5,6 +5,9 @@
 //! an unapplied entry will write, are left out of the repair. For those the answer could be older
 //! than this replica's image, or newer than its applied log.
 //!
+//! The other member may have lost a sector since this one got it back. So a sector that is repaired
+//! or written leaves the repairs that wait too, and a read that began before its repair is retried.
+//!
 //! No repair is silently lost when a view ends. The scrub waits for its repairs and then checks
 //! them, a resync keeps its unconfirmed sectors in the durable state, and a gateway resends its
 //! read. What no member could supply is [recorded](crate::node::lacking), and asked for again when a
@@ -21,6 +24,7 @@ use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::Entry;
 use crate::types::store::Digests;
+use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{PART_MAX, Reply, ViewMessage};
 
 /// A read may queue a repair only while fewer than this many are queued. The scrub and the resyncs
@@ -57,6 +61,15 @@ impl Job {
             _ => Vec::new(),
         };
     }
+
+    /// Leaves sectors that another job has repaired out of this one.
+    fn exclude_repaired(&mut self, volume: VolumeId, repaired: &ExtentSet) {
+        let is_repaired = |extent: &Extent| repaired.within(volume, *extent).next().is_some();
+        if self.volume == volume && self.extents.iter().any(is_repaired) {
+            self.changed = true;
+            self.extents = self.extents.iter().flat_map(|it| repaired.gaps(volume, *it)).collect();
+        }
+    }
 }
 
 /// A queue of repairs. Only the first is in progress.
@@ -66,11 +79,9 @@ pub(super) struct Repairer {
 }
 
 impl Repairer {
-    /// Excludes the sectors of an entry that is about to be applied from the repair in progress.
+    /// Excludes the sectors of an entry that is about to be applied from every repair.
     pub(super) fn exclude_written(&mut self, entry: &Entry) {
-        if let Some(job) = self.jobs.front_mut() {
-            job.exclude(entry);
-        }
+        self.jobs.iter_mut().for_each(|job| job.exclude(entry));
     }
 
     pub(super) fn close(self, cx: &mut Cx) {
@@ -193,12 +204,17 @@ impl OpenView {
         let (lost, good): (Vec<_>, Vec<_>) =
             pieces.iter().filter(|_| exists).flat_map(wanted).partition(Piece::is_lost);
         let repaired = good.iter().map(|piece| piece.extent().len).sum();
-        if repaired > 0 {
-            cx.record(Step::Repair(job.volume, good));
-        }
         job.changed |= repaired > 0 || !exists;
         job.extents = lost.iter().map(Piece::extent).collect();
         job.tried += 1;
+        if repaired > 0 {
+            let (volume, mut sectors) = (job.volume, ExtentSet::default());
+            good.iter().for_each(|piece| sectors.insert(volume, piece.extent()));
+            let waiting = self.repairer.jobs.iter_mut().skip(1);
+            waiting.for_each(|job| job.exclude_repaired(volume, &sectors));
+            cx.shared.queries.note_repaired(cx.group, &sectors);
+            cx.record(Step::Repair(volume, good));
+        }
         self.fetch_next(cx);
         repaired
     }

@@ -17,7 +17,7 @@ use super::{OpenView, OutOfStep, ViewQuery, has_expired};
 use crate::connections::LeaseCheck;
 use crate::gateway::{Failure, Outcome};
 use crate::mutants::{self, Mutant};
-use crate::node::replica::Purpose;
+use crate::node::replica::{ClientQuery, Purpose};
 use crate::node::shared::{Caller, Cx};
 use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
@@ -370,10 +370,10 @@ impl OpenView {
                     cx.reply(caller, Reply::Failed(Failure::OutOfRange));
                 }
                 Read::Data(caller, volume, extent) => {
-                    cx.query(read_query(volume, vec![extent]), Purpose::Client(caller, volume));
+                    cx.query(read_query(volume, vec![extent]), for_client(caller, volume, extent));
                 }
                 Read::Map(caller, volume, extent) => {
-                    cx.query(Query::Map { volume, extent }, Purpose::Client(caller, volume));
+                    cx.query(Query::Map { volume, extent }, for_client(caller, volume, extent));
                 }
                 Read::Describe(caller, volume) => {
                     let outcome = cx.durable.log.describe(volume).map(Outcome::Described);
@@ -471,6 +471,10 @@ impl OpenView {
     }
 }
 
+fn for_client(caller: Caller, volume: VolumeId, extent: Extent) -> Purpose {
+    Purpose::Client(ClientQuery { caller, volume, extent, precedes_repair: false })
+}
+
 fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query<VolumeId> {
     Query::Read { volume, extents, budget: 2 * PART_MAX }
 }
@@ -480,14 +484,13 @@ fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query<VolumeId> {
 pub(in crate::node) fn answer_caller(
     cx: &mut Cx,
     view: Option<&mut OpenView>,
-    caller: Caller,
-    volume: VolumeId,
+    ClientQuery { caller, volume, precedes_repair, .. }: ClientQuery,
     answer: Answer,
 ) {
     match answer {
         Answer::Read(pieces) if pieces.iter().any(Piece::is_lost) => {
             let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
-            match view {
+            match view.filter(|_| !precedes_repair) {
                 Some(view) => view.repair_for(cx, caller, (volume, lost.collect())),
                 None => cx.reply(caller, Reply::Retry),
             }
