@@ -34,6 +34,14 @@ It still wants an eighth of it free, up to 1 GiB. A joiner that has less, or who
 **What remains.** In these cases a sector that was current is kept only as diverged data, and hosts get errors until the operator writes it back: a resync by comparison,
 a write to part of a rotten block once the dirty log has 4,096 such runs, and a sector that only a staged layer had.
 
+The limit of 4,096 runs is easy to reach. A write to part of any block takes one or two runs, because the dirty log cannot know which blocks have rotted. An independent tester of the core
+rotted one node heavily and then split the sites under unaligned writes, which left 368 blocks with no good copy. Runs with aligned writes lost none.
+On real processes, 5,001 writes of 512 bytes during a cut, followed by one to each of 16 rotten blocks, left those 16 blocks lost. `group diverged` then exported all 57,344 bytes of their other sectors intact. After only 101 such writes, nothing was lost.
+`known_issue_many_writes_to_parts_of_blocks_cost_the_joiner_the_rest_of_a_rotten_one` shows the loss, and `the_rest_of_a_rotten_block_is_kept_as_diverged_data_after_many_writes_to_parts_of_blocks` shows that the data is saved.
+
+No fix has been tried. A higher limit only delays the loss, and the runs go whole into each checkpoint and seal. Two fixes remain to try. The dirty map could have sectors for the blocks that are written in part, and send them in parts as it does its blocks.
+Or the store could keep the last checksum of a rotten block that is written in part, so that a joiner whose block matches it keeps the rest.
+
 **Review.** An independent review looked for a sector that is left out although the joiner's is stale, through comparisons, resumed layers and inherited maps, and found none. It saw the tests of the store and the saver fail without the fix.
 It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the source forgot what it had left out](new-source-forgets-what-it-left-out.md).
 Another review followed each message that can overtake a waiting chunk, and each way in which the export of a staged layer can be interrupted. It found no fault, and saw the three tests of the staged layer fail without the fix.

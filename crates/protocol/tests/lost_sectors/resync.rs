@@ -50,6 +50,34 @@ fn a_write_to_part_of_a_rotten_block_leaves_the_joiner_the_rest() {
     assert!(cluster.holds(B, OLD.start + 3..OLD.end, 1));
 }
 
+/// During a split, hosts write one sector of each of 4,096 sound blocks, and then the first sector of
+/// a block that has rotted at node a. Returns the rest of that block, once node b is back.
+fn with_a_late_write_to_part_of_a_rotten_block() -> (Cluster, Range<u64>) {
+    let mut cluster = split();
+    cluster.rot(A, OLD.start..OLD.start + 8);
+    let sectors = (0..4096).map(|block| 8 * block);
+    let tags = Vec::from_iter(sectors.map(|at| cluster.submit(Site::A, at..at + 1, 2)));
+    cluster.run_until("all are done", |it| tags.iter().all(|tag| it.outcome(*tag) == Some(true)));
+    cluster.write(Site::A, OLD.start..OLD.start + 1, 2);
+    cluster.heal_link();
+    cluster.await_whole(&[A, B]);
+    (cluster, OLD.start + 1..OLD.start + 8)
+}
+
+#[test]
+#[should_panic(expected = "the resync has replaced current sectors with lost ones")]
+fn known_issue_many_writes_to_parts_of_blocks_cost_the_joiner_the_rest_of_a_rotten_one() {
+    let (cluster, rest) = with_a_late_write_to_part_of_a_rotten_block();
+    assert!(cluster.holds(B, rest, 1), "the resync has replaced current sectors with lost ones");
+}
+
+#[test]
+fn the_rest_of_a_rotten_block_is_kept_as_diverged_data_after_many_writes_to_parts_of_blocks() {
+    let (cluster, rest) = with_a_late_write_to_part_of_a_rotten_block();
+    assert_eq!(cluster.diverged(B), Vec::from_iter(rest.map(|sector| (sector, Some(1)))));
+    assert_eq!(cluster.status(B).unwrap().lost_blocks, 1);
+}
+
 #[test]
 fn a_sector_that_was_written_and_then_lost_is_kept_as_diverged_data_and_not_served() {
     let mut cluster = split();
