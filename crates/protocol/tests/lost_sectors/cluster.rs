@@ -181,10 +181,15 @@ impl Cluster {
 
     /// Gives every process a layout with these placements.
     pub(crate) fn place(&mut self, wanted: &[NodeId], vacating: &[NodeId]) {
+        self.place_at(&NODES, wanted, vacating);
+    }
+
+    /// The same, but of the nodes only those in `told` hear of it.
+    pub(crate) fn place_at(&mut self, told: &[NodeId], wanted: &[NodeId], vacating: &[NodeId]) {
         let placements = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().map(placement));
         self.layout.revision += 1;
         (self.layout.placements, self.layout.vacating) = (placements(wanted), placements(vacating));
-        NODES.into_iter().for_each(|node| self.tell(node, NodeInput::Layout(self.layout.clone())));
+        told.iter().for_each(|node| self.tell(*node, NodeInput::Layout(self.layout.clone())));
         for gateway in &mut self.gateways {
             let input = GatewayInput::Placements(self.layout.group, placements(&NODES));
             gateway.handle(self.now, Event::Local(input));

@@ -397,3 +397,64 @@ fn a_promoted_copy_is_resynced_while_it_still_has_the_abandoned_layer() {
     assert!(cluster.holds(B, 8..16, 3) && !cluster.holds(B, 16..17, 2));
     assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
 }
+
+/// Node b was merely behind when another copy was promoted, and has a write in the tail of its log
+/// that hosts have undone since. A move has stopped its resync by comparison.
+fn compared_without_its_tail() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..8, 1);
+    cluster.place(&[A, B, SPARE_B], &[]);
+    cluster.await_whole(&[A, B, SPARE_B]);
+    cluster.run_for(1000);
+    cluster.write(Site::A, 0..8, 2);
+    cluster.stop(B);
+    cluster.lose_lazy_records(B);
+    assert!(cluster.holds(B, 0..8, 1));
+    cluster.await_members(&[A, SPARE_B]);
+    cluster.write(Site::A, 0..8, 1);
+    cluster.write(Site::A, 8..16_384, 3);
+    cluster.run_for(100);
+    cluster.cut_link();
+    cluster.await_members(&[A]);
+    cluster.stop(A);
+    cluster.run_for(5000);
+    cluster.promote(Site::B);
+    cluster.await_members(&[SPARE_B]);
+    cluster.heal_link();
+    cluster.restart(B);
+    cluster.run_until("a chunk is staged", |it| it.has_staged(B, 8..16, 3));
+    // The change of site has the configuration forget node b, whose image may then be unique.
+    cluster.prefer(Site::B);
+    cluster.place(&[SPARE_B, SPARE_A], &[B]);
+    cluster.await_members(&[SPARE_B, SPARE_A]);
+    cluster.run_for(5000);
+    assert!(cluster.holds(B, 0..8, 1));
+    cluster
+}
+
+#[test]
+fn a_comparison_is_not_resumed_once_a_replaced_copy_has_applied_its_tail() {
+    let mut cluster = compared_without_its_tail();
+    cluster.held_saves = Some(Vec::new());
+    cluster.place_at(&[B], &[SPARE_B, SPARE_A], &[]);
+    cluster.run_until("the tail is applied", |it| it.holds(B, 0..8, 2));
+    cluster.held_saves = None;
+    cluster.place(&[SPARE_B, SPARE_A, B], &[]);
+    cluster.restart(B);
+    cluster.await_whole(&[SPARE_B, SPARE_A, B]);
+    assert!(cluster.holds(B, 0..8, 1), "the copies differ");
+}
+
+#[test]
+fn a_replaced_copy_does_not_apply_its_tail_under_a_running_comparison() {
+    let mut cluster = compared_without_its_tail();
+    cluster.write(Site::B, 8..16_384, 4);
+    cluster.place(&[SPARE_B, SPARE_A, B], &[]);
+    cluster.run_until("a chunk is staged", |it| it.has_staged(B, 8..16, 4));
+    cluster.place_at(&[B], &[SPARE_B, SPARE_A], &[]);
+    cluster.run_until("the tail is applied", |it| it.holds(B, 0..8, 2));
+    cluster.step();
+    cluster.place(&[SPARE_B, SPARE_A, B], &[]);
+    cluster.await_whole(&[SPARE_B, SPARE_A, B]);
+    assert!(cluster.holds(B, 0..8, 1) && cluster.holds(B, 8..16_384, 4), "the copies differ");
+}

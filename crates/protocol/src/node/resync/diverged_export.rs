@@ -15,7 +15,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::{Staging, kept, unread_extents};
+use super::{Staging, StagingStep, kept, unread_extents};
 use crate::membership::Image;
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
@@ -29,7 +29,7 @@ use crate::types::scrub::LostSectors;
 use crate::types::store::Query;
 use crate::types::time::Instant;
 use crate::util::extent_set::ExtentSet;
-use crate::wire::message::{Attempt, ChunkId};
+use crate::wire::message::{Attempt, ChunkId, StagingId};
 
 /// Blocks of a replica's image that are about to be replaced, and that no member has.
 #[derive(Clone, Debug)]
@@ -139,6 +139,25 @@ pub(super) fn has_lost_volumes(cx: &Cx) -> bool {
         })
 }
 
+/// Applies the log's tail, which may hold acknowledged writes, because an export reads only the
+/// store. A comparison of the store is then out of date, so its layer gets an id that no source knows.
+pub(super) fn apply_tail(cx: &mut Cx) {
+    let committed = cx.durable.log.end().index;
+    let has_layer = cx.durable.staging.as_ref().is_some_and(|it| !it.is_abandoned());
+    let step = match has_layer && has_tail(cx) {
+        true => {
+            let id = StagingId(cx.shared.rng.next_u64());
+            Step::Staging(StagingStep::Begin { id, committed })
+        }
+        false => Step::Commit(committed),
+    };
+    cx.record(step);
+}
+
+pub(super) fn has_tail(cx: &Cx) -> bool {
+    cx.durable.log.unapplied().next().is_some()
+}
+
 impl DivergedExport {
     /// An empty export of the data that lost sectors replace.
     pub(super) fn salvage() -> DivergedExport {
@@ -199,9 +218,7 @@ impl DivergedExport {
         if !superseded || !is_unique || acceptor.image == Image::Blank {
             return DivergedExport::default();
         }
-        // The log's tail may hold acknowledged writes. They are applied first, because the export
-        // reads only the store.
-        cx.record(Step::Commit(cx.durable.log.end().index));
+        apply_tail(cx);
         let mut diverged_export = DivergedExport::default();
         diverged_export.add_volumes_other_than(cx, &BTreeSet::new());
         diverged_export

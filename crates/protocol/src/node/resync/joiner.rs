@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::abandoned::LayerSearch;
-use super::diverged_export::{DivergedExport, REPEATS_MAX, Unread, has_lost_volumes};
+use super::diverged_export::{
+    DivergedExport, REPEATS_MAX, Unread, apply_tail, has_lost_volumes, has_tail,
+};
 use super::kept::KeptExport;
 use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
@@ -259,6 +261,15 @@ impl Joiner {
                 self.postponed = Some((from, attempt, message));
             } else if known && cx.membership().is_none() {
                 (self.whole_export, self.current, self.discarding) = (None, None, None);
+                // An image may have come to count as unique since its layer was begun. An export of
+                // the whole of it must find no tail to apply while the attempt runs.
+                let layer = cx.durable.staging.as_ref();
+                if layer.is_some_and(|it| it.can_resume(from, staging, staged))
+                    && has_tail(cx)
+                    && DivergedExport::if_needed(cx).is_some()
+                {
+                    apply_tail(cx);
+                }
                 let layer = cx.durable.staging.as_ref();
                 if layer.is_some_and(|it| !it.can_resume(from, staging, staged))
                     && !self.staged_salvage.advance(cx, lost, DivergedExport::of_staged)
