@@ -548,6 +548,9 @@ impl DurableReplica {
                 || before.as_ref().is_some_and(|it| it.id.timeline != config.id.timeline));
         // A copy accepts no configuration that keeps a member which it knows to have been omitted.
         self.omitted.clear();
+        if let Some(staging) = &mut self.staging {
+            staging.fed_by = None;
+        }
         if !current {
             return self.dirty_logs.clear();
         }

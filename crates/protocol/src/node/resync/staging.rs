@@ -74,6 +74,8 @@ pub(in crate::node) struct Staging {
     resume_points: VecDeque<ResumePoint>,
     /// The sources that have sent lost sectors.
     lost_from: BTreeSet<NodeId>,
+    /// The source of the last chunk, if that was staged under the active configuration.
+    pub(in crate::node) fed_by: Option<NodeId>,
     /// What the copy will lack once the layer has been admitted.
     pub(in crate::node) lacking: Lacking,
     /// The volumes that have chunks in this layer, or in one that was set aside.
@@ -94,6 +96,9 @@ impl Staging {
     /// must hold every chunk up to that point. If it also holds later chunks, it must have no lost
     /// sectors from another source, which may have sent them in place of data that this source
     /// counts as copied. What this source itself sent after that point, it sends again.
+    ///
+    /// Nor may the last chunk be from another source of the same configuration. One of the two has
+    /// been omitted, and if that is `source`, it would stage old blocks that the other counts as copied.
     pub(super) fn can_resume(
         &self,
         source: NodeId,
@@ -108,7 +113,7 @@ impl Staging {
         self.id == Some(id)
             && passed
             && (self.resume_points.back() == staged.as_ref()
-                || self.lost_from.iter().all(|it| *it == source))
+                || self.lost_from.iter().chain(&self.fed_by).all(|it| *it == source))
     }
 
     /// The attempt that staged the last chunk, and the volumes that have chunks.
@@ -156,6 +161,7 @@ impl DurableReplica {
             (StagingStep::Discard, _) => self.discard_staged(changes),
             (StagingStep::Chunk { source, at, volume, pieces }, Some(staging)) => {
                 staging.advance_to(*at);
+                staging.fed_by = Some(*source);
                 staging.sealed = None;
                 staging.lost_from.extend(pieces.iter().any(Piece::is_lost).then_some(*source));
                 for piece in pieces {
@@ -229,6 +235,7 @@ impl DurableReplica {
             id,
             resume_points: VecDeque::new(),
             lost_from: BTreeSet::new(),
+            fed_by: None,
             inherited: BTreeMap::new(),
             lacking: self.lacking.clone(),
             bytes: 0,

@@ -197,6 +197,28 @@ fn lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming()
 }
 
 #[test]
+fn a_source_does_not_resume_behind_another_of_the_same_configuration() {
+    as_survivor(|cx, alone| {
+        let at = |attempt, chunk| ResumePoint { attempt: Attempt(attempt), chunk: ChunkId(chunk) };
+        let (id, omitted, sibling) = (StagingId(1), OTHER, NodeId(2));
+        cx.record(Step::Staging(StagingStep::Begin { id, committed: Index(0) }));
+        for (source, at) in [(omitted, at(1, 1)), (sibling, at(2, 2)), (sibling, at(2, 3))] {
+            let (volume, pieces) = (VOLUME, Vec::new());
+            cx.record(Step::Staging(StagingStep::Chunk { source, at, volume, pieces }));
+        }
+        let layer = cx.durable.staging.as_ref().unwrap();
+        assert!(!layer.can_resume(omitted, id, Some(at(1, 1))));
+        assert!(layer.can_resume(omitted, id, Some(at(2, 3))));
+        assert!(layer.can_resume(sibling, id, Some(at(2, 2))));
+
+        let mut next = alone.clone();
+        next.id.epoch += 1;
+        cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(next))));
+        assert!(cx.durable.staging.as_ref().unwrap().can_resume(omitted, id, Some(at(1, 1))));
+    });
+}
+
+#[test]
 fn a_repair_dirties_only_what_the_joiner_was_sent_as_lost() {
     as_survivor(|cx, _| {
         let repair =
