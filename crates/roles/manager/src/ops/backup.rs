@@ -4,12 +4,12 @@
 //! so backups can be restored in any order. For groups it brings back names, and takes placements,
 //! sizes and settings from the nodes, as [`crate::rules::revisions`] explains.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twinsite_api::Name;
-use twinsite_api::admin::{AdminState, Restored, ResyncControl};
+use twinsite_api::admin::{AdminState, EventKind, Restored, ResyncControl};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::fence::{Access, FencePolicy};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
@@ -57,6 +57,10 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     let present = manager.records().await?.iter().map(|it| it.key().to_string()).collect();
     let keepers = nodes_by_group(&records, |it| &it.keep_diverged);
     let left_out = nodes_by_group(&records, |it| &it.left_out);
+    let timelines = Vec::from_iter(records.iter().filter_map(|record| match record {
+        Record::LastKnown(group, it) => Some((*group, it.config.id.timeline)),
+        _ => None,
+    }));
     let (restored, last_known_states) =
         manager.edit(move |state| plan(state, records, &present)).await?;
     manager.update(|state| {
@@ -65,6 +69,16 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
             .for_each(|(id, last_known)| state.restore_last_known(id, last_known));
         keepers.into_iter().for_each(|(id, node)| state.restore_keeper(id, node));
         left_out.into_iter().for_each(|(id, node)| state.restore_left_out(id, node));
+        for (id, saved) in timelines {
+            let is_abandoned = state.config(id).is_some_and(|it| it.id.timeline < saved);
+            if let Some(name) =
+                state.wanted.get(id).filter(|_| is_abandoned).map(|it| it.name.clone())
+            {
+                let message = "the backup knows of a promotion that no node has any longer, so \
+                    whatever was written under it is lost";
+                state.record_as(EventKind::Warning, Some(&name), message.to_owned());
+            }
+        }
     });
     let Restored { groups, volumes } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
@@ -192,6 +206,7 @@ fn plan(
 ) -> Result<(Vec<Edit>, (Restored, RestoredStates)), Error> {
     let (mut edits, mut restored) = (Vec::new(), Restored::default());
     let (mut restored_states, mut last_known_states) = (RestoredStates::new(), HashMap::new());
+    let nodes = present_nodes(state, &records);
     for record in records {
         match record {
             Record::Group(saved) if !saved.founded || state.is_deleted(saved.id) => {}
@@ -225,7 +240,7 @@ fn plan(
                 }
             }
             Record::LastKnown(group, last_known) => {
-                if !is_abandoned_promotion(state, group, &last_known.config)? {
+                if !is_abandoned_promotion(state, group, &last_known.config, &nodes)? {
                     last_known_states.insert(group, last_known);
                 }
             }
@@ -260,27 +275,42 @@ fn plan(
 }
 
 /// Whether `saved` follows a promotion that the group has since gone on without. Fails if only a
-/// silent node can tell that from a promotion that the serving copies have missed.
-fn is_abandoned_promotion(state: &State, group: GroupId, saved: &Config) -> Result<bool, Error> {
+/// silent one of `nodes` can tell that from a promotion that the others have missed. Any of them may
+/// have been given the promoted copy after the backup.
+fn is_abandoned_promotion(
+    state: &State,
+    group: GroupId,
+    saved: &Config,
+    nodes: &BTreeMap<NodeId, String>,
+) -> Result<bool, Error> {
+    let known = state.config(group).into_iter().chain(state.reports.newest_config(group));
+    let newest = known.max_by_key(|it| it.id).filter(|it| it.id.timeline < saved.id.timeline);
+    let Some(newest) = newest else { return Ok(false) };
     let is_heard = |node| state.reports.hears(node, state.now);
-    let copies = state.reports.all_copies(group);
-    let serving = copies.filter(|(node, it)| is_heard(*node) && it.state == ReplicaState::Serving);
-    let newest = serving.filter_map(|(_, it)| it.config.as_ref()).max_by_key(|it| it.id);
-    let Some(serving) = newest.filter(|it| it.id.timeline < saved.id.timeline) else {
+    let mut copies = state.reports.all_copies(group);
+    let serves = copies.any(|(node, it)| is_heard(node) && it.state == ReplicaState::Serving);
+    // The promotion stops no host then, and the operator can still promote the present members.
+    if !serves && newest.members.iter().all(|it| saved.placements().any(|other| other == *it)) {
         return Ok(false);
-    };
-    let is_removed = |node| state.fleet.get(node).is_some_and(|it| it.duty == AdminState::Removed);
-    let mut members = saved.members.iter().map(|it| it.node);
-    match members.find(|it| !is_heard(*it) && !serving.has(*it) && !is_removed(*it)) {
-        // A node that is heard with the promotion passes it on by itself.
+    }
+    match nodes.iter().find(|(node, _)| !is_heard(**node)) {
         None => Ok(true),
-        Some(node) => Err(refusal(format!(
-            "group {group} serves without a promotion that the backup knows of, so its hosts may \
-             be reading old data; start {node}, on an empty folder if its disk is lost, or stop the \
-             nodes that serve the group, and restore again",
-            node = state.fleet.name(node),
+        Some((_, node)) => Err(refusal(format!(
+            "group {group} has gone on without a promotion that the backup knows of, so its hosts \
+             may be reading old data; {node} may have that promotion, so start it, on an empty \
+             folder if its disk is lost, and restore again"
         ))),
     }
+}
+
+/// The nodes of the catalog and of the backup that have not been removed, with their names.
+fn present_nodes(state: &State, records: &[Record]) -> BTreeMap<NodeId, String> {
+    let saved = records.iter().filter_map(|record| match record {
+        Record::Node(node) if state.fleet.get(node.id).is_none() => Some(node),
+        _ => None,
+    });
+    let nodes = state.fleet.nodes().iter().chain(saved);
+    nodes.filter(|it| it.duty != AdminState::Removed).map(|it| (it.id, it.name.clone())).collect()
 }
 
 /// Returns `current` with the names in `saved`, wherever it was adopted without its own.

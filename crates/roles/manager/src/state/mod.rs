@@ -224,7 +224,7 @@ impl State {
     /// arrived while the group was unknown.
     pub(crate) fn restore_last_known(&mut self, id: GroupId, last_known: Option<LastKnown>) {
         // A copy in service knows the configuration better than any backup does, unless it has
-        // missed a promotion and has stopped since. A restore passes on no other such promotion.
+        // missed a promotion. A restore passes on no promotion that has been abandoned.
         let last_known = last_known.filter(|saved| {
             let mut configs = self.reports.serving_copies(id).flat_map(|it| &it.config);
             configs.all(|it| it.id.timeline < saved.config.id.timeline)
@@ -237,9 +237,9 @@ impl State {
                 known.see_counts(saved.at_risk);
             }
             known.see_positions_of(&saved);
-            // A witness that was lost with the catalog has been told only what the empty one knew.
-            self.orders.repeat_recall();
         }
+        // A witness that was lost with the catalog has been told only what the empty one knew.
+        self.orders.repeat_recall();
         self.update_last_known(id);
         let Some(group) = self.wanted.get(id) else { return };
         let reporters = Vec::from_iter(self.reports.diverged(group).map(|(node, _)| node));

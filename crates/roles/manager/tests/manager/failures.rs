@@ -20,6 +20,7 @@ use twinsite_protocol::types::status::{
 };
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::witness::PromotionRefused;
+use twinsite_settings::NodeEntry;
 
 use crate::deployment::*;
 
@@ -170,7 +171,7 @@ fn is_promotion_recalled(lab: &mut Deployment) -> bool {
 #[test]
 fn a_promotion_that_a_serving_copy_has_missed_is_restored_once_that_has_stopped() {
     let (mut lab, backup) = with_a_forgotten_promotion();
-    assert_refused(lab.client.restore_catalog(backup.clone()), "serves without a promotion");
+    assert_refused(lab.client.restore_catalog(backup.clone()), "gone on without a promotion");
     lab.nodes.clear();
     lab.await_roles();
     lab.client.restore_catalog(backup).unwrap();
@@ -184,6 +185,24 @@ fn a_restored_promotion_is_ignored_if_its_copy_is_heard_without_it() {
     lab.await_roles();
     lab.client.restore_catalog(backup).unwrap();
     assert!(!is_promotion_recalled(&mut lab));
+}
+
+#[test]
+fn a_restored_promotion_is_not_ignored_while_a_node_that_may_have_been_given_it_is_silent() {
+    let (mut lab, backup) = with_a_forgotten_promotion();
+    lab.start_node(B0);
+    lab.await_roles();
+    let entry = lab.settings.nodes[1].clone();
+    let spare = NodeEntry {
+        id: NodeId(3),
+        name: "b-node-1".to_owned(),
+        address: "spare:1".to_owned(),
+        ..entry
+    };
+    lab.settings.nodes.push(spare);
+    lab.restart_manager(LONG);
+    lab.await_roles();
+    assert_refused(lab.client.restore_catalog(backup), "b-node-1 may have that promotion");
 }
 
 #[test]
