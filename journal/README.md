@@ -261,6 +261,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-node-dies-as-a-standby-takes-over.md): A node that dies just as a standby takes over stops the group.
 - [New](bugs/new-old-backup-clears-the-last-image.md): After the restore of an old backup, `node check` cleared a group's last image.
 - [New](bugs/new-old-report-clears-a-survivor.md): `node check` passed a former survivor on a report from before it had its copy.
+- [New](bugs/new-omitted-source-resumes-a-layer.md): An omitted member could resume its sibling's resync.
 - [New](bugs/new-open-session-hides-a-lost-one.md): A connection that was already open hides one that is lost, and its fenced client takes the volume back.
 - [New](bugs/new-out-of-range-on-an-old-lease.md): After its clock had stood still, a removed node refused a valid write as out of range.
 - [New](bugs/new-overflowed-record-never-clears.md): A record of lost sectors that had overflowed stayed so after every block had been written again.
@@ -275,6 +276,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
 - [New](bugs/new-recorder-missing-from-an-old-layout.md): A survivor on an old disk did not wait for a recorder that was placed later.
 - [New](bugs/new-removal-demanded-before-a-drop.md): The simulator counted the time for a node's removal from before it had dropped a packet.
+- [New](bugs/new-repaired-block-is-called-lost.md): A read failed for a block that had just been repaired.
 - [New](bugs/new-repeated-export-is-slow.md): Saving a large hole a second time held up all of a node's diverged data.
 - [New](bugs/new-repeats-outlast-the-convergence-check.md): The simulator's wait for convergence left no time for a joiner's repeated reads.
 - [New](bugs/new-replaced-copy-dropped-early.md): With two copies a site, a replaced copy was dropped before its replacement had read anything.
@@ -302,6 +304,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-status-ok-where-doctor-failed.md): `status` said OK for three faults for which `doctor` failed.
 - [New](bugs/new-stuck-saver-queue-grows.md): Each new attempt added to the queue of a node that could not save diverged data.
 - [New](bugs/new-survivor-needs-both-witnesses-at-once.md): A survivor that has restarted needs both witnesses at once.
+- [New](bugs/new-tail-applied-under-a-comparison.md): A replaced copy changed the image on which a comparison rested.
 - [New](bugs/new-tail-grows-with-each-view.md): A survivor's uncommitted tail could grow until no view could open.
 - [New](bugs/new-trims-overflow-the-count-at-risk.md): A host that trimmed without end could keep its group on one site for good.
 - [New](bugs/new-two-names-with-one-hash.md): Two hosts whose names had the same hash did not fence each other.

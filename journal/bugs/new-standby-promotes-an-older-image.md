@@ -11,3 +11,8 @@ In the same way it did not [hold the promoted site](new-promotion-holds-nobody.m
 **Test.** `a_witness_is_told_the_last_known_configuration_before_a_promotion`.
 
 **Cost.** None is known.
+
+**What remains.** The standby is told only with an order, so until the first one `status` and the dry run name no older image. A first try with `--accept-older-image` takes it and names it only in `events`. `older_image_is_not_named` shows it.
+The manager could remind such a witness as soon as the group is unavailable. That has not been tried.
+
+**Review.** An independent tester ran 46 random histories with a standby that was cut off, each ending in a promotion. None had a silent loss or a lasting refusal. It found what remains.

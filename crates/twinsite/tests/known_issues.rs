@@ -96,6 +96,8 @@ expected_to_fail! {
     split_is_forgotten_without_the_manager: ByTiming,
     both_sites_lose_their_last_writes: ByTiming,
     promotion_beside_a_hidden_survivor: ByTiming,
+    older_image_is_not_named: ByTiming,
+    restore_revives_an_abandoned_promotion: ByTiming,
     overload_gives_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
     both_sites_dip_one_returns: Always,
