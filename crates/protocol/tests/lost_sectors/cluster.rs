@@ -75,6 +75,8 @@ pub(crate) struct Cluster {
     witness_saves: (Option<(Instant, SaveId)>, Option<SaveId>),
     /// The witness's messages arrive only once in so many steps.
     pub(crate) witness_period: u64,
+    /// If this is set, the witness's messages to [`A`] wait here for one more step.
+    pub(crate) late_from_witness: Option<VecDeque<Message>>,
     /// Whether a copy has told the witness that its exit would be clean.
     pub(crate) has_claimed_clean_exit: bool,
     /// A node that runs, but reaches no other process.
@@ -153,6 +155,7 @@ impl Cluster {
             witness_save_time: Duration::ZERO,
             witness_saves: (None, None),
             witness_period: 1,
+            late_from_witness: None,
             has_claimed_clean_exit: false,
             isolated: None,
             saved_points: Default::default(),
@@ -598,7 +601,12 @@ impl Cluster {
         let is_due = (self.now.0 / (Instant(0) + TICK / 5).0).is_multiple_of(self.witness_period);
         let due = self.in_flight.iter_mut().filter(|((from, _), _)| *from != WITNESS || is_due);
         let arrived = due.map(|(path, queue)| (*path, std::mem::take(queue)));
-        for (path, queue) in arrived.collect::<Vec<_>>() {
+        for (path, mut queue) in arrived.collect::<Vec<_>>() {
+            if let Some(late) = &mut self.late_from_witness
+                && path == (WITNESS, Peer::Node(A))
+            {
+                std::mem::swap(late, &mut queue);
+            }
             queue.into_iter().for_each(|message| self.deliver(path, Some(message)));
         }
         for node in NODES {

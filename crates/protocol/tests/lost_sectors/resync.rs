@@ -8,7 +8,7 @@ use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::{Site, VolumeId};
 use twinsite_protocol::types::scrub::{Completeness, LostSectors};
 
-use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B};
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, THIRD_A};
 
 /// The sectors that are written while both sites are in sync.
 const OLD: Range<u64> = 1 << 20..(1 << 20) + 64;
@@ -260,6 +260,51 @@ fn a_joiner_that_cannot_save_stalls_the_writes_only_once() {
         cluster.tell(B, NodeInput::DivergedSaved(save));
     }
     cluster.await_whole(&[A, B]);
+}
+
+/// Site b and one more copy at site a return to a group with two shards, and node b cannot read a block
+/// that it should save. The shards' freezes will time out a step apart. In between, the witness proposes
+/// to admit the copy at site a alone. That is too late, so it has to reissue the configuration.
+fn with_freezes_that_time_out_in_turn() -> Cluster {
+    let (mut cluster, block) = (Cluster::in_sync(), OLD.start..OLD.start + 8);
+    cluster.place(&[A, B, THIRD_A], &[]);
+    cluster.add_shard(&[SPARE_A, SPARE_B]);
+    cluster.await_members(&[A, B, SPARE_A, SPARE_B, THIRD_A]);
+    cluster.write(Site::A, OLD, 1);
+    cluster.stop(THIRD_A);
+    cluster.await_members(&[A, B, SPARE_A, SPARE_B]);
+    cluster.cut_link();
+    cluster.await_members(&[A, SPARE_A]);
+    cluster.write(Site::A, block.clone(), 2);
+    cluster.run_for(100);
+    cluster.rot(A, block.clone());
+    cluster.fail_reads(B, block);
+    cluster.late_from_witness = Some(Default::default());
+    cluster.heal_link();
+    cluster.restart(THIRD_A);
+    cluster
+}
+
+#[test]
+fn freezes_that_each_end_in_a_new_configuration_fail_no_write() {
+    // The real store tries a read that fails for two seconds.
+    for query_delay in [0, 2000] {
+        let mut cluster = with_freezes_that_time_out_in_turn();
+        cluster.delay_queries(B, query_delay);
+        let stalls = Vec::from_iter(write_times(&mut cluster).into_iter().filter(|it| *it > 100));
+        assert!(stalls.len() <= 3, "{stalls:?}");
+    }
+}
+
+#[test]
+fn freezes_that_each_end_in_a_new_configuration_do_not_keep_the_joiners_out() {
+    for query_delay in [0, 2000] {
+        let mut cluster = with_freezes_that_time_out_in_turn();
+        cluster.delay_queries(B, query_delay);
+        cluster.await_members(&[A, SPARE_A, THIRD_A]);
+        cluster.run_for(10 * query_delay);
+        cluster.await_whole(&[A, B, SPARE_A, SPARE_B, THIRD_A]);
+    }
 }
 
 #[test]

@@ -37,6 +37,9 @@ impl Replica {
         self.leave_view(cx);
         self.sources.stop(cx);
         let acceptor = &cx.durable.acceptor;
+        if acceptor.active_config.as_ref().is_none_or(|old| old.members != config.members) {
+            self.sources.reset_backoff();
+        }
         if acceptor.image != Image::Current {
             // Nothing has been committed since this copy accepted, and its image was complete then.
             let complete = self.accepted == Some(config.id) && !acceptor.is_promotion(config);

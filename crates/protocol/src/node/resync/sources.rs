@@ -59,9 +59,18 @@ impl Sources {
         self.backlog
     }
 
+    /// Ends every attempt. The backoff stays, because a freeze that times out can itself make the
+    /// witness reissue the configuration.
     pub(in crate::node) fn stop(&mut self, cx: &mut Cx) {
         cx.shared.resync.quiesce_limiter.release(cx.group);
-        std::mem::take(self).running.into_values().for_each(|source| source.stop(cx));
+        let stopped = std::mem::take(self);
+        (self.cooldown_until, self.failures) = (stopped.cooldown_until, stopped.failures);
+        stopped.running.into_values().for_each(|source| source.stop(cx));
+    }
+
+    /// Forgets the freezes that have failed. It is called when the members change, or no copy is out.
+    pub(in crate::node) fn reset_backoff(&mut self) {
+        (self.cooldown_until, self.failures) = (None, 0);
     }
 
     pub(in crate::node) fn lose(&mut self, cx: &mut Cx, joiner: NodeId) {
@@ -108,6 +117,7 @@ impl Sources {
         readmits: Option<NodeId>,
     ) {
         if peers.iter().all(|peer| config.has(peer.placement.node)) {
+            self.reset_backoff();
             return self.stop(cx);
         }
         let sealing = announcement
