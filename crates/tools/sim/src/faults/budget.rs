@@ -61,6 +61,14 @@ impl Budget {
         })
     }
 
+    /// Counts a promotion as outstanding again. The group may have been seen repaired while its
+    /// survivor was let run.
+    pub(super) fn renew_promotion(&mut self) {
+        if !self.outstanding.iter().any(|it| matches!(it, Harm::Promotion)) {
+            self.outstanding.push(Harm::Promotion);
+        }
+    }
+
     /// Takes the budget for `harm`, if the rules allow.
     pub(super) fn spend(&mut self, harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
         let informed = evidence.groups().all(|it| could_inform_standbys(world, evidence, it));

@@ -156,7 +156,10 @@ impl Nemesis {
                 self.siege = None;
                 return;
             }
-            None => self.switch_off(world, site),
+            None => {
+                self.budget.renew_promotion();
+                self.switch_off(world, site);
+            }
             Some(since) if stranded.is_empty() && may_return(world, evidence, site, since) => {
                 self.siege = None;
                 return self.switch_on(world, site);
