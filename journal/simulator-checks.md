@@ -245,6 +245,13 @@ Then 271,000 seeds of all families ran on `6d1d918`, from 60,000,000 and 80,000,
 | `mixed` 80147021 | [The simulated operator gave up a promotion](bugs/new-simulated-operator-gives-up.md). | Fixed |
 | `slowness` 83240174 | [A path that had stalled was not tested](bugs/new-a-stalled-path-is-not-tested.md). | Fixed |
 
+Then 243,000 seeds of all families ran on `721f0590`, from 100,000,000 up, and three failed. None lost a write or read wrong data.
+
+| Seeds | Cause | State |
+|---|---|---|
+| `mixed` 101206680 and 101203812 | [Failed freezes never backed off](bugs/new-freezes-never-back-off.md). | Fixed |
+| `mixed` 100606339 | [The simulator emptied the only copy that could be promoted](bugs/new-simulator-harms-the-last-image.md). | Fixed |
+
 ## Tests of real processes that were looser than their promise
 | Test | Before | Now |
 |---|---|---|
