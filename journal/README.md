@@ -224,6 +224,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-folder-stays-locked.md): A folder could stay locked for a moment after it had been let go.
 - [New](bugs/new-forgery-outlasts-removal.md): A forged commit stopped a group after its node had been removed.
 - [New](bugs/new-former-survivor-removed.md): `node remove` took a former survivor that had yet to save its diverged data.
+- [New](bugs/new-freezes-never-back-off.md): A joiner with an unreadable block kept a group with several shards frozen, and every other joiner out.
 - [New](bugs/new-full-nodes-swap-a-placement.md): In a crossed group, two full nodes swapped a placement for ever.
 - [New](bugs/new-gateway-forgotten-at-a-restart.md): A restart of the manager made `status` OK while a volume's only gateway at one site was down.
 - [New](bugs/new-given-up-volume-never-converges.md): The simulator never converged once a volume that was given up had been promoted.
@@ -292,6 +293,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-saved-points-go-unused.md): A gateway that had saved how far it had written did not always stop a group that had gone back.
 - [New](bugs/new-simulated-operator-gave-up.md): The simulated operator did not promote a group whose survivor had rotted.
 - [New](bugs/new-simulated-operator-gives-up.md): The simulated operator did not promote a group whose survivor had a rotten journal.
+- [New](bugs/new-simulator-harms-the-last-image.md): The simulator emptied the only copy that its operator could promote.
 - [New](bugs/new-slow-disks-that-nobody-timed.md): `status` and `doctor` passed while every node's disk was slow, or an idle one had hung.
 - [New](bugs/new-slow-handshakes-during-an-outage.md): Every handshake took 0.8 s while its site was out.
 - [New](bugs/new-slow-to-read.md): A disk that was slow only to read failed its site's reads, beside a sound copy.
