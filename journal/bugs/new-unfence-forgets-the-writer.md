@@ -5,11 +5,12 @@ The QEMU at a then reconnected by itself, its write landed, and the guest at b g
 
 **Cause.** The command dropped every lost session. That included the writer's, which the next takeover would have fenced.
 
-**Fix.** A command that lifts some fence keeps the lost sessions of the current writer.
+**Fix.** A command that lifts some fence keeps the lost sessions of the last writer.
+In b9ac10b1 it kept only those of a writer in the current access epoch. An independent tester of the fixes to fencing found that a repeated `volume set --access exclusive` after a promotion starts a new epoch, so that the survivor's writer was forgotten again.
 
-**Test.** `lifting_a_fence_does_not_forget_a_writer_that_is_cut_off`.
+**Test.** `lifting_a_fence_does_not_forget_a_writer_that_is_cut_off` and `nor_does_it_in_a_new_epoch`.
 
-**Cost.** If that writer is replaced later, its host needs another `volume unfence` before a guest can return there.
+**Cost.** If that writer is replaced later, its host needs another `volume unfence` before a guest can return there. That holds even if the volume has been shared in between.
 The promise check's `exclusive_takeover` relied on one command to clear both hosts between its rounds, and could no longer be staged. It now gives the command twice. Its faults and checks are the same.
 
 **What remains.** A command that finds no fenced session, such as a repeated one, still forgets the writer: `known_issue_an_unfence_with_no_fence_to_lift_forgets_a_writer_that_is_cut_off`.

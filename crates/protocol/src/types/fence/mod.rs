@@ -127,7 +127,9 @@ impl Fences {
     pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
         if wanted.unfence_requests > self.policy.unfence_requests {
             self.promotions_at_unfence = view.promotions;
-            self.sessions.forget_fenced_and_lost(self.policy.writer());
+            // A new epoch has no writer yet, but the last one may still be cut off.
+            let last_writer = self.policy.takeover.as_ref().map(|last| last.writer);
+            self.sessions.forget_fenced_and_lost(last_writer);
         }
         if wanted.access > self.policy.access {
             self.sessions.make_equally_old();

@@ -814,6 +814,22 @@ fn lifting_a_fence_does_not_forget_a_writer_that_is_cut_off() {
     assert_eq!(fail_back_after(1), RECONNECTED);
 }
 
+/// The first `volume set --access exclusive` after a promotion takes a new epoch.
+#[test]
+fn nor_does_it_in_a_new_epoch() {
+    let mut scene = Scene::new(Access::Exclusive);
+    for gateway in [B, A] {
+        let guest = scene.writer(gateway);
+        scene.close(guest, Ending::Lost);
+    }
+    scene.promote();
+    let access = AccessEpoch::first_after(1).with(Access::Exclusive);
+    scene.order(FencePolicy { access, ..scene.policy() });
+    scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+    scene.writer(B);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+}
+
 /// See `journal/bugs/new-unfence-forgets-the-writer.md`.
 #[test]
 #[should_panic(expected = "the writer has been forgotten")]
