@@ -21,7 +21,7 @@
 | A host tried a second gateway, closed that connection and went back | Nothing, but the abandoned connection was the newer. | Its write has [an old stamp](L7-closed-connection.md). |
 
 A gateway saves the sessions that their clients have not closed in the file `sessions-1`. No handshake and no write waits for that. It sends the log a `Recall` for each of them when it restarts, and for a session that it loses while it runs.
-The log adds a lost session if it has none of that client, and fences it if another client is the writer. It does so only if the session was never logged, or if there has been a promotion since the last `volume unfence`.
+The log adds a lost session if it has none of that client, apart from unfenced ones that were lost before the last promotion. It fences it if another client is the writer. It does so only if the session was never logged, or if there has been a promotion since the last `volume unfence`.
 Otherwise a gateway that was down during that command would undo it.
 
 **Test.** In `crates/protocol/src/types/fence/tests.rs`: `a_connection_that_only_reads_does_not_hide_a_client_that_was_lost`, `a_promoted_log_recognises_a_later_session_of_the_same_writer`, `a_reader_that_the_log_had_no_room_for_is_fenced_if_it_is_lost` and
@@ -66,6 +66,14 @@ Only a wait for one more disk before the handshake or the first write would make
 
 A `volume unfence` that the promoted log commits also ends the recall of given-up sessions, even if the command was given before the promotion.
 A recall that only the survivor has committed is lost with it, unless the client has connected again by then.
+
+An independent tester of the fixes to fencing found two holes in 05b4abc4, on real processes. In both, the survivor's QEMU took the volume back after a promotion.
+- Any lost session of the client made the log ignore a recall, even that of a reader which had been killed long before. A promotion now marks the sessions that are already lost, and those hide a recall only if they are fenced.
+  That adds a flag to each session on the wire and on disk. The tests are `a_session_that_was_lost_before_the_promotion_does_not_hide_a_recalled_one` and `a_recall_does_not_fence_the_destination_of_a_migration`.
+  A session that was open at the promotion, or was opened later, still hides a recall: `known_issue_a_session_that_was_open_at_the_promotion_hides_a_recalled_one`. The recall may be about that very session, which may be a migration's destination.
+  A recall that carried the session's first id would tell them apart, if the log also kept the ids of the lost sessions that it drops as redundant. That has not been built.
+- The gateway drops a lost session from its list once the close is committed, even if only the survivor has it. Nothing recalls it after the promotion. This is open: `known_issue_a_writer_whose_loss_only_the_survivor_recorded_takes_the_volume_back`.
+  No fix has been tried. The gateway could keep the entry until that client closes a later session cleanly. The log would then get recalls for sessions that it has, and would need their ids so as not to fence a later migration's destination.
 
 **Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. A second read the registration of readers,
 reran four of the cases, and moved QEMU between the sites on a volume that `nbdcopy`, `fio` and QEMU had used while it was shared. No rightful host was fenced. `fio` closes without `NBD_CMD_DISC`, so it counts as lost on an exclusive volume.

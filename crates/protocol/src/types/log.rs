@@ -479,7 +479,7 @@ impl Log {
     pub(crate) fn apply_next(&mut self) -> Option<Applied> {
         let (view, entry) = self.tail.entries.pop_front().expect("committed beyond the log");
         if view.promotions > self.tail.base.view.promotions {
-            self.fences.values_mut().for_each(Fences::retire_stamp);
+            self.fences.values_mut().for_each(Fences::note_promotion);
         }
         self.tail.base = Position { view, index: self.tail.base.index.next() };
         match entry {

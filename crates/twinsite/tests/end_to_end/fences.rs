@@ -381,6 +381,31 @@ fn a_writer_that_only_the_lost_survivor_knew_does_not_take_the_volume_back() {
     }
 }
 
+/// See `journal/bugs/L10-fenced-client-returns.md`.
+#[test]
+#[should_panic(expected = "it has taken the volume back")]
+fn known_issue_a_writer_whose_loss_only_the_survivor_recorded_takes_the_volume_back() {
+    let lab = exclusive_lab();
+    lab.wait_in_sync();
+    lab.control("kill b-node-0").succeeds();
+    lab.wait_alone_at("g", "a");
+    lab.control("kill manager-0").succeeds();
+    let old = writer(&lab, "a", 0);
+    await_saved_sessions(&lab, 1);
+    old.socket.shutdown(Shutdown::Write).unwrap();
+    old.expect_hang_up();
+    await_saved_sessions(&lab, 0);
+    lab.control("kill a-node-0").succeeds();
+    lab.control("kill a-gateway-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+    lab.control("start manager-0").succeeds();
+    promote_b(&lab);
+    let _new = writer(&lab, "b", 1);
+    lab.control("start a-gateway-0").succeeds();
+    let outcome = write_once_served(&mut connect(&lab, "a"), 2);
+    assert_eq!(outcome, REFUSED, "it has taken the volume back");
+}
+
 #[test]
 fn nor_does_a_reader_whose_gateway_died_before_the_log_had_heard_of_it() {
     let lab = Lab::with_volume("8MiB");

@@ -103,8 +103,9 @@ impl Fences {
     }
 
     /// A promotion may have given up a change of the stamp, so it makes one too. No write
-    /// from before it carries the default stamp, so that can stay.
-    pub(crate) fn retire_stamp(&mut self) {
+    /// from before it carries the default stamp, so that can stay. It may have given up sessions too.
+    pub(crate) fn note_promotion(&mut self) {
+        self.sessions.note_promotion();
         if self.stamp != WriterStamp::default() {
             self.stamp.0 = self.stamp.0.wrapping_add(1);
         }

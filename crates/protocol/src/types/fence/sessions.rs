@@ -152,6 +152,9 @@ struct Session {
     /// The rank of the newest session when this one last wrote.
     newest_at_write: Rank,
     lost: bool,
+    /// It was lost before the last promotion, as were all that it stands for. So its gateway has
+    /// finished with it, and a recall is about another.
+    lost_before_promotion: bool,
     /// The newest rank when it was opened or, once it is lost, when that happened.
     since: Rank,
     fenced: Option<Fenced>,
@@ -168,6 +171,7 @@ impl Session {
             resumed: false,
             newest_at_write: Rank::OLDEST,
             lost: false,
+            lost_before_promotion: false,
             since: Rank::OLDEST,
             fenced: None,
             unlisted: Vec::new(),
@@ -328,10 +332,18 @@ impl SessionTable {
         }
     }
 
-    /// Whether the table lacks the session `id`, which `host` has lost, and any other that it has lost.
+    /// Whether the table lacks the session `id`, which `host` has lost. After a gateway's restart the
+    /// session has a new id, so another of that client may be the same. A fenced one is enough too.
     pub(super) fn has_missed(&mut self, id: SessionId, host: &Option<String>) -> bool {
         self.note_run(id);
-        !self.sessions.iter().any(|it| it.id == id || it.was_lost_by(id.gateway, host))
+        let stands_for_it = |it: &Session| {
+            it.was_lost_by(id.gateway, host) && (it.fenced.is_some() || !it.lost_before_promotion)
+        };
+        !self.sessions.iter().any(|it| it.id == id || stands_for_it(it))
+    }
+
+    pub(super) fn note_promotion(&mut self) {
+        self.sessions.iter_mut().for_each(|it| it.lost_before_promotion = it.lost);
     }
 
     /// Registers a reader without its name, which takes less room.
@@ -450,6 +462,7 @@ impl SessionTable {
             });
             if let Some(cover) = covers.max_by_key(|it| it.since) {
                 cover.since = cover.since.max(session.since);
+                cover.lost_before_promotion &= session.lost_before_promotion;
             }
         }
     }

@@ -871,6 +871,51 @@ fn a_session_that_a_promotion_has_given_up_is_recalled() {
     }
 }
 
+/// A guest writes at B, and a reader connects at A. The guest is killed, and restarted at B after a
+/// promotion, with the rank that it had.
+fn promoted_with_a_reader(is_reader_lost: bool) -> (Scene, Host) {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (first, reader) = (scene.writer(B), scene.open(A));
+    if is_reader_lost {
+        scene.close(reader, Ending::Lost);
+    }
+    scene.close(first, Ending::Lost);
+    scene.promote();
+    let writer = scene.writer(B);
+    (scene, writer)
+}
+
+#[test]
+fn a_session_that_was_lost_before_the_promotion_does_not_hide_a_recalled_one() {
+    let (mut scene, writer) = promoted_with_a_reader(true);
+    restart_and_recall(&mut scene, true);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+    scene.write(writer).unwrap();
+}
+
+#[test]
+fn a_recall_does_not_fence_the_destination_of_a_migration() {
+    for is_reader_lost in [false, true] {
+        let (mut scene, source) = promoted_with_a_reader(is_reader_lost);
+        for _restart in 0..2 {
+            scene.open(A);
+            restart_and_recall(&mut scene, true);
+            scene.write(source).unwrap();
+        }
+        scene.writer(A);
+    }
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`. The recall is about a guest on the survivor.
+#[test]
+#[should_panic(expected = "it has taken the volume back")]
+fn known_issue_a_session_that_was_open_at_the_promotion_hides_a_recalled_one() {
+    let (mut scene, _) = promoted_with_a_reader(false);
+    restart_and_recall(&mut scene, true);
+    let (again, _) = scene.try_open(A, None);
+    assert!(scene.write(again).is_err(), "it has taken the volume back");
+}
+
 #[test]
 fn a_recall_keeps_out_no_client_that_nobody_has_replaced() {
     let mut scene = Scene::new(Access::Exclusive);
