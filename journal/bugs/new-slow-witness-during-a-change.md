@@ -25,6 +25,7 @@ and `a_witness_that_stays_aside_for_a_move_still_arbitrates` adds a cut or a res
 
 The cost is that such a move does not end until twelve saves in a row have taken under a second. With saves of 2.5 to 3 s the joiner now gives up its seal, and is resynced again.
 
-**What remains.** A second fault while the saves take seconds is arbitrated late, as it is without a move.
+**What remains.** A second fault while the saves are slow is arbitrated late, and later during a move that has been set aside than without one.
+An independent tester measured the loss of a site with saves of 1.1 s. Writes stalled for 16 s during such a move, and for 7.4 s without a move. 721f0590 stalls as long.
 
 **Review.** An independent review read the fix, and found nothing. Another repeated the drain three times with real processes, and no request failed. It found what remains on a simulated clock. Staying aside has had no review.
