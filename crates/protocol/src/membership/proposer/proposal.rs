@@ -22,7 +22,7 @@ impl Proposer {
     pub(super) fn follow_proposal(&mut self, context: &StepContext) -> Option<Rule> {
         let Phase::Proposed(proposal, rule) = &self.phase else { return None };
         let rule = *rule;
-        if self.is_accepted_by_all(proposal) {
+        if self.is_own_proposal_accepted(proposal) {
             self.active_config = Some(proposal.clone());
             (self.phase, self.has_decided) = (Phase::Stable, true);
             return Some(rule);
@@ -38,6 +38,18 @@ impl Proposer {
             }
         }
         None
+    }
+
+    /// Whether every member has accepted this term's `proposal`. A copy on which a promotion starts a
+    /// shard again counts even if its promise does not, since a promotion relies on no promise.
+    fn is_own_proposal_accepted(&self, proposal: &Config) -> bool {
+        proposal.members.iter().all(|member| {
+            let emptied = || {
+                self.present(member.node).filter(|_| proposal.started_empty.contains(&member.node))
+            };
+            self.promise(member.node).or_else(emptied).and_then(Report::accepted_id)
+                == Some(proposal.id)
+        })
     }
 
     /// Whether the members wait only to hear that the active configuration is active, and may set it aside

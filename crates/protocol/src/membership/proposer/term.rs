@@ -333,7 +333,7 @@ impl Proposer {
         }
     }
 
-    pub(super) fn is_accepted_by_all(&self, config: &Config) -> bool {
+    fn is_accepted_by_all(&self, config: &Config) -> bool {
         let accepted = |node| self.promise(node).and_then(Report::accepted_id) == Some(config.id);
         config.members.iter().all(|placement| accepted(placement.node))
     }

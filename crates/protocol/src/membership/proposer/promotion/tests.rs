@@ -407,3 +407,49 @@ fn two_unfinished_proposals_of_two_witnesses_do_not_stop_both() {
     };
     assert!(decides(0) || decides(1), "each witness waits for the other to void its proposal");
 }
+
+/// Shard 0 has lost both its disks, and the witness its own. Node 0 is still a member, on an empty
+/// folder, and shard 0 is to start again on it.
+#[test]
+fn a_witness_on_an_empty_folder_starts_a_lost_shard_again_on_an_emptied_member() {
+    let at = |node: u32| Placement {
+        shard: ShardIndex(node as u16 / 2),
+        site: Site::BOTH[node as usize % 2],
+        node: NodeId(node),
+    };
+    let mut active = base();
+    active.members = (0..4).map(at).collect();
+    (active.absent, active.removed_replicas, active.fallback) = Default::default();
+    let mut copies =
+        [0, 1, 2, 3].map(|node| match Acceptor::founder(NodeId(node), active.clone()) {
+            copy if node < 2 => copy.without_image(),
+            copy => copy,
+        });
+    let context = StepContext { connected: &|_| true, ..context(0, 0) };
+    let exchange = |proposer: &mut Proposer, copy: &mut Acceptor, accepts: bool| {
+        if let Some(announcement) = proposer.announcement(copy.node, context.connected) {
+            copy.answer(&announcement).inspect(|step| copy.apply(step));
+            let proposal = copy.proposal_to_accept(&announcement, Incarnation(1));
+            if let Some(proposal) = proposal.filter(|_| accepts) {
+                copy.apply(&AcceptorStep::Accept(proposal.clone()));
+            }
+        }
+        let fitness = if copy.image == Image::Blank { Fitness::Blank } else { Fitness::Unvouched };
+        proposer
+            .hear(copy.node, Report { placement: at(copy.node.0), fitness, ..report(copy, 20) });
+        proposer.step(&context)
+    };
+    let mut proposer = Proposer::learned(active.clone());
+    for node in [0, 1, 2, 3, 0, 1, 2, 3] {
+        exchange(&mut proposer, &mut copies[node], true);
+    }
+    assert!(!proposer.decides(), "the promise of an emptied member was counted");
+
+    let (known, emptied) = (Timeline::default(), vec![NodeId(0), NodeId(1)]);
+    let promotion = Promotion { site: Site::A, known, accept_older: true, emptied };
+    proposer.promote(promotion, &context).unwrap();
+    assert_eq!(exchange(&mut proposer, &mut copies[2], true), None);
+    assert_eq!(exchange(&mut proposer, &mut copies[0], false), None);
+    assert_eq!(exchange(&mut proposer, &mut copies[0], true), Some(Rule::Promotion));
+    assert_eq!(proposer.active_config().unwrap().members[..], [at(0), at(2)]);
+}
