@@ -217,6 +217,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-doctor-trusts-a-partial-resync.md): `doctor` said that the witness could be lost while one shard depended on it.
 - [New](bugs/new-dropped-replica-forgot.md): A node that dropped its copy forgot its promise and its configuration.
 - [New](bugs/new-empty-witness-clears-a-node.md): `node check` cleared the only current copy after the third site had been rebuilt.
+- [New](bugs/new-empty-witness-ignores-an-emptied-member.md): A witness on an empty folder cannot start a lost shard again.
 - [New](bugs/new-epochs-rest-on-the-clock.md): New: a fence rested on the manager's clock.
 - [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
 - [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
