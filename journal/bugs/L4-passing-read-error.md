@@ -52,10 +52,10 @@ and `a_promotion_keeps_those_staged_sectors_until_they_can_be_read` a staged lay
 On real processes, a former survivor with two unreadable blocks was admitted after 66 s. Hosts rewrote them three times, and it was killed three times. Once the reads worked, it saved both as they had been.
 
 The checkpoint has a new field, and the journal a new record. A kept block takes about 25 bytes in each checkpoint's file. A kept page holds up to 256 blocks, and postpones the search for leaked blocks while it cannot be read.
-A release begins such a search, which reads the node's whole index in the background. While a sector stays bad, each try holds up the node's resyncs and scrubs for 2 s, and a drain of that copy does not end until the node is removed.
+A release begins such a search, which reads the node's whole index in the background. While a sector stays bad, each try holds up the node's resyncs and scrubs for 2 s, and a drain of that copy does not end until the operator gives the sector up.
 A copy keeps at most 1 GiB, in 16,384 runs. Sectors that the same query found lost for good count too. A joiner that needs more is not admitted until it can read them or its folder is emptied, and the group stays on one site meanwhile.
 
-**What remains.** `status` does not show that a member keeps sectors, and neither does `node check`. Only diverged data from a promotion lists them, as `lost`. They go with the node's folder or with the group, and nothing else gives them up.
+At first no report showed that a node keeps sectors, and no command gave them up. [That is fixed](new-kept-sectors-are-in-no-report.md).
 
 **Review.** An independent review found that the waits for many bad sectors [added up](new-a-wait-for-each-bad-sector.md), which is fixed. It found no passing error that loses a block.
 Another looked for an overlay that serves stale data after a write, a trim, a fold, a deletion, the reuse of space or a power loss, by reading and in 8,000 cases of the property test, and found none.
@@ -68,4 +68,4 @@ On real processes, a block that failed for 20 s was saved only with the repeats 
 An independent review staged the repeats with reads of 2 s. With 1,024 unreadable blocks the copy was admitted after 78 s and had saved all the others (`a_thousand_unreadable_blocks_share_the_joiners_repeats`).
 Cuts of the link and restarts of the source or the witness did not renew the repeats. By its reading, a new configuration or a restart of the joiner does, and every further query that fails still takes its 2 s.
 It found that [writes to an unreadable block could keep the copy out](new-writes-outrun-a-joiners-saves.md), which is fixed.
-The keeping of sectors has had no review.
+An independent tester of the store tried the keeping of sectors, and found [two gaps](new-kept-sectors-are-in-no-report.md).

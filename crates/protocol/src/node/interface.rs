@@ -3,7 +3,7 @@
 use super::{Diverged, Record};
 use crate::types::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
 use crate::types::layout::{InvalidLayout, Layout, ResyncLimit};
-use crate::types::store::{Answer, QueryId, StoreOp};
+use crate::types::store::{Answer, KeptId, QueryId, StoreOp};
 
 /// What a node is told when it starts.
 #[derive(Clone, Debug)]
@@ -55,6 +55,9 @@ pub enum NodeInput {
     /// The diverged blocks of this [`NodeOutput::GiveUp`] are durable. Earlier ones of other groups
     /// may not be.
     DivergedSaved(GiveUpId),
+    /// The operator's order to give up the sectors that a copy has reported with this
+    /// [`Unsaved::below`](crate::types::status::Unsaved::below).
+    GiveUpUnsaved(GroupId, KeptId),
 }
 
 /// What a node asks of its driver, apart from network operations.

@@ -327,6 +327,11 @@ impl Node {
                     self.wake_all(now);
                 }
             }
+            NodeInput::GiveUpUnsaved(group, below) => {
+                if self.replicas.contains_key(&group) {
+                    self.touch(now, group, |replica, cx| replica.give_up_unsaved(cx, below));
+                }
+            }
             NodeInput::DivergedSaved(saved) => {
                 if let Some((group, attempt)) = self.shared.diverged_saves.finish(saved) {
                     self.touch(now, group, |replica, _| replica.handle_diverged_saved(attempt));

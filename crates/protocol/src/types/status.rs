@@ -8,6 +8,7 @@ use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
 use crate::types::log::{Index, TailLimit};
 use crate::types::scrub::Completeness;
+use crate::types::store::KeptId;
 use crate::types::time::WallTime;
 
 /// How a set of statuses, one for each group, has changed.
@@ -72,6 +73,15 @@ pub struct ReplicaStatus {
     pub completeness: Completeness,
     /// The blocks with a sector that the copy cannot read, and that no other member could supply.
     pub lost_blocks: u64,
+    pub unsaved: Option<Unsaved>,
+}
+
+/// Sectors that a copy should save as diverged data, and keeps on its disk until it can read them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsaved {
+    pub bytes: u64,
+    /// Their sets all have lower ids than this. Sets that the copy keeps later do not.
+    pub below: KeptId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

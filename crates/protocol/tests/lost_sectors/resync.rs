@@ -418,6 +418,37 @@ fn a_copy_is_not_dropped_while_it_keeps_a_sector() {
 }
 
 #[test]
+fn a_copy_reports_what_it_keeps_until_that_has_been_saved() {
+    let (mut cluster, block) = with_a_kept_block();
+    let unsaved = |it: &Cluster| it.status(B).unwrap().unsaved.map(|it| it.bytes);
+    assert_eq!(unsaved(&cluster), Some(4096));
+    cluster.mend_kept(B, block.start..block.start + 2, 1);
+    cluster.restart(B);
+    cluster.run_until("two sectors are saved", |it| unsaved(it) == Some(3072));
+    cluster.mend_kept(B, block, 1);
+    cluster.run_until("all are saved", |it| unsaved(it).is_none());
+    assert_eq!(cluster.diverged(B).len(), 8);
+}
+
+#[test]
+fn a_former_copy_is_dropped_once_the_operator_gives_up_what_it_keeps() {
+    let (mut cluster, block) = with_a_kept_block();
+    cluster.write(Site::A, block, 3);
+    cluster.place(&[A, SPARE_B], &[B]);
+    cluster.await_whole(&[A, SPARE_B]);
+    cluster.place(&[A, SPARE_B], &[]);
+    run_for_six_minutes(&mut cluster);
+    let status = cluster.status(B).unwrap();
+    // An order from before the sectors were kept does not cover them.
+    cluster.tell(B, NodeInput::GiveUpUnsaved(status.group, Default::default()));
+    cluster.run_for(5000);
+    assert_eq!(cluster.kept_sectors(B), 8);
+    cluster.tell(B, NodeInput::GiveUpUnsaved(status.group, status.unsaved.unwrap().below));
+    cluster.run_for(5000);
+    assert_eq!((cluster.status(B), cluster.kept_sectors(B)), (None, 0));
+}
+
+#[test]
 fn diverged_blocks_that_could_not_be_read_are_kept_once_and_saved_later() {
     let mut cluster = with_unreadable_diverged_blocks(4);
     cluster.held_saves = Some(Vec::new());

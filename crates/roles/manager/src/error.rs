@@ -136,6 +136,17 @@ pub(crate) enum Error {
     )]
     NodeKeepsDiverged { node: Name, group: Name },
     #[error(
+        "{node} keeps sectors of group {group} that it has yet to read and save; let it run on a \
+         mended disk, or give them up with `twinsite group diverged {group} --give-up-unsaved` \
+         while it runs"
+    )]
+    NodeKeepsUnsaved { node: String, group: Name },
+    #[error(
+        "{node} may have had the order, and still reports unsaved sectors; look at `twinsite group \
+         diverged {group}` before you repeat this"
+    )]
+    UnsavedLeft { node: String, group: Name },
+    #[error(
         "{node} may have the only copy of writes that a promotion of group {group} gave up; keep \
          its disk, and start the node on it if you can, so that it saves them. If the disk is \
          gone for good, `twinsite node remove` takes --accept-data-loss"

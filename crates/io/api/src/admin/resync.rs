@@ -118,9 +118,17 @@ pub struct GroupResync {
 pub struct Diverged {
     /// The total size of the extents. Blocks that two nodes have both saved count once.
     pub bytes: u64,
-    /// Whether every copy is in sync, so that no more extents will be added.
+    /// Whether every copy is in sync and nothing is unsaved, so that no more extents will be added.
     pub complete: bool,
     pub volumes: Vec<DivergedVolume>,
+    pub unsaved: Vec<UnsavedSectors>,
+}
+
+/// Sectors that a node should save as diverged extents, and keeps until its disk can read them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct UnsavedSectors {
+    pub node: String,
+    pub bytes: u64,
 }
 
 /// The diverged extents that one node has saved of one volume, after one promotion.

@@ -13,6 +13,7 @@ use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::{Layout, ResyncLimit};
 pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::store::KeptId;
 use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{
@@ -148,6 +149,8 @@ pub enum NodeOrder {
     },
     /// Deletes a group's diverged data, if [`DivergedStatus::revision`] is still this one.
     DiscardDiverged(GroupId, u64),
+    /// Gives up the sectors that the copy of a group has reported as unsaved, with this `below`.
+    GiveUpUnsaved(GroupId, KeptId),
 }
 
 /// A change to a gateway's directory.

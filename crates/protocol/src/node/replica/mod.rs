@@ -37,7 +37,7 @@ use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
 use crate::types::log::View;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
-use crate::types::store::Answer;
+use crate::types::store::{Answer, KeptId};
 use crate::types::time::{Instant, TICK};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{
@@ -335,6 +335,10 @@ impl Replica {
 
     pub(super) fn take_resync_turn(&mut self, cx: &mut Cx) {
         self.sources.take_turn(cx);
+    }
+
+    pub(super) fn give_up_unsaved(&mut self, cx: &mut Cx, below: KeptId) {
+        self.joiner.give_up_unsaved(cx, below);
     }
 
     pub(super) fn handle_diverged_saved(&mut self, attempt: Attempt) {

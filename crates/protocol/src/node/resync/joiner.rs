@@ -18,7 +18,7 @@ use crate::types::extent::Piece;
 use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::log::Index;
 use crate::types::scrub::LostSectors;
-use crate::types::store::Answer;
+use crate::types::store::{Answer, KeptId};
 use crate::types::time::Instant;
 use crate::window::cost;
 use crate::wire::message::{
@@ -359,6 +359,12 @@ impl Joiner {
             }
             Answer::Map(_) => unreachable!("the answer does not match the query"),
         }
+    }
+
+    /// The sets are released once no read or save of them is under way.
+    pub(in crate::node) fn give_up_unsaved(&mut self, cx: &mut Cx, below: KeptId) {
+        let export = self.kept_export.get_or_insert_with(|| Box::new(KeptExport::new(cx)));
+        export.given_up_below = below;
     }
 
     pub(in crate::node) fn handle_diverged_saved(&mut self, attempt: Attempt) {

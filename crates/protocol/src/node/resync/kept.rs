@@ -3,7 +3,7 @@
 //! No wait tells a sector that will work again from one that never will. So a resync goes on without
 //! such a sector, but first has the store **keep** it: its place on the disk is not used again. The
 //! copy tries to read it from time to time, saves what it gets as diverged data, and only then lets
-//! the store release it. Nothing that is kept is ever served.
+//! the store release it, unless the operator gives it up. Nothing that is kept is ever served.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +20,7 @@ use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece};
 use crate::types::ids::{GroupId, Lsn, VolumeId};
 use crate::types::log::Index;
+use crate::types::status::Unsaved;
 use crate::types::store::{Change, ImageId, KeptId, Query};
 use crate::types::time::Instant;
 use crate::util::extent_set::ExtentSet;
@@ -78,6 +79,12 @@ impl KeptStep {
 impl Kept {
     pub(in crate::node) fn is_empty(&self) -> bool {
         self.sets.is_empty()
+    }
+
+    pub(in crate::node) fn unsaved(&self) -> Option<Unsaved> {
+        let extents = self.sets.values().flat_map(|set| &set.unsaved);
+        let bytes = extents.map(|it| it.end() - it.offset).reduce(u64::saturating_add)?;
+        Some(Unsaved { bytes, below: self.next })
     }
 
     /// `timeline` is that of the copy's image.
@@ -164,6 +171,8 @@ pub(super) struct KeptExport {
     next: KeptId,
     next_read_at: Instant,
     pause: Duration,
+    /// The operator has given up the sets below this one.
+    pub(super) given_up_below: KeptId,
 }
 
 impl KeptExport {
@@ -174,6 +183,7 @@ impl KeptExport {
             next: KeptId(0),
             next_read_at: cx.now + PAUSE_MIN,
             pause: PAUSE_MIN,
+            given_up_below: KeptId(0),
         }
     }
 
@@ -184,6 +194,10 @@ impl KeptExport {
         }
         if let Stage::Saving(id, left) = std::mem::replace(&mut self.stage, Stage::Waiting) {
             cx.record_and_wait(Step::Kept(KeptStep::Narrow(id, left)));
+        }
+        let given_up = cx.durable.kept.sets.range(..self.given_up_below);
+        for id in Vec::from_iter(given_up.map(|(id, _)| *id)) {
+            cx.record_and_wait(Step::Kept(KeptStep::Narrow(id, Vec::new())));
         }
         let Some((&id, set)) = cx.durable.kept.sets.range(self.next..).next() else {
             (self.next, self.next_read_at) = (KeptId(0), cx.now + self.pause);

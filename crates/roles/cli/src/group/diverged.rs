@@ -25,6 +25,10 @@ pub(crate) struct Args {
     /// Delete the diverged extents from the nodes, permanently.
     #[arg(long, conflicts_with = "export")]
     discard: bool,
+    /// Give up the sectors that nodes keep because their disks cannot read them, permanently. What
+    /// has been saved stays.
+    #[arg(long, conflicts_with_all = ["export", "discard"])]
+    give_up_unsaved: bool,
     #[command(flatten)]
     confirmation: Confirmation,
 }
@@ -46,7 +50,16 @@ pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
             format!("Discarded the {} that group {name} gave up.", size::show(discarded.bytes))
         });
     }
-    let mut diverged = client.diverged(name)?;
+    let mut diverged = if args.give_up_unsaved {
+        args.confirmation.ask(name, || {
+            let unsaved = client.diverged(name)?.unsaved;
+            let bytes = size::show(unsaved.iter().map(|it| it.bytes).fold(0, u64::saturating_add));
+            Ok(format!("The {bytes} of group {name} that nodes have yet to save will be lost."))
+        })?;
+        client.give_up_unsaved(name)?
+    } else {
+        client.diverged(name)?
+    };
     if let Some(dir) = &args.export {
         ensure!(!diverged.volumes.is_empty(), "nothing was exported: {}", nothing(name, &diverged));
         let is_unused = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
@@ -105,6 +118,7 @@ fn describe(name: &Name, diverged: &Diverged, exported: bool) -> String {
     });
     let place = if exported { "EXPORTED TO" } else { "KEPT IN" };
     let next = match (diverged.complete, exported) {
+        (false, _) if !diverged.unsaved.is_empty() => &unsaved(diverged),
         (false, _) => {
             "The group is not in sync yet, or a node is down or still saving a former copy, so more may follow."
         }
@@ -115,7 +129,21 @@ fn describe(name: &Name, diverged: &Diverged, exported: bool) -> String {
     format!("{table}\n\nThe data is in the .raw file beside each list. {next}")
 }
 
+fn unsaved(diverged: &Diverged) -> String {
+    let nodes =
+        diverged.unsaved.iter().map(|it| format!("{} on {}", size::show(it.bytes), it.node));
+    format!(
+        "It is incomplete: a disk has yet to read {}. Mend the disk and export again once this \
+         note is gone, or give those sectors up with --give-up-unsaved.",
+        Vec::from_iter(nodes).join(" and ")
+    )
+}
+
 fn nothing(name: &Name, diverged: &Diverged) -> String {
+    if !diverged.unsaved.is_empty() {
+        let why = unsaved(diverged);
+        return format!("no data of group {name} has been saved. {}", why.trim_end_matches('.'));
+    }
     let yet =
         if diverged.complete { "" } else { ", but not all its copies are back in sync or dropped" };
     format!("no node has reported extents that group {name} gave up{yet}")

@@ -176,6 +176,9 @@ fn follow_manager(
             sender.order(NodeInput::DeleteGroup(group, volumes));
         }
         NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
+        NodeOrder::GiveUpUnsaved(group, below) => {
+            sender.order(NodeInput::GiveUpUnsaved(group, below));
+        }
         NodeOrder::ReadDiverged { order_id, set, from } => diverged_data.read(order_id, set, from),
         NodeOrder::DiscardDiverged(group, revision) => diverged_data.discard(group, revision),
     };

@@ -53,6 +53,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/groups/{group}/set" set_group: "Change a group",
         get_with "/groups/{group}/diverged" list_diverged: "List the diverged extents that a former survivor saved",
         delete_with "/groups/{group}/diverged" discard_diverged: "Delete the diverged extents",
+        delete_with "/groups/{group}/diverged/unsaved" give_up_unsaved: "Give up the sectors that nodes cannot read to save them",
         post_with "/diverged/read" read_diverged: "Read diverged data, as `group diverged --export` does",
         get_with "/nodes" list_nodes: "List the nodes",
         post_with "/nodes" add_node: "Let a new node take copies",
@@ -225,6 +226,10 @@ async fn read_diverged(
 ) -> Result<Vec<u8>, Error> {
     let Json(chunk) = run_detached(diverged::read(manager, body?.0)).await?;
     Ok(postcard::to_stdvec(&chunk).expect("replies are plain data"))
+}
+
+async fn give_up_unsaved(Acting(manager): Acting, name: NamePath) -> Answer<Diverged> {
+    run_detached(diverged::give_up_unsaved(manager, name?.0)).await
 }
 
 async fn discard_diverged(Acting(manager): Acting, name: NamePath) -> Answer<Diverged> {

@@ -112,6 +112,8 @@ fn status_of(error: &Error) -> StatusCode {
         | NowhereToGo { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
+        | NodeKeepsUnsaved { .. }
+        | UnsavedLeft { .. }
         | NodeWasLeftOut { .. }
         | NodeMayHaveOnlyCopy { .. }
         | NodeMayHaveLostBlocks { .. }

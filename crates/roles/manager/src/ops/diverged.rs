@@ -3,7 +3,7 @@
 //! relays them.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{Diverged, DivergedSetHandle, ReadDiverged};
+use twinsite_api::admin::{Diverged, DivergedSetHandle, ReadDiverged, UnsavedSectors};
 use twinsite_api::sync::{DivergedStatus, ExportChunk, NodeOrder, OrderId};
 use twinsite_protocol::types::ids::NodeId;
 
@@ -19,13 +19,19 @@ use crate::state::State;
 pub(crate) fn list(state: &State, name: &Name) -> Result<Diverged, Error> {
     let group = state.wanted.group(name)?;
     let health = GroupHealth::of(state, group);
+    let unsaved = state.reports.unsaved(group.id);
+    let unsaved = Vec::from_iter(
+        unsaved.map(|(node, it)| UnsavedSectors { node: state.fleet.name(node), bytes: it.bytes }),
+    );
     Ok(Diverged {
         bytes: health.diverged_bytes(),
         complete: health.is_fully_in_sync()
+            && unsaved.is_empty()
             && still_saving(state, group).next().is_none()
             && diverged::unheard_keepers(state, group).next().is_none()
             && diverged::left_out(state, group).next().is_none(),
         volumes: diverged::volumes(state, group),
+        unsaved,
     })
 }
 
@@ -79,6 +85,9 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
         let is_stuck = |node| {
             state.reports.diverged(group).any(|(at, kept)| at == node && kept.trouble.is_some())
         };
+        if let Some((node, _)) = state.reports.unsaved(group.id).find(|(at, _)| !is_stuck(*at)) {
+            return Err(Error::NodeKeepsUnsaved { node: state.fleet.name(node), group: name });
+        }
         if let Some(node) = still_saving(&state, group).find(|node| !is_stuck(*node)) {
             return Err(Error::StillSavingImage { group: name, node: state.fleet.name(node) });
         }
@@ -118,6 +127,39 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
     }
     record(&manager, Some(&name), format!("discarded {} diverged bytes", discarded.bytes));
     Ok(discarded)
+}
+
+/// Gives up the sectors that nodes keep because they cannot read them, and returns what is listed
+/// then. Nothing that has been saved is deleted, and neither are sectors that a node keeps later.
+pub(crate) async fn give_up_unsaved(manager: Manager, name: Name) -> Result<Diverged, Error> {
+    let (id, keepers) = {
+        let state = manager.state();
+        let group = state.wanted.group(&name)?;
+        let unsaved = state.reports.unsaved(group.id);
+        let keepers = Vec::from_iter(unsaved.map(|(node, it)| (node, OrderId(rand::random()), it)));
+        let mut nodes =
+            keepers.iter().map(|(node, ..)| *node).chain(diverged::unheard_keepers(&state, group));
+        nodes.try_for_each(|node| require_in_reach(&state, node).map(drop))?;
+        (group.id, keepers)
+    };
+
+    let _fast_reports = manager.request_fast_reports();
+    for (node, order_id, unsaved) in &keepers {
+        let order = NodeOrder::GiveUpUnsaved(id, unsaved.below);
+        manager.update(|state| state.orders.begin_transient_order(*node, *order_id, order));
+        let (node, bytes) = (manager.state().fleet.name(*node), unsaved.bytes);
+        record(&manager, Some(&name), format!("told {node} to give up {bytes} unsaved bytes"));
+    }
+    manager.wait_until_zero(|state| state.reports.unsaved(id).count()).await;
+    for (node, order_id, _) in keepers {
+        manager.update(|state| state.orders.end_transient_order(node, order_id));
+    }
+    let state = manager.state();
+    let listed = list(&state, &name)?;
+    match listed.unsaved.first() {
+        Some(left) => Err(Error::UnsavedLeft { node: left.node.clone(), group: name }),
+        None => Ok(listed),
+    }
 }
 
 /// Returns the node's name, or an error if the node is not reporting.

@@ -30,6 +30,10 @@ pub(crate) fn require_spare(
         return Err(Error::HoldingsUnknown(node.clone()));
     }
     let check = |group: &Group, health: GroupHealth| {
+        if state.reports.unsaved(group.id).any(|(at, _)| at == id) {
+            let (node, group) = (node.to_string(), group.name.clone());
+            return Err(Error::NodeKeepsUnsaved { node, group });
+        }
         if state.reports.diverged(group).any(|(at, kept)| at == id && !kept.sets.is_empty())
             || diverged::unheard_keepers(state, group).any(|keeper| keeper == id)
         {

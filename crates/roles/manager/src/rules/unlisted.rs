@@ -68,7 +68,8 @@ fn describe(state: &State, id: GroupId) -> Option<UnlistedGroup> {
     group.volumes = volumes_under(state, &group, config);
 
     let keeps_diverged_data =
-        state.reports.diverged(&group).any(|(at, it)| is_present(state, at) && !it.sets.is_empty());
+        state.reports.diverged(&group).any(|(at, it)| is_present(state, at) && !it.sets.is_empty())
+            || state.reports.unsaved(id).any(|(at, _)| is_present(state, at));
     let has_unheard_member = !state.wanted.is_abandoned(id)
         && config.members.iter().any(|member| has_yet_to_report(state, member.node));
     if group.volumes.is_empty() && !keeps_diverged_data && !has_unheard_member {

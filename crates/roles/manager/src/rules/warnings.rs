@@ -50,6 +50,17 @@ pub(crate) fn keeps_replaced_copy(node: &str) -> String {
     )
 }
 
+pub(crate) fn keeps_unsaved(group: &Name, node: &str, bytes: u64, is_former: bool) -> String {
+    let meanwhile = match is_former {
+        true => ", and until then it neither drops its former copy nor takes a new one",
+        false => "",
+    };
+    format!(
+        "{node} keeps {bytes} bytes that it has yet to read and save as diverged data{meanwhile}; \
+         mend its disk, or run `twinsite group diverged {group} --give-up-unsaved`"
+    )
+}
+
 pub(crate) fn held_nowhere(group: &Name) -> String {
     format!(
         "no node holds any of its data; unless a disk with a copy can be brought back, \

@@ -74,7 +74,7 @@ impl State {
             }))
             .collect();
 
-        match found.iter().any(|it| matches!(it, Finding::Diverged(_) | Finding::Salvaged(..))) {
+        match self.reports.keeps_diverged(node, id) {
             true => last_known.keep_diverged.insert(node),
             false => last_known.keep_diverged.remove(&node),
         };

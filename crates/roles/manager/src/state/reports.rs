@@ -8,7 +8,7 @@ use twinsite_api::sync::{DiskUse, DivergedStatus, Removals};
 use twinsite_identity::Identity;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
-use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus, Unsaved};
 use twinsite_protocol::util::tables::{Map, SmallVec};
 
 use super::report_cache::{Moment, ReportCache, Timestamped, is_recent, too_much, weight};
@@ -181,10 +181,18 @@ impl Reports {
         nodes.filter_map(|node| Some((node, self.diverged.get(&node)?.get(&group.id)?)))
     }
 
-    /// Whether the node's latest report, however old, lists diverged extents of the group.
+    /// Whether the node's latest report, however old, lists diverged extents of the group, or sectors
+    /// that it has yet to save as such.
     pub(super) fn keeps_diverged(&self, node: NodeId, group: GroupId) -> bool {
         let status = self.diverged.get(&node).and_then(|groups| groups.get(&group));
         status.is_some_and(|status| !status.sets.is_empty())
+            || self.unsaved(group).any(|(at, _)| at == node)
+    }
+
+    /// The sectors that each node has yet to save, by its latest report, however old, and whether or
+    /// not it has a placement.
+    pub(crate) fn unsaved(&self, group: GroupId) -> impl Iterator<Item = (NodeId, Unsaved)> {
+        self.all_copies(group).filter_map(|(node, copy)| Some((node, copy.unsaved?)))
     }
 
     /// Whether a witness has reported its groups, at any time since this manager started.

@@ -15,8 +15,9 @@ use twinsite_protocol::types::ids::{NodeId, Site, VolumeId};
 use twinsite_protocol::types::layout::{Placement, ResyncPolicy};
 use twinsite_protocol::types::log::Index;
 use twinsite_protocol::types::status::{
-    ReplicaState, ReplicaStatus, ResyncState, ResyncStatus, Rule, VerifyStatus,
+    ReplicaState, ReplicaStatus, ResyncState, ResyncStatus, Rule, Unsaved, VerifyStatus,
 };
+use twinsite_protocol::types::store::KeptId;
 use twinsite_protocol::types::time::WallTime;
 
 use crate::deployment::*;
@@ -400,6 +401,73 @@ fn a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard() {
     lab.nodes.insert(keeper, sync::node(&contact, keeper, empty, drop));
     eventually(false, || is_saved_as_keeper(&lab, keeper));
     lab.client.discard_diverged(&name("g")).unwrap();
+}
+
+/// Makes a node with a placement, or one with a former copy, report unsaved sectors until it is told
+/// to give them up. It has saved nothing.
+fn keep_unsaved(lab: &mut Deployment, is_former: bool) -> NodeId {
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    eventually(true, || lab.client.diverged(&name("g")).unwrap().complete);
+    let member = lab.world().only_group().config.members[0];
+    let mut copy = lab.world().node_status(member.node).remove(0);
+    if is_former {
+        (copy.placement.node, copy.state) = (NodeId(member.node.0 ^ 2), ReplicaState::Out);
+    }
+    let (keeper, order) = (copy.placement.node, NodeOrder::GiveUpUnsaved(copy.group, KeptId(3)));
+    let has_order = Arc::new(AtomicBool::new(false));
+    let has_given_up = has_order.clone();
+    let status = move || {
+        let unsaved = Some(Unsaved { bytes: 512, below: KeptId(3) });
+        let unsaved = unsaved.filter(|_| !has_given_up.load(SeqCst));
+        let copies = vec![ReplicaStatus { unsaved, ..copy.clone() }].into();
+        Some(NodeStatus { copies, diverged: Vec::new(), disk: None })
+    };
+    lab.nodes.remove(&keeper);
+    let contact = lab.contact(Role::Node(member.site, keeper));
+    let node = sync::node(&contact, keeper, status, move |orders| {
+        has_order.fetch_or(orders.contains(&order), SeqCst);
+    });
+    lab.nodes.insert(keeper, node);
+    let expected = vec![UnsavedSectors { node: name_of(lab, keeper).to_string(), bytes: 512 }];
+    eventually(expected, || lab.client.diverged(&name("g")).unwrap().unsaved);
+    keeper
+}
+
+#[test]
+fn diverged_data_is_incomplete_until_unsaved_sectors_are_given_up() {
+    for is_former in [false, true] {
+        let mut lab = Deployment::new(2);
+        let keeper = keep_unsaved(&mut lab, is_former);
+        eventually(GroupState::InSync, || lab.group().state);
+        assert!(!lab.client.diverged(&name("g")).unwrap().complete);
+        assert_refused(lab.client.discard_diverged(&name("g")), "--give-up-unsaved");
+        let warnings = lab.group().warnings;
+        let warning = warnings.iter().find(|it| it.contains("--give-up-unsaved")).unwrap();
+        assert_eq!(warning.contains("nor takes a new one"), is_former);
+        eventually(true, || is_saved_as_keeper(&lab, keeper));
+
+        assert_eq!(lab.client.give_up_unsaved(&name("g")).unwrap().unsaved, []);
+        eventually(!is_former, || lab.client.diverged(&name("g")).unwrap().complete);
+        eventually(false, || is_saved_as_keeper(&lab, keeper));
+    }
+}
+
+#[test]
+fn a_stopped_node_with_unsaved_sectors_is_not_spare() {
+    let mut lab = Deployment::new(2);
+    let keeper = keep_unsaved(&mut lab, true);
+    let node = name_of(&lab, keeper);
+    lab.nodes.remove(&keeper);
+    let listed = || lab.client.nodes().unwrap().nodes.into_iter().find(|it| it.id == keeper);
+    eventually(false, || listed().unwrap().presence == Liveness::Up);
+    assert_refused(lab.client.check_node(&node), "has yet to read and save");
+    assert_refused(lab.client.give_up_unsaved(&name("g")), "does not answer");
+
+    eventually(true, || is_saved_as_keeper(&lab, keeper));
+    lab.restart_manager(SHORT);
+    eventually(GroupState::InSync, || lab.group().state);
+    assert!(!lab.client.diverged(&name("g")).unwrap().complete);
+    assert_refused(lab.client.check_node(&node), "keeps extents");
 }
 
 #[test]

@@ -131,6 +131,11 @@ impl Client {
         postcard::from_bytes(&reply).map_err(|reason| self.invalid_response(reason))
     }
 
+    /// Gives up the sectors that the group's nodes have yet to save, and returns what is listed then.
+    pub fn give_up_unsaved(&self, group: &Name) -> Result<Diverged, Error> {
+        self.delete(&format!("groups/{group}/diverged/unsaved"))
+    }
+
     /// Deletes the group's diverged extents, and returns the list of them.
     pub fn discard_diverged(&self, group: &Name) -> Result<Diverged, Error> {
         self.delete(&format!("groups/{group}/diverged"))

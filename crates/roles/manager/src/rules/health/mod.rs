@@ -53,6 +53,10 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
         view.warnings.extend(former.map(|it| warnings::keeps_replaced_copy(&state.fleet.name(it))));
     }
+    view.warnings.extend(state.reports.unsaved(group.id).map(|(node, unsaved)| {
+        let is_former = group.holders().all(|it| it.node != node);
+        warnings::keeps_unsaved(&group.name, &state.fleet.name(node), unsaved.bytes, is_former)
+    }));
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }

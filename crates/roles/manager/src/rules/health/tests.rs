@@ -75,6 +75,7 @@ impl Fixture {
                 repaired_bytes: 0,
                 completeness: Completeness::Whole,
                 lost_blocks: 0,
+                unsaved: None,
             });
         }
         self
