@@ -239,6 +239,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-invented-group-blocks-commands.md): A group that one node invents could stall the manager, and still blocks some commands.
 - [New](bugs/new-joiner-lacks-a-recovered-block.md): An unreadable block of zeros was lost to one read and not to the next.
 - [New](bugs/new-kept-copy-misses-a-promotion.md): A replaced copy saved nothing if a promotion came while it was kept.
+- [New](bugs/new-kept-sectors-are-in-no-report.md): Sectors that a node keeps are in no report, and cannot be given up.
 - [New](bugs/new-last-writes-not-counted.md): The last writes of a survivor that died were never counted as at risk.
 - [New](bugs/new-late-answer-to-a-promotion.md): New: a late answer to one promotion was taken for the answer to the next.
 - [New](bugs/new-late-disk-hurried-out.md): A late disk that failed no request was removed after 7 s.
