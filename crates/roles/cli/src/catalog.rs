@@ -34,10 +34,14 @@ pub enum Command {
     Adopt {
         /// Leave unlisted the volumes that another group claims too, so that they block no command.
         /// They keep their data, and a later `restore` or `adopt` can still take them in.
+        // It is off because an honest volume could be left unlisted. Use it after a thief's
+        // removal. No gain was measured. See `journal/bugs/new-invented-group-blocks-commands.md`.
         #[arg(long)]
         ignore_contested: bool,
         /// Let new volumes have any name, although some volume is called by its id. The hosts of a
         /// gateway that later returns with that volume's former name may then be given a new volume.
+        // It is off because those hosts would read zeros. Use it once those gateways are gone for
+        // good. No gain was measured. See `journal/bugs/new-name-given-out-after-adoption.md`.
         #[arg(long)]
         give_up_names: bool,
         #[command(flatten)]

@@ -45,9 +45,13 @@ pub enum Command {
         #[command(flatten)]
         node: Named,
         /// Remove a lost node even if it may have the only current copy of a group, or diverged data.
+        // It is off because that data then cannot come back. Use it once the disk is known to be
+        // lost. No gain was measured. See `journal/bugs/L17-only-current-copy-removed.md`.
         #[arg(long)]
         accept_data_loss: bool,
         /// A thief has its credential: remove it even if it is serving the only current copy of a group.
+        // It is off because it stops such a group. Use it only for a stolen credential. No gain was
+        // measured. See `journal/bugs/new-invented-group-blocks-commands.md`.
         #[arg(long, requires = "accept_data_loss")]
         stolen: bool,
         #[command(flatten)]

@@ -23,10 +23,15 @@ pub(crate) struct Args {
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,
     /// Delete the diverged extents from the nodes, permanently.
+    // This frees their space. It is off because they may be the only copy of acknowledged writes,
+    // so use it after an export. No gain was measured. See `journal/given-up-extents.md`.
     #[arg(long, conflicts_with = "export")]
     discard: bool,
     /// Give up the sectors that nodes keep because their disks cannot read them, permanently. What
     /// has been saved stays.
+    // This lets the node drop that copy. It is off because the sectors may become readable, so use
+    // it once the disk is beyond repair. No gain was measured. See
+    // `journal/bugs/new-kept-sectors-are-in-no-report.md`.
     #[arg(long, conflicts_with_all = ["export", "discard"])]
     give_up_unsaved: bool,
     #[command(flatten)]

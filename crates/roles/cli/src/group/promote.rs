@@ -15,14 +15,21 @@ pub(super) struct Args {
     site: Site,
     /// Give up the writes that only the survivor has, and confirm that the survivor is switched
     /// off. Without this flag, the command only shows what would be lost.
+    // This makes the group serve again. It is off because it loses acknowledged writes, so use it
+    // only if the survivor will not return in time. No gain was measured. See
+    // `journal/older-images.md`.
     #[arg(long)]
     accept_data_loss: bool,
     /// Go on even if an image lacks writes from while its site was in sync, or if the shards'
     /// images are from different moments.
+    // It is off because it loses more than the writes at risk. Use it only if no better disk can be
+    // brought back. No gain was measured. See `journal/older-images.md`.
     #[arg(long, requires = "accept_data_loss")]
     accept_older_image: bool,
     /// Delete the volumes that have no image at either site, and recover the others. A disk that
     /// turns up later keeps those volumes for `group diverged`.
+    // It is off because those disks may yet return. Use it once both are known to be lost. No gain
+    // was measured. See `journal/crossed-shards.md`.
     #[arg(long, requires = "accept_data_loss")]
     give_up_lost_volumes: bool,
 }
