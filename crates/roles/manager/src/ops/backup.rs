@@ -74,7 +74,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
             if let Some(name) =
                 state.wanted.get(id).filter(|_| is_abandoned).map(|it| it.name.clone())
             {
-                let message = "the backup knows of a promotion that no node has any longer, so \
+                let message = "the backup knows of a promotion that no known node has, so \
                     whatever was written under it is lost";
                 state.record_as(EventKind::Warning, Some(&name), message.to_owned());
             }
@@ -289,8 +289,14 @@ fn is_abandoned_promotion(
     let is_heard = |node| state.reports.hears(node, state.now);
     let mut copies = state.reports.all_copies(group);
     let serves = copies.any(|(node, it)| is_heard(node) && it.state == ReplicaState::Serving);
+    // A waiting copy may name a member that has left since, so its word is not enough.
+    let has_a_copy = |node| {
+        state.last_known_states.contains_key(&group)
+            || state.reports.all_copies(group).any(|(reporter, _)| reporter == node)
+    };
+    let mut present = newest.members.iter().filter(|it| has_a_copy(it.node));
     // The promotion stops no host then, and the operator can still promote the present members.
-    if !serves && newest.members.iter().all(|it| saved.placements().any(|other| other == *it)) {
+    if !serves && present.all(|it| saved.placements().any(|other| other == *it)) {
         return Ok(false);
     }
     match nodes.iter().find(|(node, _)| !is_heard(**node)) {
@@ -298,7 +304,8 @@ fn is_abandoned_promotion(
         Some((_, node)) => Err(refusal(format!(
             "group {group} has gone on without a promotion that the backup knows of, so its hosts \
              may be reading old data; {node} may have that promotion, so start it, on an empty \
-             folder if its disk is lost, and restore again"
+             folder if its disk is lost, and `node add` it if it is not listed; or, if the \
+             promotion is to stand, stop the nodes that serve the group; then restore again"
         ))),
     }
 }
@@ -306,11 +313,13 @@ fn is_abandoned_promotion(
 /// The nodes of the catalog and of the backup that have not been removed, with their names.
 fn present_nodes(state: &State, records: &[Record]) -> BTreeMap<NodeId, String> {
     let saved = records.iter().filter_map(|record| match record {
-        Record::Node(node) if state.fleet.get(node.id).is_none() => Some(node),
+        Record::Node(node) => Some(node),
         _ => None,
     });
-    let nodes = state.fleet.nodes().iter().chain(saved);
-    nodes.filter(|it| it.duty != AdminState::Removed).map(|it| (it.id, it.name.clone())).collect()
+    let nodes = Vec::from_iter(state.fleet.nodes().iter().chain(saved));
+    let removed = nodes.iter().filter(|it| it.duty == AdminState::Removed);
+    let removed = HashSet::<NodeId>::from_iter(removed.map(|it| it.id));
+    nodes.iter().filter(|it| !removed.contains(&it.id)).map(|it| (it.id, it.name.clone())).collect()
 }
 
 /// Returns `current` with the names in `saved`, wherever it was adopted without its own.

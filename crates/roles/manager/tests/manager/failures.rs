@@ -13,7 +13,7 @@ use twinsite_protocol::types::config::{LogPoint, RemovedReplica};
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site::{self, A, B};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};
-use twinsite_protocol::types::layout::Resume;
+use twinsite_protocol::types::layout::{Placement, Resume};
 use twinsite_protocol::types::log::{Index, TailLimit};
 use twinsite_protocol::types::status::{
     Exposure, ImageAge, PromotedImage, ResyncState, ResyncStatus, Rule, VerifyStatus,
@@ -173,6 +173,21 @@ fn a_promotion_that_a_serving_copy_has_missed_is_restored_once_that_has_stopped(
     let (mut lab, backup) = with_a_forgotten_promotion();
     assert_refused(lab.client.restore_catalog(backup.clone()), "gone on without a promotion");
     lab.nodes.clear();
+    lab.await_roles();
+    lab.client.restore_catalog(backup).unwrap();
+    assert!(is_promotion_recalled(&mut lab));
+}
+
+#[test]
+fn a_promotion_is_restored_although_a_waiting_copy_names_a_member_that_has_left_since() {
+    let (mut lab, backup) = with_a_forgotten_promotion();
+    let mut world = lab.world();
+    world.blank.insert(A0);
+    let config = &mut world.only_group().config;
+    config.members.push(Placement { shard: ShardIndex(0), site: B, node: NodeId(3) });
+    config.members.sort();
+    drop(world);
+    lab.lose_catalog(LONG);
     lab.await_roles();
     lab.client.restore_catalog(backup).unwrap();
     assert!(is_promotion_recalled(&mut lab));
