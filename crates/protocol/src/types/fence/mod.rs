@@ -128,9 +128,7 @@ impl Fences {
     pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
         if wanted.unfence_requests > self.policy.unfence_requests {
             self.promotions_at_unfence = view.promotions;
-            // A new epoch has no writer yet, but the last one may still be cut off.
-            let last_writer = self.policy.takeover.as_ref().map(|last| last.writer);
-            self.sessions.forget_fenced_and_lost(last_writer);
+            self.sessions.forget_fenced_and_lost(self.policy.writer());
         }
         if wanted.access > self.policy.access {
             self.sessions.make_equally_old();
@@ -279,7 +277,9 @@ impl Fences {
         if self.policy.access.access() == Access::Exclusive
             || self.sessions.has_ample_room_for(id.gateway)
         {
-            let is_replaced = self.policy.writer().is_some_and(|writer| writer != client);
+            // A new epoch has no writer yet, but the last one may still be there.
+            let is_replaced = self.policy.access.access() == Access::Exclusive
+                && self.policy.takeover.as_ref().is_some_and(|last| last.writer != client);
             self.sessions.register(id, host, is_replaced.then_some(Fenced::Replaced), false);
         } else {
             self.sessions.register_unlisted(id);

@@ -532,10 +532,12 @@ impl SessionTable {
     }
 
     /// The operator may be about to replace a `writer` that is cut off, so its lost sessions stay.
-    /// Only a request that has no fence to lift is taken to mean them.
+    /// While the epoch has no writer, that may be any client. Only a request that has no fence to
+    /// lift is taken to mean them.
     pub(super) fn forget_fenced_and_lost(&mut self, writer: Option<Writer>) {
-        let kept = writer.filter(|_| self.sessions.iter().any(|it| it.fenced.is_some()));
-        self.sessions.retain(|it| it.fenced.is_none() && (!it.lost || Some(it.writer()) == kept));
+        let lifts_a_fence = self.sessions.iter().any(|it| it.fenced.is_some());
+        let is_kept = |it: &Session| lifts_a_fence && writer.is_none_or(|own| own == it.writer());
+        self.sessions.retain(|it| it.fenced.is_none() && (!it.lost || is_kept(it)));
     }
 
     pub(super) fn bars_a_client(&self) -> bool {

@@ -830,6 +830,23 @@ fn nor_does_it_in_a_new_epoch() {
     assert_eq!(scene.try_open(A, None).1, RECONNECTED);
 }
 
+/// Writes to a shared volume make no takeover, so any client may have been its writer.
+#[test]
+fn nor_does_it_forget_one_that_began_while_the_volume_was_shared() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let crashed = scene.writer(B);
+    scene.close(crashed, Ending::Lost);
+    scene.writer(C);
+    let shared = scene.policy().access.with(Access::Shared);
+    scene.order(FencePolicy { access: shared, ..scene.policy() });
+    let guest = scene.open(A);
+    scene.order(FencePolicy { access: shared.with(Access::Exclusive), ..scene.policy() });
+    scene.close(guest, Ending::Lost);
+    scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+    scene.writer(B);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+}
+
 /// See `journal/bugs/new-unfence-forgets-the-writer.md`.
 #[test]
 #[should_panic(expected = "the writer has been forgotten")]
@@ -891,6 +908,15 @@ fn a_session_that_was_lost_before_the_promotion_does_not_hide_a_recalled_one() {
     restart_and_recall(&mut scene, true);
     assert_eq!(scene.try_open(A, None).1, RECONNECTED);
     scene.write(writer).unwrap();
+}
+
+#[test]
+fn a_recall_is_fenced_in_a_new_epoch_that_has_no_writer_yet() {
+    let (mut scene, _) = promoted_with_a_reader(true);
+    let access = scene.policy().access.with(Access::Shared).with(Access::Exclusive);
+    scene.order(FencePolicy { access, ..scene.policy() });
+    restart_and_recall(&mut scene, true);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
 }
 
 #[test]
