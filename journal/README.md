@@ -199,6 +199,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-cache-lacks-a-group.md): A gateway that restarted did not tell a saved point if its cached directory lacked the group.
 - [New](bugs/new-cancelled-move-fails-requests.md): Cancelling a move gave hosts errors while the other site's copy was down.
 - [New](bugs/new-catalog-with-old-hashes.md): A catalog with the old hashes of names was accepted.
+- [New](bugs/new-change-of-access-hides-the-writer.md): After a change of access, a replaced client was not fenced.
 - [New](bugs/new-check-outlives-its-write.md): A check of a host outlives its write, and uses up bytes of the next reply.
 - [New](bugs/new-check-passes-a-former-survivor.md): `node check` passed a former survivor that had yet to save its diverged data.
 - [New](bugs/new-check-passes-a-replaced-copy.md): `node check` passed a replaced copy that had the last copy of a lost block.
@@ -312,8 +313,10 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-tail-grows-with-each-view.md): A survivor's uncommitted tail could grow until no view could open.
 - [New](bugs/new-trims-overflow-the-count-at-risk.md): A host that trimmed without end could keep its group on one site for good.
 - [New](bugs/new-two-names-with-one-hash.md): Two hosts whose names had the same hash did not fence each other.
+- [New](bugs/new-unfence-before-a-promotion.md): A `volume unfence` before a promotion does not lift the fence that it was meant for.
 - [New](bugs/new-unfence-forgets-the-writer.md): `volume unfence` forgot the current writer.
 - [New](bugs/new-unread-block-status.md): Block status replies that a host does not read swell the gateway.
+- [New](bugs/new-unreadable-sector-bars-a-replaced-survivor.md): One unreadable sector bars a replaced survivor from its group.
 - [New](bugs/new-unsaved-diverged-data-is-overwritten.md): Diverged data that could not be saved was overwritten once another group had saved its own.
 - [New](bugs/new-unsent-requests-escape-doctor.md): New: `doctor` missed the requests that failed before they were sent.
 - [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.

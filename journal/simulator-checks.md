@@ -252,6 +252,8 @@ Then 243,000 seeds of all families ran on `721f0590`, from 100,000,000 up, and t
 | `mixed` 101206680 and 101203812 | [Failed freezes never backed off](bugs/new-freezes-never-back-off.md). | Fixed |
 | `mixed` 100606339 | [The simulator emptied the only copy that could be promoted](bugs/new-simulator-harms-the-last-image.md). | Fixed |
 
+Another 128,500 seeds of all families ran on `f61c6ec`, from 110,000,000 up, and none failed.
+
 ## Tests of real processes that were looser than their promise
 | Test | Before | Now |
 |---|---|---|

@@ -20,3 +20,6 @@ In the manager, `diverged_data_is_incomplete_until_unsaved_sectors_are_given_up`
 
 **What remains.** A site whose only free node has such a former copy is not rebuilt until the disk is mended or the operator gives the sectors up.
 An export that was called incomplete must be repeated before `--discard`, since the manager does not know what has been exported. The fix has had no review.
+
+**Review.** An independent tester ran 14 labs against this, with no wrong answer. It found that [a replaced survivor is not covered](new-unreadable-sector-bars-a-replaced-survivor.md).
+It also found that `--give-up-unsaved` makes no last try, so it gives up sectors that have become readable within the last 320 s. That has no test. After you mend a disk, wait that long before you give anything up.

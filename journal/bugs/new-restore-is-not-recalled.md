@@ -15,7 +15,7 @@ If the backup knows of a promotion that nothing else does, and the group serves 
 
 **What remains.** Until the restore, the witness and the manager know nothing of the promotion, as in [L24](L24-survivor-and-witness-both-old.md). So restore the catalog before a former survivor starts.
 A backup with an abandoned promotion that is restored while no copy serves still stops the group, until the operator promotes. If nothing has told the manager of the present members either, and they have moved since, they cannot be promoted. `restore_revives_an_abandoned_promotion` shows the stop.
-A promotion is left out wrongly if its copy has moved to a node that is off, and that neither the backup nor the manager's settings list. Nothing that the manager hears then knows of that node. One group's refusal holds up the whole restore.
+A promotion is left out wrongly if its copy has moved to a node that is off, and that neither the backup nor the manager's settings list. Nothing that the manager hears then knows of that node. `restore_misses_a_promotion_on_an_unlisted_node` shows it. One group's refusal holds up the whole restore.
 A witness that the manager does not hear is told only once it is heard, and the restore does not fail for that.
 
 **Review.** An independent tester made 1,692 restores into running clusters under faults, with no stale read. It found that the first version, `022a77cc`, stopped a healthy group if the backup had a promotion that had been abandoned since.
