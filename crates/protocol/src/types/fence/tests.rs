@@ -847,6 +847,32 @@ fn nor_does_it_forget_one_that_began_while_the_volume_was_shared() {
     assert_eq!(scene.try_open(A, None).1, RECONNECTED);
 }
 
+/// See `journal/bugs/new-change-of-access-hides-the-writer.md`.
+#[test]
+#[should_panic(expected = "the older connection has been spared")]
+fn known_issue_a_host_that_crashed_while_the_volume_was_shared_spares_an_older_connection() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let crashed = scene.open(B);
+    scene.close(crashed, Ending::Lost);
+    let shared = scene.policy().access.with(Access::Shared);
+    scene.order(FencePolicy { access: shared.with(Access::Exclusive), ..scene.policy() });
+    let held_up = scene.open(A);
+    scene.writer(B);
+    assert!(scene.write(held_up).is_err(), "the older connection has been spared");
+}
+
+/// See `journal/bugs/new-change-of-access-hides-the-writer.md`.
+#[test]
+#[should_panic(expected = "nobody has replaced it")]
+fn known_issue_a_recalled_client_is_fenced_by_a_writer_from_before_the_volume_was_shared() {
+    let mut scene = Scene::new(Access::Exclusive);
+    scene.writer(B);
+    let shared = scene.policy().access.with(Access::Shared);
+    scene.order(FencePolicy { access: shared.with(Access::Exclusive), ..scene.policy() });
+    restart_and_recall(&mut scene, false);
+    assert_eq!(scene.try_open(A, None).1, Ok(()), "nobody has replaced it");
+}
+
 /// See `journal/bugs/new-unfence-forgets-the-writer.md`.
 #[test]
 #[should_panic(expected = "the writer has been forgotten")]
