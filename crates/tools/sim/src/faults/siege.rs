@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinsite_protocol::types::ids::{Peer, Site, WitnessId};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::status::{ReplicaState, Wait};
 
 use super::budget::{Harm, REPORTING_TIME, could_inform_standbys, may_destroy_site};
 use super::harm::swap_disk;
@@ -205,11 +206,18 @@ impl Nemesis {
 /// Whether the operator may switch on a site that has been off since `since`. Every witness must
 /// have had the chance to hear how each group stands. But a group that was not promoted may be unable
 /// to serve until the site is back: if its survivor has accepted an admission, a new term needs the
-/// joiner. The operator sees whom the witness waits for, and does not wait for that group.
+/// joiner, and a survivor that has restarted needs its recorders. The operator sees whom the witness
+/// and the members wait for, and does not wait for that group.
 fn may_return(world: &World, evidence: &Evidence, site: Site, since: Time) -> bool {
     let needs_site = |group| {
         let statuses = world.topology.witnesses().filter_map(|id| evidence.verdict(group, id));
-        let mut awaited = statuses.flat_map(|status| &status.waiting_for);
+        let members = &evidence.membership(group).newest().members;
+        let by_members =
+            members.iter().filter_map(|it| match &evidence.copy(group, it.node)?.state {
+                ReplicaState::Waiting(Wait::Members(nodes)) => Some(nodes),
+                _ => None,
+            });
+        let mut awaited = statuses.map(|status| &status.waiting_for).chain(by_members).flatten();
         evidence.membership(group).timeline_began() < since
             && awaited.any(|node| site_of(Peer::Node(*node)) == Some(site))
     };
