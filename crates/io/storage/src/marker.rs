@@ -15,7 +15,7 @@ use crate::disk::{Disk, DiskError, FileId, read_in_steps};
 use crate::recovery::OpenError;
 
 /// Raised with every release that changes what a folder holds.
-pub(crate) const FORMAT: u64 = 11;
+pub(crate) const FORMAT: u64 = 12;
 
 /// The length of each of the marker's two lines. Their padding covers whatever an earlier draft said.
 const LINE_LEN: usize = 64;

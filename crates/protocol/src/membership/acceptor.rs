@@ -21,6 +21,9 @@ pub struct Acceptor {
     pub image: Image,
     /// Set while the staged layer is complete and the copy waits to hear whether it was admitted.
     pub seal: Option<Seal>,
+    /// Whether the copy accepted `active_config`, but had given up its seal when that became active.
+    /// It has no image, although its disk has lost nothing.
+    pub joined_blank: bool,
 }
 
 /// What a copy's own records say about its image: it has none, an old one, or a member's.
@@ -63,6 +66,7 @@ impl Acceptor {
             reaccepted: None,
             image,
             seal: None,
+            joined_blank: false,
         }
     }
 
@@ -198,6 +202,7 @@ impl Acceptor {
             Image::Blank if !admitted && !founded => Image::Blank,
             _ => Image::Stale,
         };
+        self.joined_blank = accepted && self.image == Image::Blank;
         if admitted || self.image == Image::Current {
             self.seal = None;
         }

@@ -66,6 +66,8 @@ pub struct Report {
     /// The latest term in which the copy has accepted `accepted` again.
     pub reaccepted: Option<Term>,
     pub fitness: Fitness,
+    /// Whether the copy [joined without an image](Acceptor::joined_blank), and has not lost its disk.
+    pub joined_blank: bool,
     pub omissions: Omissions,
     /// Whether the copy is known to have lost journal records that had been durable.
     pub damaged: bool,

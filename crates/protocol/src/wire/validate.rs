@@ -417,6 +417,7 @@ impl Validate for Report {
             accepted,
             reaccepted: _,
             fitness: _,
+            joined_blank: _,
             omissions: Omissions { may_be_omitted: _, omitted, reconnected },
             damaged: _,
             completeness: _,

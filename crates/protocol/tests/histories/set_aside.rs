@@ -207,6 +207,43 @@ fn a_joiner_that_has_given_up_its_seal_is_promoted_only_as_an_older_image() {
     }
 }
 
+/// Node 3 gives up its seal, and learns that it was admitted all the same. The witness then loses its
+/// disk before it has removed node 3, which has no image. Says whether the move ends.
+fn goes_on_after_the_witness_forgets(has_joiner_lost_its_disk: bool) -> bool {
+    let (first, next) = moved();
+    let mut cluster = founded(&first, 4);
+    let next = Layout { revision: 2, founded: true, ..next };
+    tell_all(&mut cluster, &next);
+    interrupt(&mut cluster, 3, true);
+    cluster.run_until("the seal is given up", |it| {
+        it.has_pledged(peer(3), |step| matches!(step, AcceptorStep::Unseal))
+    });
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    let admission = cluster.newest_config();
+    let is_admission = |step: &_| matches!(step, AcceptorStep::Active(it) if *it == admission);
+    cluster.run_until("the joiner hears of it", |it| it.has_pledged(peer(3), is_admission));
+    cluster.stop(WITNESS);
+    assert_eq!(cluster.newest_config(), admission);
+    let disk = if has_joiner_lost_its_disk { Vec::new() } else { cluster.disk(peer(3)) };
+    cluster.restart(peer(3), disk);
+    tell_all(&mut cluster, &next);
+    cluster.run_for(3000);
+    cluster.restart_witness(WITNESS, Default::default());
+    cluster.run_for(10_000);
+    all_serve(&cluster, &next.placements[..1])
+}
+
+#[test]
+fn a_joiner_that_has_given_up_its_seal_is_not_taken_for_an_empty_disk() {
+    assert!(goes_on_after_the_witness_forgets(false));
+}
+
+/// It might have gone on alone before it lost its disk, and only the witness would have known.
+#[test]
+fn a_joiner_whose_disk_is_empty_is_still_waited_for() {
+    assert!(!goes_on_after_the_witness_forgets(true));
+}
+
 /// Site b returns after a split, and the witness fails as it is admitted.
 #[test]
 #[should_panic = "the survivor serves"]

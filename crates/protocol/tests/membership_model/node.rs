@@ -304,6 +304,7 @@ impl Node {
                 Image::Current if self.run.trusted => Fitness::Trusted,
                 Image::Current => Fitness::Unvouched,
             },
+            joined_blank: self.acceptor().joined_blank,
             damaged: false,
             log_point: Default::default(),
             final_log_end: None,

@@ -8,7 +8,7 @@ use twinsite_protocol::wire::message::Lane;
 const MAGIC: [u8; 8] = *b"twinsite";
 
 /// Raised with every change to the hello, the frames or the messages.
-const VERSION: u16 = 15;
+const VERSION: u16 = 16;
 
 /// Drawn at random for each attempt to dial. It pairs the two lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

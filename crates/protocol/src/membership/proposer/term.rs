@@ -277,11 +277,14 @@ impl Proposer {
 
     /// The report of `node`, if it has promised this term. A member with an empty disk may have
     /// forgotten a configuration that only it knew, so its promise counts only at a witness that
-    /// has decided for the group before.
+    /// has decided for the group before. One that joined without an image has forgotten nothing.
     pub(super) fn promise(&self, node: NodeId) -> Option<&Report> {
         let report = &self.replicas.get(node)?.report;
         let member = self.active_config.as_ref().is_some_and(|config| config.has(node));
-        let counts = self.has_decided || report.fitness != Fitness::Blank || !member;
+        let remembers = report.fitness != Fitness::Blank
+            || (report.joined_blank
+                && report.active_config_id() == self.active_config.as_ref().map(|it| it.id));
+        let counts = self.has_decided || remembers || !member;
         (report.promised.is_some() && report.promised == self.term && counts).then_some(report)
     }
 

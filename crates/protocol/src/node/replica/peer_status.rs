@@ -320,6 +320,7 @@ impl Replica {
             accepted: acceptor.accepted.clone(),
             reaccepted: acceptor.reaccepted,
             fitness,
+            joined_blank: acceptor.joined_blank,
             omissions: self.omissions(cx),
             log_point: match fitness {
                 Fitness::Trusted => self.proposer_client.committed(),
