@@ -13,6 +13,9 @@
 //! have. The host will reconnect and write the same blocks again. Holding new writes back until
 //! every abandoned one has been answered ensures that old data never overwrites new.
 //!
+//! A write whose host is slow to answer a check is **set aside**. It counts against neither limit
+//! meanwhile, so a host that has died does not keep the others out.
+//!
 //! A request that waits for longer than its flow's [`QueueTimeout`] fails.
 
 use std::cell::{Cell, LazyCell, RefCell};
@@ -31,6 +34,9 @@ use super::aging::Aging;
 use super::inflight_limit::{AdmissionStamp, InflightLimit};
 use super::memory_budget::MemoryBudget;
 use super::queue_timeout::QueueTimeout;
+
+/// The most bytes that may be set aside. It is more than the [`MemoryBudget`] lends at one time.
+const SET_ASIDE_MAX: u64 = 128 << 20;
 
 /// The requests that wait for a permit, and the accounting for those that have one.
 #[derive(Default)]
@@ -52,12 +58,18 @@ struct Waiter {
 struct Accounts {
     memory_budget: MemoryBudget,
     flows: HashMap<FlowKey, FlowState>,
+    /// The bytes of the writes that are set aside.
+    set_aside: u64,
     resuming: bool,
     /// The number of abandoned writes of each volume that has any.
     abandoned_writes: HashMap<VolumeId, usize>,
 }
 
 impl Accounts {
+    fn flow_of(&mut self, admitted: Request) -> &mut FlowState {
+        self.flows.get_mut(&admitted.flow_key()).expect("a flow is never removed")
+    }
+
     fn is_blocked(&self, request: Request) -> bool {
         request.writes && self.abandoned_writes.contains_key(&request.address.volume)
     }
@@ -116,6 +128,7 @@ pub(super) struct Permit {
     request: Request,
     admitted: AdmissionStamp,
     abandoned: bool,
+    is_set_aside: bool,
 }
 
 impl AdmissionQueue {
@@ -206,7 +219,13 @@ impl AdmissionQueue {
         let flow = accounts.flows.entry(request.flow_key()).or_default();
         let admitted = flow.inflight_limit.take(Instant::now(), request.bytes);
         flow.aging.see(admitted.at, request.since);
-        Permit { accounts: self.accounts.clone(), request, admitted, abandoned: false }
+        Permit {
+            accounts: self.accounts.clone(),
+            request,
+            admitted,
+            abandoned: false,
+            is_set_aside: false,
+        }
     }
 }
 
@@ -217,6 +236,27 @@ impl Permit {
 
     pub(super) fn note_peer_wait(&mut self, wait: Duration) {
         self.admitted.peer_wait = wait;
+    }
+
+    /// Lets other requests have this one's share of the limits, unless too much is set aside already.
+    pub(super) fn set_aside(&mut self) {
+        let (mut accounts, request) = (self.accounts.borrow_mut(), self.request);
+        if !self.is_set_aside && accounts.set_aside + request.bytes <= SET_ASIDE_MAX {
+            self.is_set_aside = true;
+            accounts.set_aside += request.bytes;
+            accounts.memory_budget.release(request.address.group, request.bytes);
+            accounts.flow_of(request).inflight_limit.set_aside(request.bytes);
+        }
+    }
+
+    /// Undoes [`Permit::set_aside`]. The limits may then be exceeded, until enough has been answered.
+    pub(super) fn take_back(&mut self) {
+        if std::mem::take(&mut self.is_set_aside) {
+            let (mut accounts, request) = (self.accounts.borrow_mut(), self.request);
+            accounts.set_aside -= request.bytes;
+            accounts.memory_budget.take(request.address.group, request.bytes);
+            accounts.flow_of(request).inflight_limit.take_back(request.bytes);
+        }
     }
 
     /// Marks the request as abandoned. If it is a write, new writes to its volume wait until it has
@@ -236,12 +276,15 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let (mut accounts, address) = (self.accounts.borrow_mut(), self.request.address);
-        accounts.memory_budget.release(address.group, self.request.bytes);
-        let FlowState { inflight_limit, queue_timeout, .. } =
-            accounts.flows.get_mut(&self.request.flow_key()).expect("a flow is never removed");
-        let now = Instant::now();
-        inflight_limit.release(now, self.request.bytes, self.admitted);
-        queue_timeout.learn(now, self.request.since, self.admitted.at);
+        if self.is_set_aside {
+            accounts.set_aside -= self.request.bytes;
+        } else {
+            accounts.memory_budget.release(address.group, self.request.bytes);
+            let FlowState { inflight_limit, queue_timeout, .. } = accounts.flow_of(self.request);
+            let now = Instant::now();
+            inflight_limit.release(now, self.request.bytes, self.admitted);
+            queue_timeout.learn(now, self.request.since, self.admitted.at);
+        }
         if self.abandoned {
             match accounts
                 .abandoned_writes
@@ -365,6 +408,26 @@ mod tests {
         let _held = ask(&admission_queue, 10, write).permit().unwrap();
         assert!(ask(&admission_queue, 11, write).permit().is_none());
         assert!(ask(&admission_queue, 11, (1 << 20, false)).permit().is_some());
+    }
+
+    #[test]
+    fn a_write_that_is_set_aside_leaves_its_room_to_others_up_to_a_bound() {
+        let admission_queue = AdmissionQueue::default();
+        let mut permits = vec![ask(&admission_queue, 10, (32 << 20, true)).permit().unwrap()];
+        let request = permits[0].request;
+        permits[0].set_aside();
+        permits[0].take_back();
+        assert!(!admission_queue.allows(request));
+        permits[0].set_aside();
+        while admission_queue.allows(request) {
+            permits.push(admission_queue.issue(request));
+            permits.iter_mut().for_each(Permit::set_aside);
+        }
+        assert_eq!(permits.len() as u64, SET_ASIDE_MAX / request.bytes + 1);
+        permits.clear();
+        assert!(
+            admission_queue.allows(request) && admission_queue.accounts.borrow().set_aside == 0
+        );
     }
 
     #[test]

@@ -60,6 +60,15 @@ impl InflightLimit {
         }
     }
 
+    /// Stops counting a request that waits for its host, which says nothing about the flow's throughput.
+    pub(super) fn set_aside(&mut self, bytes: u64) {
+        self.held -= bytes;
+    }
+
+    pub(super) fn take_back(&mut self, bytes: u64) {
+        self.held += bytes;
+    }
+
     /// Completes a request and recomputes the limit. Throughput is measured over all the bytes that
     /// the flow completed while this request was in flight, so a request that overtook others does
     /// not inflate it.

@@ -13,7 +13,7 @@ mod stamps;
 mod unclosed;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::rc::{Rc, Weak};
@@ -66,6 +66,10 @@ const PROXY_IDLE_MIN: Duration = Duration::from_secs(5);
 /// A host that leaves a request sooner than this is presumed not to have left for lack of an answer.
 const HOST_PATIENCE_MIN: Duration = Duration::from_secs(2);
 
+/// A write whose host has not passed a check after this long is set aside. No delayed acknowledgement
+/// takes so long.
+const SLOW_CHECK: Duration = Duration::from_millis(250);
+
 /// The state that the NBD connections and the gateway's event loop share.
 pub(super) struct NbdBackend {
     volumes: Volumes,
@@ -79,6 +83,8 @@ pub(super) struct NbdBackend {
     inherited_groups: RefCell<HashSet<GroupId>>,
     admission_queue: AdmissionQueue,
     running: RefCell<HashMap<Tag, Running>>,
+    /// The checks that have begun within the last [`SLOW_CHECK`], the oldest first.
+    recent_checks: RefCell<VecDeque<(tokio::time::Instant, Tag)>>,
     queue: Rc<InputQueue>,
     monitor: RefCell<Monitor>,
     busy_poll: RefCell<BusyPoll>,
@@ -114,6 +120,8 @@ struct Running {
     was_left_early: bool,
     /// The task that has last begun to check its host. A write needs one check at a time.
     check: Cell<Option<JoinHandle<()>>>,
+    /// Whether its host has yet to pass that check.
+    awaits_host: Cell<bool>,
 }
 
 impl NbdBackend {
@@ -132,6 +140,7 @@ impl NbdBackend {
             inherited_groups: RefCell::default(),
             admission_queue,
             running,
+            recent_checks: RefCell::default(),
             queue,
             monitor: monitor.into(),
             busy_poll: busy_poll.into(),
@@ -358,7 +367,7 @@ impl NbdBackend {
                 Err(_) => GatewayInput::Abandon(tag),
             });
         });
-        write.check.set(Some(check));
+        self.note_check(tag, check);
     }
 
     /// Ends a connection's hold on the stamp once the last of its writes has `finished`.
@@ -385,7 +394,25 @@ impl NbdBackend {
                 false => GatewayInput::Abandon(tag),
             });
         });
-        self.running.borrow()[&tag].check.set(Some(check));
+        self.note_check(tag, check);
+    }
+
+    fn note_check(&self, tag: Tag, check: JoinHandle<()>) {
+        let write = &self.running.borrow()[&tag];
+        write.check.set(Some(check));
+        write.awaits_host.set(true);
+        self.recent_checks.borrow_mut().push_back((tokio::time::Instant::now(), tag));
+    }
+
+    /// A host that has died answers no check, so its writes wait until they fail.
+    fn set_aside_writes_of_silent_hosts(&self) {
+        let (mut checks, mut running) =
+            (self.recent_checks.borrow_mut(), self.running.borrow_mut());
+        while let Some((_, tag)) = checks.pop_front_if(|(began, _)| began.elapsed() >= SLOW_CHECK) {
+            if let Some(write) = running.get_mut(&tag).filter(|it| it.awaits_host.get()) {
+                write.permit.set_aside();
+            }
+        }
     }
 
     /// Makes a connection's first write wait for the volume's running writes, if the same host has
@@ -552,6 +579,7 @@ impl Backend for NbdBackend {
             probes_before: handle.probes(),
             was_left_early: false,
             check: Cell::new(None),
+            awaits_host: Cell::new(false),
         };
         self.running.borrow_mut().insert(tag, running);
         self.queue.push(GatewayInput::Request(tag, volume.address, command, waited));
@@ -582,6 +610,12 @@ impl Environment<Gateway> for &NbdBackend {
                 && let Some(running) = self.running.borrow_mut().get_mut(tag)
             {
                 running.was_left_early |= running.reply.waited() < HOST_PATIENCE_MIN;
+            }
+            if let GatewayInput::HostChecked(tag) | GatewayInput::Confirmed(tag, _) = input
+                && let Some(running) = self.running.borrow_mut().get_mut(tag)
+            {
+                running.awaits_host.set(false);
+                running.permit.take_back();
             }
         }
         Ok(())
@@ -627,6 +661,7 @@ impl Environment<Gateway> for &NbdBackend {
     }
 
     fn end_turn(&mut self) {
+        self.set_aside_writes_of_silent_hosts();
         self.admission_queue.advance();
     }
 

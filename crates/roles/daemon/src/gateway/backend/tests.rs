@@ -460,6 +460,17 @@ async fn known_issue_a_handshake_during_an_outage_names_the_size_in_an_old_catal
     .await;
 }
 
+/// The same, with a sound catalog. The manager has last been heard just before the growth.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the handshake has named an old size")]
+async fn known_issue_a_handshake_names_an_old_size_within_a_second_of_the_managers_last_word() {
+    with_manager_heard_until(tokio::time::Instant::now(), async |backend, _manager, _old| {
+        let told = Client::try_connect(&backend, 2).await.map(|client| client.size);
+        assert!(told != Some(4096), "the handshake has named an old size");
+    })
+    .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_clean_stop_answers_the_writes_under_way_and_starts_no_others() {
     with_backend(async |backend, _manager, mut client| {
@@ -592,6 +603,34 @@ async fn a_check_that_its_write_no_longer_needs_uses_no_byte_of_the_next_reply()
             answer(backend, write, Err(Failure::Unavailable));
             _ = wait().await;
             assert_eq!(probe.checks_since_reply(), 0, "a byte was sent with no request waiting");
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_write_whose_host_answers_no_check_does_not_keep_other_writes_out() {
+    for question in [GatewayOutput::CheckHost, |tag| GatewayOutput::Confirm(tag, WriterStamp(7))] {
+        with_write_over_tcp(async |mut backend, write, probe, _host| {
+            use_up_checks(&probe).await;
+            let address = backend.running.borrow()[&write].handle.upgrade().unwrap().volume.address;
+            let (admission_queue, last) = (&backend.admission_queue, Cell::new(None));
+            let info = RequestInfo { bytes: 512, writes: true, since: tokio::time::Instant::now() };
+            let try_admit = async || {
+                tokio::select! {
+                    biased;
+                    permit = admission_queue.admit(address, info, &last) => Some(permit),
+                    () = std::future::ready(()) => None,
+                }
+            };
+            let mut others = Vec::new();
+            while let Some(permit) = try_admit().await {
+                others.push(permit);
+            }
+            backend.output(question(write));
+            sleep(SLOW_CHECK).await;
+            backend.end_turn();
+            assert!(try_admit().await.is_some(), "the write still has its share of the limit");
         })
         .await;
     }

@@ -1,0 +1,16 @@
+# A host that died during a failover gave other hosts `EIO`
+
+**How it showed.** An independent tester of the clients lost site b, and at the same moment a host with writes in flight over TCP. Another host used another volume of the group, through the same gateway at site a.
+Its next write waited for 8 s and got `EIO`. No data was lost.
+
+**Cause.** A write that has waited through an outage is sent only after a [check of its host](L7-closed-connection.md#writes-that-were-held-up). A dead host answers none, so its writes waited until they failed, 9.2 s after their arrival.
+They kept their permits meanwhile. The outage had just cut their flow's in-flight limit, so they filled it, and nothing else was admitted.
+
+**Fix.** A write whose host has not passed a check after 0.25 s is set aside. It then counts against neither its flow's limit nor the memory budget. It counts again if the host passes.
+This also holds for the check that follows a change of the stamp. No check is skipped, and an abandoned write still holds back the new writes of its volume.
+
+**Test.** `a_write_whose_host_answers_no_check_does_not_keep_other_writes_out` in the gateway's backend, and `a_write_that_is_set_aside_leaves_its_room_to_others_up_to_a_bound`.
+
+**Cost.** A gateway can hold 128 MiB more for up to 9.2 s. Writes beyond that keep their share, but the memory budget never lends so much at one time.
+
+**What remains.** Nothing is known.
