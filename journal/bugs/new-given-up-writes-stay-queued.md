@@ -11,6 +11,9 @@ The node still held all thirty. It would have taken about 1 MiB more from each g
 
 **Cost.** None.
 
-**What remains.** A read of a block whose write cannot commit stays queued until the view ends or the write commits. It holds no data, but 65,536 of them make the shard refuse other requests.
+**Reads.** A read of a block whose write could not commit stayed queued too. It held no data, but 65,536 of them made the shard refuse every other request. The same search now drops the reads that have waited for 10 s.
+`reads_that_have_been_given_up_do_not_keep_others_out` fails without that.
+
+**What remains.** Nothing is known.
 
 **Review.** An independent review found nothing. A dropped write could no longer have been admitted, its gateway ignores the answer, and admission allows for a queue that has been emptied. The test fails without the fix.

@@ -2,14 +2,14 @@
 //! its memory and in each of its checkpoints, so they must be bounded.
 
 use twinsite_protocol::node::{NodeInput, Record, Step};
-use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Incarnation, ShardIndex, VolumeId};
 use twinsite_protocol::types::layout::{Layout, VolumeSpec};
 use twinsite_protocol::types::log::{Entry, Origin, RequestId, Write};
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::wire::message::Request;
+use twinsite_protocol::wire::message::{Reply, Request};
 
-use crate::cluster::{A0, B0, B1, Cluster, NODES, STANDBY, WITNESS};
+use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 
 const MIB: usize = 1 << 20;
 const WRITE_LEN: usize = 16 << 10;
@@ -65,4 +65,30 @@ fn the_writes_that_wait_for_recorders_are_bounded_for_the_whole_node() {
     let mut cluster = stuck_survivor(32);
     (0..32).for_each(|group| flood(&mut cluster, group));
     assert!((48..=68).contains(&logged_mib(&cluster)), "{} MiB", logged_mib(&cluster));
+}
+
+/// A reset of the connection to the sibling ends the views, and the entries that could not commit stay.
+#[test]
+fn the_writes_that_an_earlier_view_has_left_count_towards_that_bound() {
+    let mut cluster = stuck_survivor(64);
+    (0..32).for_each(|group| flood(&mut cluster, group));
+    cluster.cut(&[A0], &[A1]);
+    cluster.heal(&[A0], &[A1]);
+    cluster.run_for(3000);
+    (32..64).for_each(|group| flood(&mut cluster, group));
+    assert!((48..=68).contains(&logged_mib(&cluster)), "{} MiB", logged_mib(&cluster));
+}
+
+/// Hosts keep reading a block whose write cannot commit, and each read is given up in time.
+#[test]
+fn reads_that_have_been_given_up_do_not_keep_others_out() {
+    let mut cluster = stuck_survivor(2);
+    flood(&mut cluster, 1);
+    let read = Request::Read(VolumeId(1), Extent::of_blocks(0..1));
+    cluster.request(A0, GroupId(1), vec![read; 1 << 16]);
+    (0..3).for_each(|_| cluster.run_for(10_000));
+    cluster.replies.clear();
+    cluster.request(A0, GroupId(1), vec![Request::Describe(VolumeId(1))]);
+    cluster.run_for(200);
+    assert!(matches!(cluster.replies[..], [Reply::Done(_)]), "{:?}", cluster.replies.first());
 }

@@ -138,7 +138,7 @@ impl OpenView {
                 cx.shared.writes.log_time(cx.now),
                 cx.durable.log.end().index,
             ),
-            service: Service::default(),
+            service: Service::new(cx),
             repairer: Repairer::default(),
             unsent_digests: None,
             verifier: Verifier::resume(&cx.durable.log),

@@ -40,8 +40,8 @@ const UNRECORDED_MAX: u64 = 64 << 20;
 /// The most requests that may wait at a replica. The gateways' windows keep the number far lower.
 const QUEUE_MAX: usize = 1 << 16;
 
-/// This long after a write has expired, its gateway no longer waits for it. The queues are searched
-/// for such writes at the same interval.
+/// This long after a write has expired or a read has got its barrier, its gateway no longer waits for
+/// it. The queues are searched for such requests at the same interval.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 
 /// The most fetches that may wait at a replica. Each other member sends one at a time.
@@ -91,13 +91,24 @@ enum Read {
     Fetch(NodeId, VolumeId, Vec<Extent>),
 }
 
+impl Read {
+    fn caller(&self) -> Option<Caller> {
+        match *self {
+            Read::Data(caller, ..) | Read::Map(caller, ..) | Read::Describe(caller, _) => {
+                Some(caller)
+            }
+            Read::Fetch(..) => None,
+        }
+    }
+}
+
 /// The requests that wait at one replica. Arrays are indexed by [`Class`].
 #[derive(Default)]
 pub(super) struct Service {
     /// The requests that wait for a lease check, each with its time of arrival, the oldest first.
     unchecked: VecDeque<(LeaseCheck, Instant, Caller, Request)>,
     new_writes: [FairQueue<QueuedWrite>; 2],
-    /// When those were last searched for writes that have been given up.
+    /// When the queues were last searched for requests that have been given up.
     searched_at: Instant,
     new_reads: Vec<Read>,
     /// The bytes of the admitted writes that are not yet answered.
@@ -106,13 +117,26 @@ pub(super) struct Service {
     numbered: VecDeque<(Index, Admitted)>,
     /// How many of those are durable at every member, and so no longer count against the node's windows.
     released: usize,
-    /// Reads with their barriers. A barrier never moves, so later writes cannot starve a read.
-    parked: Vec<(Index, Read)>,
+    /// The end of the tail that a survivor's view began with, and its bytes. They wait for a recorder too.
+    inherited: Option<(Index, u64)>,
+    /// Reads with their barriers, and when they got those. A barrier never moves, so later writes
+    /// cannot starve a read.
+    parked: Vec<(Index, Instant, Read)>,
     /// The other members' fetches that have not been answered.
     pub(super) fetches: usize,
 }
 
 impl Service {
+    pub(super) fn new(cx: &mut Cx) -> Service {
+        let inherited = cx.durable.at_risk.is_exposed().then(|| {
+            let tail = cx.durable.log.unapplied();
+            let bytes = tail.map(|(_, entry)| crate::window::cost(entry.payload())).sum();
+            (cx.durable.log.end().index, bytes)
+        });
+        cx.shared.writes.unrecorded += inherited.map_or(0, |(_, bytes)| bytes);
+        Service { inherited, ..Service::default() }
+    }
+
     pub(super) fn await_commit(&mut self, index: Index, admitted: Admitted) {
         self.numbered.push_back((index, admitted));
     }
@@ -144,11 +168,12 @@ impl Service {
         }
         self.fetches += 1;
         let barrier = cx.durable.log.barrier(volume, &extents);
-        self.parked.push((barrier, Read::Fetch(from, volume, extents)));
+        self.parked.push((barrier, cx.now, Read::Fetch(from, volume, extents)));
         Ok(())
     }
 
     pub(super) fn close(self, cx: &mut Cx) {
+        cx.shared.writes.unrecorded -= self.inherited.map_or(0, |(_, bytes)| bytes);
         self.unchecked.into_iter().for_each(|(_, _, caller, _)| cx.reply(caller, Reply::Retry));
         for (at, (_, admitted)) in self.numbered.into_iter().enumerate() {
             match at < self.released {
@@ -164,10 +189,9 @@ impl Service {
         {
             cx.reply(caller, Reply::Retry);
         }
-        for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(_, read)| read))
+        for read in self.new_reads.into_iter().chain(self.parked.into_iter().map(|(.., read)| read))
         {
-            if let Read::Data(caller, ..) | Read::Map(caller, ..) | Read::Describe(caller, _) = read
-            {
+            if let Some(caller) = read.caller() {
                 cx.reply(caller, Reply::Retry);
             }
         }
@@ -185,9 +209,9 @@ impl Service {
         Some(next)
     }
 
-    /// A gateway that gives a write up has room to send another, so its window does not bound the queues
-    /// of a shard that admits nothing.
-    fn drop_given_up_writes(&mut self, cx: &mut Cx) {
+    /// A gateway that gives a request up has room to send another, so its window does not bound the queues
+    /// of a shard that commits nothing.
+    fn drop_given_up(&mut self, cx: &mut Cx) {
         let now = cx.now;
         if now.since(self.searched_at) < GIVEN_UP_AFTER {
             return;
@@ -198,6 +222,10 @@ impl Service {
                 cx.reply(write.caller, Reply::Retry);
             }
         }
+        self.parked.retain(|(_, since, read)| {
+            let given_up = read.caller().filter(|_| now.since(*since) >= GIVEN_UP_AFTER);
+            given_up.inspect(|caller| cx.reply(*caller, Reply::Retry)).is_none()
+        });
     }
 
     /// Gives the node's windows back what the writes up to `durable` took. The windows are for the disk
@@ -225,6 +253,9 @@ impl Service {
 
     fn acknowledge(&mut self, cx: &mut Cx) {
         let committed = cx.durable.log.committed().index;
+        if let Some((_, bytes)) = self.inherited.take_if(|(end, _)| *end <= committed) {
+            cx.shared.writes.unrecorded -= bytes;
+        }
         self.release(cx, committed);
         while let Some((index, mut done)) =
             self.numbered.pop_front_if(|(index, _)| *index <= committed)
@@ -255,7 +286,7 @@ impl Service {
                 }
                 Read::Fetch(..) => unreachable!("a fetch is parked when it arrives"),
             };
-            self.parked.push((barrier, read));
+            self.parked.push((barrier, cx.now, read));
         }
     }
 }
@@ -263,6 +294,7 @@ impl Service {
 impl OpenView {
     /// Queues a gateway's request, or rejects it if it is malformed or the queues are full.
     pub(in crate::node) fn accept(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
+        self.service.drop_given_up(cx);
         let Service { unchecked, new_writes, new_reads, parked, .. } = &mut self.service;
         let writes: usize = new_writes.iter().map(FairQueue::len).sum();
         if unchecked.len() + writes + new_reads.len() + parked.len() >= QUEUE_MAX {
@@ -343,7 +375,7 @@ impl OpenView {
         self.recent_writes.forget_old(cx.now).into_iter().for_each(|due| cx.wake_at(due));
         let service = &mut self.service;
         service.acknowledge(cx);
-        service.drop_given_up_writes(cx);
+        service.drop_given_up(cx);
         if may_serve {
             service.assign_barriers(cx);
             for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
@@ -362,7 +394,7 @@ impl OpenView {
         }
 
         let committed = cx.durable.log.committed().index;
-        for (_, read) in service.parked.extract_if(.., |(barrier, _)| *barrier <= committed) {
+        for (.., read) in service.parked.extract_if(.., |(barrier, ..)| *barrier <= committed) {
             match read {
                 Read::Data(caller, volume, extent) | Read::Map(caller, volume, extent)
                     if !cx.durable.log.holds(volume, extent) =>
