@@ -10,4 +10,7 @@
 
 **Cost.** None.
 
-**What remains.** The check still passes a group that needs both sites, which was not examined.
+**A group that needs both sites.** The check also passed every such group. But each of its shards needs a lease from the witness or from its own stale copy, as any survivor does.
+The same rule now applies to it. The test is `so_does_a_group_that_has_lost_a_different_shard_in_each_site`.
+
+**What remains.** Nothing is known.

@@ -74,15 +74,15 @@ pub(super) fn catalog(status: &Status) -> Finding {
     }
 }
 
-/// A site that runs alone needs a lease from the witness, unless it reaches the other site.
+/// A shard that is current at one site needs a lease from the witness, unless it reaches its own copy
+/// at the other site. That holds in a group that needs both sites too.
 pub(super) fn losing_witness(groups: &[GroupView]) -> Finding {
     let relies_on_witness = |group: &&GroupView| match group.state {
-        GroupState::SingleSite => !group.needs_both_sites,
-        GroupState::Resyncing => !group.needs_both_sites && !has_every_shard_in_touch(group),
-        state => state == GroupState::Unavailable,
+        GroupState::Resyncing => !has_every_shard_in_touch(group),
+        state => matches!(state, GroupState::SingleSite | GroupState::Unavailable),
     };
     match stop(&Vec::from_iter(groups.iter().filter(relies_on_witness))) {
-        Some(groups) => Failed.because(format!("{groups}, with the sites out of touch.")),
+        Some(groups) => Failed.because(format!("{groups}, with a shard's copies out of touch.")),
         None if !groups.is_empty()
             && groups.iter().all(GroupView::survives_a_node_without_witness) =>
         {
@@ -153,5 +153,22 @@ mod tests {
             losing_witness(&[both]).verdict
         };
         assert_eq!([CatchingUp, Silent].map(verdict), [Ok, Failed]);
+    }
+
+    #[test]
+    fn so_does_a_group_that_has_lost_a_different_shard_in_each_site() {
+        let verdict = |(state, first, second)| {
+            let [mut both, second] =
+                [[Serving, first], [second, Serving]].map(|it| group(0, state, it));
+            both.copies.extend(second.copies.into_iter().map(|it| CopyView { shard: 1, ..it }));
+            (both.options.shards, both.needs_both_sites) = (2, true);
+            losing_witness(&[both]).verdict
+        };
+        let cases = [
+            (GroupState::SingleSite, Silent, Silent),
+            (GroupState::Resyncing, CatchingUp, Silent),
+            (GroupState::Resyncing, CatchingUp, CatchingUp),
+        ];
+        assert_eq!(cases.map(verdict), [Failed, Failed, Ok]);
     }
 }
