@@ -26,7 +26,7 @@ The site leaves as it does at a cut, so `--resume manual` holds its hosts afterw
 
 **What remains.** A disk whose syncs take less than 0.15 s stays in, and so does any beside one that takes over 0.1 s. A load that they cannot carry is an overload.
 One with a lighter load than that leaves only when its deficit is reached. A disk that is [slow only to read](new-slow-to-read.md) has a rule of its own.
-`events` describes the removal as that of a node that was shutting down, as it does for a full disk.
+`events` used to say that the node was shutting down. The witness is not told why a copy asks to leave, so the event now names all three reasons.
 
 **Review.** An independent review found that [the only whole copy could leave](new-whole-copy-left-for-being-slow.md). It added `the_last_member_stays_however_slow_it_is`, and
 `a_copy_with_a_slow_disk_never_calls_its_exit_clean` for a fault that the simulator had found: a slow copy that was removed as if it had been shut down left its site's hosts unwarned.

@@ -267,7 +267,7 @@ pub enum Rule {
     Crossed,
     /// Copies that had caught up were added.
     Admission,
-    /// The copies removed were on a node that was shutting down.
+    /// The copies removed were on a node that was shutting down, or whose disk was full or too slow.
     Handover,
     /// Copies that had been replaced were retired, or the preferred site was changed.
     Rearranged,

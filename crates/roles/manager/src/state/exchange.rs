@@ -421,7 +421,9 @@ fn explain(rule: Rule) -> &'static str {
         Rule::Crossed => "each site had lost a different shard, so the group goes on with both",
         Rule::Uncrossed => "it has every shard again, and the other site must return as a whole",
         Rule::Admission => "copies that had caught up were admitted",
-        Rule::Handover => "a node was shutting down, and handed over",
+        Rule::Handover => {
+            "a node handed over, because it was shutting down or its disk was full or too slow"
+        }
         Rule::Rearranged => "copies that had been replaced were retired, or the preference changed",
         Rule::NewShard => "a shard was added",
         Rule::Reissue => "a change did not go through, so the members stay as they were",
