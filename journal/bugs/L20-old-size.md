@@ -15,6 +15,8 @@ If that was too small, the connection is closed, so that a backup fails and QEMU
 connections that are open stay open. QEMU tries again by itself, and the kernel's client does not. An earlier attempt asked only the shard, and so kept hosts from every group that did not serve.
 
 **What remains.** If the catalog has gone back to before the growth too, the manager vouches for the old size until it hears the volume's nodes. No request is served under it. So does its last word for 1 s, if a manager starts and grows the volume in that second, or the gateway's clock stands still. All that answer that gateway then know the same as if the volume had never grown.
+A gateway that took no such word at all made [every handshake slow](new-slow-handshakes-during-an-outage.md) during an outage.
+The tests are `known_issue_a_handshake_during_an_outage_names_the_size_in_an_old_catalog` and `known_issue_a_handshake_names_an_old_size_within_a_second_of_the_managers_last_word`.
 
 **Review.** An independent review read the question to the shard and reran both cases, and found nothing. A second found, with real processes, that a manager which had restarted during the outage
 vouched for the old size, because it [withheld the listing](X8-detachment-goes-back.md). It now sends the size (`a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_growth`). That review also ran the promise check's isolations and its scenario with QEMU, which passed.

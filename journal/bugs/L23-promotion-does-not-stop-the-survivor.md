@@ -21,5 +21,6 @@ A copy that is out reports the trusted members that it is connected to, and a wi
 Each half sees in the third history just what it sees in one of the others. A lease from both witnesses would stop the survivor in the first, and a promotion through both would be refused in the second.
 The case is as narrow as that: the survivor stops as soon as it or its witness hears a promoted copy, and with one witness its lease ends before the promotion takes effect.
 An ex-survivor also returns beside the promoted site if the witness's disk is from before the promotion, and it reaches neither the manager, nor that site, nor [a gateway that has written there](new-saved-points-go-unused.md). To those two that is the first history with a loss of power.
+`known_issue_a_former_survivor_returns_with_a_witness_from_before_the_promotion` shows it.
 
 **Review.** An independent review read the fix and reran both scripts, and found nothing. A second could not refute the three histories, but found that an ex-survivor ignored such a gateway.

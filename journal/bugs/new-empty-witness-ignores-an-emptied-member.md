@@ -16,4 +16,4 @@ The model [has no promotions](../checking-membership.md), so it shows only that 
 
 **Cost.** None.
 
-**What remains.** By reading, if such a witness restarts before it has made the promotion active, it cannot inherit it, and the command must be repeated. That has no test. The fix has had no review.
+**What remains.** If such a witness restarts before it has made the promotion active, the command must be repeated. `that_promotion_can_be_repeated_if_the_witness_restarts_before_it_is_active` shows that this is enough. The fix has had no review.

@@ -11,5 +11,6 @@
 **Cost.** A route has one more field.
 
 **What remains.** A gateway that knows of none of a shard's present copies serves it only once it has heard from the manager.
+`known_issue_a_gateway_without_the_manager_loses_a_shard_whose_copies_have_all_moved` shows it. The nodes would have to tell gateways of new placements, which has not been tried.
 
 **Review.** An independent review only read the change. It followed a gateway whose placements are older or newer than the node's, and a shard that returns to a node, and found no route that stays wrongly open or closed.

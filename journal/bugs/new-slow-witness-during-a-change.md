@@ -27,5 +27,6 @@ The cost is that such a move does not end until twelve saves in a row have taken
 
 **What remains.** A second fault while the saves are slow is arbitrated late, and later during a move that has been set aside than without one.
 An independent tester measured the loss of a site with saves of 1.1 s. Writes stalled for 16 s during such a move, and for 7.4 s without a move. 721f0590 stalls as long.
+`known_issue_a_slow_witness_arbitrates_late_during_a_move` shows it. No fix has been tried.
 
 **Review.** An independent review read the fix, and found nothing. Another repeated the drain three times with real processes, and no request failed. It found what remains on a simulated clock. Staying aside has had no review.

@@ -14,5 +14,6 @@ A first attempt announced every saved change, and stopped a group during a drain
 **Cost.** None.
 
 **What remains.** The group still waits for the saves. If each takes 3 s or more, that can be over 10 s (18 s in one run with real processes), and requests fail meanwhile. If they never end, it is the open case of [H5](H5-witness-dies-during-a-change.md).
+`known_issue_the_admission_of_a_site_waits_for_a_slow_witness` shows it. The members cannot go on meanwhile, for the reasons given there.
 
 **Review.** An independent review saw the test fail without the fix, and read that nothing is announced while a save of the group is under way. It found no fault, and ran no real processes.

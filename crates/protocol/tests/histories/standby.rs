@@ -121,8 +121,7 @@ fn a_restarted_site_does_not_wait_until_the_other_reaches_its_last_witness() {
 }
 
 /// Only the standby knows that a1 never accepted its proposal, and its old disk cannot rely on an empty one.
-#[test]
-fn the_first_witness_settles_a_change_that_the_standby_knows_nothing_of() {
+fn a_change_that_the_standby_knows_nothing_of() -> Cluster {
     let mut cluster = Cluster::serving(1);
     cluster.run_for(2000);
     let old = cluster.witness_disk(STANDBY);
@@ -140,6 +139,22 @@ fn the_first_witness_settles_a_change_that_the_standby_knows_nothing_of() {
     let founded = Layout { founded: true, ..Layout::clone(first) };
     cluster.restart(B0, vec![Record::Layout(*node, founded.into())]);
     cluster.heal(&NODES, &[WITNESS, B0, B1]);
+    cluster
+}
+
+#[test]
+fn the_first_witness_settles_a_change_that_the_standby_knows_nothing_of() {
+    let mut cluster = a_change_that_the_standby_knows_nothing_of();
     cluster.run_for(15_000);
     assert!(cluster.serving_nodes().contains(&A0), "the group serves again");
+}
+
+#[test]
+fn that_change_waits_only_until_the_restarted_member_reaches_the_standby() {
+    let mut cluster = a_change_that_the_standby_knows_nothing_of();
+    cluster.cut(&[A1], &[STANDBY]);
+    cluster.run_for(15_000);
+    assert_eq!(cluster.serving_nodes(), []);
+    cluster.heal(&[A1], &[STANDBY]);
+    cluster.run_until("the group serves again", |it| it.serving_nodes().contains(&A0));
 }

@@ -612,6 +612,23 @@ fn it_does_not_return_beside_a_site_that_the_standby_has_promoted() {
     assert_eq!(cluster.serving_nodes(), [B]);
 }
 
+/// See `journal/bugs/L23-promotion-does-not-stop-the-survivor.md`. No manager or gateway is heard.
+#[test]
+#[should_panic(expected = "the former survivor serves")]
+fn known_issue_a_former_survivor_returns_with_a_witness_from_before_the_promotion() {
+    let mut cluster = split(1);
+    let old = cluster.witness_disk(WITNESS);
+    cluster.stop(A);
+    cluster.run_for(3000);
+    promote_b(&mut cluster, WITNESS);
+    assert_eq!(cluster.serving_nodes(), [B]);
+    cluster.cut(&[B], &[WITNESS]);
+    cluster.restart(A, cluster.disk(A));
+    cluster.restart_managed_witness(WITNESS, old);
+    cluster.run_for(8000);
+    assert!(!cluster.serving_nodes().contains(&A), "the former survivor serves");
+}
+
 fn promote(cluster: &mut Cluster, witness: Peer, site: Site) {
     let (known, emptied) = Default::default();
     let promotion = Promotion { site, known, accept_older: false, emptied };

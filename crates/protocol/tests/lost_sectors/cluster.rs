@@ -100,7 +100,7 @@ pub(crate) struct Cluster {
     requests: u64,
 }
 
-fn placement(node: NodeId) -> Placement {
+pub(crate) fn placement(node: NodeId) -> Placement {
     Placement { shard: ShardIndex(0), site: Site::BOTH[node.0 as usize % 2], node }
 }
 

@@ -507,3 +507,37 @@ fn a_witness_that_stays_aside_for_a_move_still_arbitrates() {
         assert!(is_served(&mut cluster, Site::A));
     }
 }
+
+fn demand_a_short_stall(cluster: &mut Cluster) {
+    let write = cluster.submit(Site::A, BLOCK, 2);
+    (0..6).for_each(|_| cluster.run_for(10_000));
+    cluster.witness_save_time = Duration::ZERO;
+    cluster.run_for(15_000);
+    assert!(is_served(cluster, Site::A), "the group is still down");
+    assert!(cluster.outcome(write) == Some(true), "a write has failed");
+}
+
+/// See `journal/bugs/new-slow-witness-during-a-change.md`.
+#[test]
+#[should_panic(expected = "a write has failed")]
+fn known_issue_a_slow_witness_arbitrates_late_during_a_move() {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, SPARE_B], &[B]);
+    slow_down_at_admission(&mut cluster, SPARE_B, 3500);
+    cluster.run_for(10_000);
+    [B, SPARE_B].into_iter().for_each(|node| cluster.stop(node));
+    demand_a_short_stall(&mut cluster);
+}
+
+/// See `journal/bugs/new-slow-witness-withholds-an-admission.md`.
+#[test]
+#[should_panic(expected = "a write has failed")]
+fn known_issue_the_admission_of_a_site_waits_for_a_slow_witness() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.restart(B);
+    slow_down_at_admission(&mut cluster, B, 12_000);
+    demand_a_short_stall(&mut cluster);
+}

@@ -443,6 +443,25 @@ fn a_fence_that_cannot_rise_stays_out_of_the_backup() {
     assert_backup_can_be_restored(&lab);
 }
 
+/// See `journal/bugs/new-counter-spoils-backups.md`. The node is honest again afterwards.
+#[test]
+#[should_panic(expected = "the fences can no longer be changed")]
+fn known_issue_a_forged_counter_keeps_a_volumes_fences_from_being_changed() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.nodes.remove(&A0);
+    let mut copies = lab.world().node_status(A0);
+    let policy = FencePolicy { unfence_requests: (1 << 62) - 1, ..FencePolicy::default() };
+    let fence = FenceStatus { policy, fenced: Vec::new(), bars_a_client: false };
+    copies[0].fences = vec![(copies[0].volumes[0].0, fence)];
+    eventually(true, || {
+        post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies.clone(), Vec::new())));
+        lab.world().node_status(A0)[0].fences.iter().any(|(_, it)| it.policy.unfence_requests > 0)
+    });
+    lab.start_node(A0);
+    lab.restart_manager(SHORT);
+    lab.client.unfence(&name("v")).expect("the fences can no longer be changed");
+}
+
 /// A hostile member has put the fence into the log, so every copy reports it.
 #[test]
 fn a_fence_that_cannot_rise_does_not_hide_its_group() {

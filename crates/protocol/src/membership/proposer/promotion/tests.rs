@@ -413,6 +413,15 @@ fn two_unfinished_proposals_of_two_witnesses_do_not_stop_both() {
 /// folder, and shard 0 is to start again on it.
 #[test]
 fn a_witness_on_an_empty_folder_starts_a_lost_shard_again_on_an_emptied_member() {
+    start_a_lost_shard_again(false);
+}
+
+#[test]
+fn that_promotion_can_be_repeated_if_the_witness_restarts_before_it_is_active() {
+    start_a_lost_shard_again(true);
+}
+
+fn start_a_lost_shard_again(restarts: bool) {
     let at = |node: u32| Placement {
         shard: ShardIndex(node as u16 / 2),
         site: Site::BOTH[node as usize % 2],
@@ -448,6 +457,14 @@ fn a_witness_on_an_empty_folder_starts_a_lost_shard_again_on_an_emptied_member()
 
     let (known, emptied) = (Timeline::default(), vec![NodeId(0), NodeId(1)]);
     let promotion = Promotion { site: Site::A, known, accept_older: true, emptied };
+    if restarts {
+        proposer.promote(promotion.clone(), &context).unwrap();
+        assert_eq!(exchange(&mut proposer, &mut copies[2], true), None);
+        proposer = Proposer::learned(active.clone());
+        for node in [0, 1, 2, 3].repeat(3) {
+            exchange(&mut proposer, &mut copies[node], true);
+        }
+    }
     proposer.promote(promotion, &context).unwrap();
     assert_eq!(exchange(&mut proposer, &mut copies[2], true), None);
     assert_eq!(exchange(&mut proposer, &mut copies[0], false), None);
