@@ -119,7 +119,7 @@ impl ClientProbe {
 
     /// Whether the client needs no check. A machine that reports a closed window has replies unread,
     /// so it would have reset the connection instead if the socket were closed.
-    pub(super) fn was_seen_lately(&self) -> bool {
+    pub fn was_seen_lately(&self) -> bool {
         let sightings = &self.0.sightings;
         let Some(socket) = self.tcp_socket().filter(|_| !sightings.is_recent()) else {
             return true;

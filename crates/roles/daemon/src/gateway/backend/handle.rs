@@ -71,6 +71,8 @@ pub(in crate::gateway) struct ExportHandle {
     pub(super) unready: Cell<Option<Failure>>,
     pub(super) has_written: Cell<bool>,
     pub(super) last_admitted: Cell<Option<std::time::Instant>>,
+    /// How many of its writes have been submitted, and wait for something other than a check of its client.
+    pub(super) writes_under_way: Rc<Cell<usize>>,
     /// The number of the connection's session, should it need one.
     pub(super) number: SessionNumber,
     session: RefCell<Option<Session>>,
@@ -133,6 +135,7 @@ impl OpenVolume {
             unready: Cell::new(None),
             has_written: Cell::new(false),
             last_admitted: Cell::new(None),
+            writes_under_way: Rc::default(),
             number: SessionNumber(self.queue.new_tag().0),
             session: RefCell::new(None),
         });

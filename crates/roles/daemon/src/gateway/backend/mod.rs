@@ -70,6 +70,13 @@ const HOST_PATIENCE_MIN: Duration = Duration::from_secs(2);
 /// takes so long.
 const SLOW_CHECK: Duration = Duration::from_millis(250);
 
+/// A client can answer only five checks before its next reply. After this many, the connection's writes
+/// share each further one.
+const SEPARATE_CHECKS_MAX: usize = 2;
+
+/// How often a write that waits for such a check looks whether it is due.
+const SHARED_CHECK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 /// The state that the NBD connections and the gateway's event loop share.
 pub(super) struct NbdBackend {
     volumes: Volumes,
@@ -122,6 +129,16 @@ struct Running {
     check: Cell<Option<JoinHandle<()>>>,
     /// Whether its host has yet to pass that check.
     awaits_host: Cell<bool>,
+}
+
+impl Running {
+    fn set_awaits_host(&self, awaits: bool) {
+        if self.awaits_host.replace(awaits) != awaits
+            && let Some(handle) = self.handle.upgrade()
+        {
+            handle.writes_under_way.update(|writes| if awaits { writes - 1 } else { writes + 1 });
+        }
+    }
 }
 
 impl NbdBackend {
@@ -388,7 +405,15 @@ impl NbdBackend {
             return self.queue.push(GatewayInput::Abandon(tag));
         };
         let (client, queue) = (handle.client().clone(), self.queue.clone());
+        let under_way = handle.writes_under_way.clone();
         let check = spawn_local(async move {
+            // Each write that is under way will bring a reply, or come to need a check too.
+            while under_way.get() > 0
+                && client.checks_since_reply() >= SEPARATE_CHECKS_MAX
+                && !client.was_seen_lately()
+            {
+                sleep(SHARED_CHECK_POLL_INTERVAL).await;
+            }
             queue.push(match client.is_still_there().await {
                 true => GatewayInput::HostChecked(tag),
                 false => GatewayInput::Abandon(tag),
@@ -400,7 +425,7 @@ impl NbdBackend {
     fn note_check(&self, tag: Tag, check: JoinHandle<()>) {
         let write = &self.running.borrow()[&tag];
         write.check.set(Some(check));
-        write.awaits_host.set(true);
+        write.set_awaits_host(true);
         self.recent_checks.borrow_mut().push_back((tokio::time::Instant::now(), tag));
     }
 
@@ -581,6 +606,7 @@ impl Backend for NbdBackend {
             check: Cell::new(None),
             awaits_host: Cell::new(false),
         };
+        handle.writes_under_way.update(|count| count + usize::from(writes));
         self.running.borrow_mut().insert(tag, running);
         self.queue.push(GatewayInput::Request(tag, volume.address, command, waited));
     }
@@ -614,7 +640,7 @@ impl Environment<Gateway> for &NbdBackend {
             if let GatewayInput::HostChecked(tag) | GatewayInput::Confirmed(tag, _) = input
                 && let Some(running) = self.running.borrow_mut().get_mut(tag)
             {
-                running.awaits_host.set(false);
+                running.set_awaits_host(false);
                 running.permit.take_back();
             }
         }
@@ -647,6 +673,8 @@ impl Environment<Gateway> for &NbdBackend {
             check.abort();
         }
         if running.writes {
+            // It no longer counts as under way.
+            running.set_awaits_host(true);
             self.release_stamp_after(&running);
         }
         running.permit.note_peer_wait(peer_wait);

@@ -608,6 +608,42 @@ async fn a_check_that_its_write_no_longer_needs_uses_no_byte_of_the_next_reply()
     }
 }
 
+/// Nothing commits, and one write is overtaken again and again while the other stays under way.
+#[tokio::test]
+async fn a_connection_keeps_its_last_checks_until_all_its_writes_need_one() {
+    with_write_over_tcp(async |mut backend, first, probe, host| {
+        let request =
+            [b"\x25\x60\x95\x13\0\0\0\x01".as_slice(), &[0; 18], &[2, 0], &[7; 512]].concat();
+        // On a slow machine a new write waits for a reply, so the oldest is answered until two are in.
+        let mut writes = vec![first];
+        while writes.len() < 2 {
+            host.writable().await.unwrap();
+            assert_eq!(host.try_write(&request).unwrap(), request.len());
+            let next = tokio::time::timeout(Duration::from_millis(500), next_request(backend));
+            match next.await {
+                Ok(write) => writes.push(write),
+                Err(_) => {
+                    answer(backend, writes[0], Ok(Outcome::Written));
+                    writes[0] = next_request(backend).await;
+                }
+            }
+        }
+        while probe.checks_since_reply() < SEPARATE_CHECKS_MAX {
+            probe.is_present().await;
+        }
+        sleep(Duration::from_millis(150)).await;
+        let used = probe.checks_since_reply();
+        backend.output(GatewayOutput::CheckHost(writes[0]));
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(probe.checks_since_reply(), used, "a byte was used for one write of two");
+        backend.output(GatewayOutput::CheckHost(writes[1]));
+        while used < 7 && probe.checks_since_reply() == used {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_write_whose_host_answers_no_check_does_not_keep_other_writes_out() {
     for question in [GatewayOutput::CheckHost, |tag| GatewayOutput::Confirm(tag, WriterStamp(7))] {
