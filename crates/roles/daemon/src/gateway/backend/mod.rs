@@ -475,17 +475,24 @@ impl Backend for NbdBackend {
         name: &str,
         host: Option<&str>,
     ) -> Option<Export<Rc<ExportHandle>>> {
-        let listing = self.volumes.find(name, |listing| self.acl.allows(listing, host)).await?;
-        self.recall_listed();
-        self.placement(&listing);
-        let attachment = self.acl.attachment(&listing, host);
-        let volume = self.open_volume(name, listing.address).handle(
-            host,
-            address,
-            attachment,
-            listing.access,
-        );
-        Some(Export { size: volume.choose_size(listing.size, &self.volumes).await, volume })
+        // The name may pass to another volume while the size is checked. It is then looked up again.
+        for _ in 0..2 {
+            let listing = self.volumes.find(name, |listing| self.acl.allows(listing, host)).await?;
+            self.recall_listed();
+            self.placement(&listing);
+            let attachment = self.acl.attachment(&listing, host);
+            let volume = self.open_volume(name, listing.address).handle(
+                host,
+                address,
+                attachment,
+                listing.access,
+            );
+            let size = volume.choose_size(listing.size, &self.volumes).await;
+            if self.volumes.current().volumes.get(name)?.address == listing.address {
+                return Some(Export { size, volume });
+            }
+        }
+        None
     }
 
     fn check_size(&self, handle: &Rc<ExportHandle>) -> Result<(), &'static str> {

@@ -415,6 +415,23 @@ async fn a_handshake_names_no_size_until_the_shard_or_the_manager_has_answered()
     .await;
 }
 
+/// The gateway hears of the deletion, and perhaps of a new volume of that name, during the handshake.
+#[tokio::test(start_paused = true)]
+async fn the_managers_word_does_not_vouch_for_a_volume_that_has_lost_its_name() {
+    for (news, expected) in [(&[("v", 2, 8192)][..], Some(8192)), (&[], None)] {
+        with_backend(async |backend, manager, _old| {
+            settle().await;
+            let hear = async {
+                sleep(Duration::from_millis(100)).await;
+                manager.send_replace(directory_of(news));
+            };
+            let (new, ()) = tokio::join!(Client::try_connect(&backend, 2), hear);
+            assert_eq!(new.map(|client| client.size), expected);
+        })
+        .await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_handshake_at_a_site_that_is_out_does_not_wait_while_the_managers_word_holds() {
     let until = tokio::time::Instant::now() + Duration::from_secs(10);
