@@ -6,7 +6,7 @@
 
 **Cause.** A new epoch of access has no writer until its first write. So the recalled session counted as replaced by nobody, and `volume unfence` kept the sessions of an earlier writer, and not those of the present one.
 
-**Fix.** On an exclusive volume a recall is compared with the last writer of any epoch. While an epoch has no writer, lifting a fence keeps every lost session that is not fenced.
+**Fix.** On an exclusive volume a recall is compared with the last writer of any epoch. Lifting a fence [keeps every lost session that is not fenced](new-unfence-forgets-the-writer.md).
 
 **Test.** `a_recall_is_fenced_in_a_new_epoch_that_has_no_writer_yet` and `nor_does_it_forget_one_that_began_while_the_volume_was_shared`.
 

@@ -5,16 +5,18 @@ The QEMU at a then reconnected by itself, its write landed, and the guest at b g
 
 **Cause.** The command dropped every lost session. That included the writer's, which the next takeover would have fenced.
 
-**Fix.** A command that lifts some fence keeps the lost sessions of the last writer.
-In b9ac10b1 it kept only those of a writer in the current access epoch. An independent tester of the fixes to fencing found that a repeated `volume set --access exclusive` after a promotion starts a new epoch, so that the survivor's writer was forgotten again.
+**Fix.** The command drops only the sessions that are fenced. A lost session that is not fenced stays, whoever's it is, and the next takeover fences it.
 
-**Test.** `lifting_a_fence_does_not_forget_a_writer_that_is_cut_off` and `nor_does_it_in_a_new_epoch`.
+Two earlier fixes kept less. The first kept the lost sessions of the writer in the current access epoch. An independent tester of the fixes to fencing found that a repeated `volume set --access exclusive` after a promotion starts a new epoch,
+so that the survivor's writer was forgotten again. The second still forgot the writer if the command had no fence to lift, as when it is repeated. Both forgot a guest that was cut off before its first write.
 
-**Cost.** If that writer is replaced later, its host needs another `volume unfence` before a guest can return there. That holds even if the volume has been shared in between.
-The promise check's `exclusive_takeover` relied on one command to clear both hosts between its rounds, and could no longer be staged. It now gives the command twice. Its faults and checks are the same.
+**Test.** `lifting_a_fence_does_not_forget_a_writer_that_is_cut_off`, `nor_does_it_in_a_new_epoch`, `an_unfence_with_no_fence_to_lift_does_not_forget_a_writer_that_is_cut_off` and the two tests after it.
 
-**What remains.** A command that finds no fenced session, such as a repeated one, still forgets the writer: `known_issue_an_unfence_with_no_fence_to_lift_forgets_a_writer_that_is_cut_off`.
-The log sees the same entries if the operator has killed the writer, runs the command to say so, starts a guest elsewhere and then moves it back. The promise check's `exclusive_unfence_spares_no_connection` takes those steps, and expects that write to land.
-A command that names the client to let in would tell them apart. That has not been built.
+**Cost.** The command cannot be given in advance. If a writer is killed and another host takes over, the first host needs `volume unfence` after that takeover, before a guest can return there. That holds even if the volume has been shared in between.
+The log sees the same entries whether that writer was killed or cut off, so it keeps the fence.
 
-**The promise check.** `exclusive_takeover` had relied on this bug between its rounds. Its first replacement ran `volume unfence` twice, and so relied on what remains. An independent tester had the writer close cleanly instead, so that one command must be enough.
+**What remains.** Lost sessions that nobody fences could fill the table, and no client could then connect to fence them. So the command forgets them, apart from the writer's, where a gateway has over 32 or the volume over 128.
+The command's warning to stop the old clients first covers those.
+
+**The promise check.** `exclusive_takeover` and `exclusive_unfence_spares_no_connection` had relied on this bug between their rounds. In both, the last writer of a round now closes cleanly. Their faults and checks are the same.
+In `life_guests_*`, the gateway of a round's last writer may refuse the next round's guest, which the scenario allows.

@@ -378,7 +378,7 @@ async def exclusive_unfence_spares_no_connection(s):
         await write(old, blocks(round))
         await read_back(new)
         old.drop()
-        new.drop()
+        new.drop("goodbye")  # A writer that is lost would be fenced by the next round's first write.
         await sleep(0.5)
         await s.command("volume", "unfence", "x")
 

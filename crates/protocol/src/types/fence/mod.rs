@@ -128,7 +128,7 @@ impl Fences {
     pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
         if wanted.unfence_requests > self.policy.unfence_requests {
             self.promotions_at_unfence = view.promotions;
-            self.sessions.forget_fenced_and_lost(self.policy.writer());
+            self.sessions.unfence(self.policy.writer());
         }
         if wanted.access > self.policy.access {
             self.sessions.make_equally_old();

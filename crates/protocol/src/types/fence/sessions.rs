@@ -531,13 +531,19 @@ impl SessionTable {
         self.sessions.iter_mut().for_each(|session| session.rank = Rank::OLDEST);
     }
 
-    /// The operator may be about to replace a `writer` that is cut off, so its lost sessions stay.
-    /// While the epoch has no writer, that may be any client. Only a request that has no fence to
-    /// lift is taken to mean them.
-    pub(super) fn forget_fenced_and_lost(&mut self, writer: Option<Writer>) {
-        let lifts_a_fence = self.sessions.iter().any(|it| it.fenced.is_some());
-        let is_kept = |it: &Session| lifts_a_fence && writer.is_none_or(|own| own == it.writer());
-        self.sessions.retain(|it| it.fenced.is_none() && (!it.lost || is_kept(it)));
+    /// Drops the fenced sessions. A lost one that is not fenced stays, since the operator may be about
+    /// to replace a client that is only cut off. But lost sessions must not keep the table full, so
+    /// where they take over half of the room, only those of the `writer` stay.
+    pub(super) fn unfence(&mut self, writer: Option<Writer>) {
+        self.sessions.retain(|it| it.fenced.is_none());
+        let lost =
+            Vec::from_iter(self.sessions.iter().filter(|it| it.lost).map(|it| it.id.gateway));
+        let is_crowded = |gateway| {
+            lost.len() > SESSIONS_MAX / 2
+                || lost.iter().filter(|it| **it == gateway).count() > GATEWAY_SESSIONS_MAX / 2
+        };
+        self.sessions
+            .retain(|it| !it.lost || Some(it.writer()) == writer || !is_crowded(it.id.gateway));
     }
 
     pub(super) fn bars_a_client(&self) -> bool {

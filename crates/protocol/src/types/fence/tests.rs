@@ -873,11 +873,31 @@ fn known_issue_a_recalled_client_is_fenced_by_a_writer_from_before_the_volume_wa
     assert_eq!(scene.try_open(A, None).1, Ok(()), "nobody has replaced it");
 }
 
-/// See `journal/bugs/new-unfence-forgets-the-writer.md`.
 #[test]
-#[should_panic(expected = "the writer has been forgotten")]
-fn known_issue_an_unfence_with_no_fence_to_lift_forgets_a_writer_that_is_cut_off() {
-    assert!(fail_back_after(2).is_err(), "the writer has been forgotten");
+fn an_unfence_with_no_fence_to_lift_does_not_forget_a_writer_that_is_cut_off() {
+    assert_eq!(fail_back_after(2), RECONNECTED);
+}
+
+#[test]
+fn nor_a_guest_that_was_cut_off_before_its_first_write() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (crashed, cut_off) = (scene.writer(C), scene.open(A));
+    [crashed, cut_off].into_iter().for_each(|host| scene.close(host, Ending::Lost));
+    scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+    scene.writer(B);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
+fn an_unfence_empties_a_table_that_lost_sessions_have_filled() {
+    let mut scene = Scene::new(Access::Exclusive);
+    for number in 0..GATEWAY_SESSIONS_MAX {
+        let host = scene.try_open(A, Some(&format!("vm{number}"))).0;
+        scene.close(host, Ending::Lost);
+    }
+    assert_eq!(scene.try_open(A, Some("new")).1, Err(Failure::TooManySessions));
+    scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+    assert_eq!(scene.try_open(A, Some("new")).1, Ok(()));
 }
 
 #[test]
