@@ -126,7 +126,8 @@ impl Fences {
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
     pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
-        if wanted.unfence_requests > self.policy.unfence_requests {
+        let unfences = wanted.unfence_requests > self.policy.unfence_requests;
+        if unfences {
             self.promotions_at_unfence = view.promotions;
             self.sessions.unfence(self.policy.writer());
         }
@@ -142,6 +143,9 @@ impl Fences {
                 >= wanted.unfence_requests.max(self.policy.unfence_requests)
             {
                 self.sessions.add_fenced(&takeover.fenced);
+            } else if unfences {
+                // The request came after the takeover, so it lifts those fences too.
+                self.sessions.unfence(Some(takeover.writer));
             }
         }
         self.policy.merge(wanted);

@@ -788,6 +788,22 @@ fn a_promoted_log_learns_whom_the_survivor_had_fenced_unless_they_were_let_in_ag
 }
 
 #[test]
+fn an_unfence_before_a_promotion_lifts_the_survivors_fence_and_keeps_its_writer() {
+    let mut promoted = Scene::new(Access::Exclusive);
+    let first = promoted.writer(B);
+    let mut survivor = promoted.clone();
+    survivor.writer(A);
+    promoted.requests = survivor.requests;
+    promoted.promote();
+    promoted.order(FencePolicy { unfence_requests: 1, ..survivor.policy() });
+    assert_eq!(promoted.write(first), REPLACED);
+    promoted.close(first, Ending::Lost);
+    promoted.writer(B);
+    promoted.boots[A] += 1;
+    assert_eq!(promoted.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
 fn hosts_whose_names_collide_in_a_hash_of_32_bits_fence_each_other() {
     let mut scene = Scene::new(Access::Exclusive);
     let [old, new] = ["hv-218.rack486", "hv-353.rack130"].map(|it| scene.try_open(A, Some(it)).0);
