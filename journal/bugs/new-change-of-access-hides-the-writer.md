@@ -12,9 +12,19 @@
 
 **Cost.** After a change of access, a client that has lost a connection may need one more `volume unfence`.
 
-**What remains.** An independent tester of this fix found two cases. No fix of either has been tried. This fix stays, because the first was there before it, and the second loses nothing.
-- A host that crashed while the volume was shared starts a new guest once it is exclusive. That takes the rank of the lost session, so its first write spares an older connection whose own first write is held up.
-  One `volume unfence` used to end that, and it now takes two if another client is fenced. `known_issue_a_host_that_crashed_while_the_volume_was_shared_spares_an_older_connection` shows it.
+**An older connection was spared.** An independent tester of this fix found that a host which crashed while the volume was shared may start a new guest once it is exclusive. That took the rank of the lost session,
+so its first write spared an older connection whose own first write was held up. A reader that had been killed [did the same](new-lost-reader-spares-the-former-writer.md).
+Each session now records when its client first lost one. The write that makes it the volume's writer fences the sessions that other clients opened between that loss and its own opening.
+A destination that connected before its source lost the connection is still spared. The tests are `a_host_that_crashed_while_the_volume_was_shared_spares_no_older_connection` and the one after it.
+
+That costs one more number for each session, in wire version 16 and folder format 12. A migration fails if its source has not written since the volume became exclusive, or since another client did, had lost its connection
+before the destination connected, and then writes. The simulator's check that no host is fenced without a reason accepts this reason, unless that gateway was certainly the writer already.
+
+**What remains.**
+- A client that is the volume's writer already still spares those sessions: `known_issue_a_new_guest_on_the_writers_host_spares_an_older_connection`. In two histories the writer at B loses its connection, a client connects at A,
+  the client at B connects and writes, and then A's first write arrives. In the first, B's guest had crashed, and the guest at A was frozen and has been replaced by a new one at B, so the write must be refused.
+  In the second, B's guest was idle when its connection was lost, reconnected only for its next request, and has now migrated to A, so the write must land. The gateways receive the same in both.
+  If the host at A has gone instead, its write has [an old stamp](L7-closed-connection.md).
 - A client whose session the log missed while the volume was shared is fenced when it is recalled, by a writer from before that, however long ago it left. This fix caused that.
   `known_issue_a_recalled_client_is_fenced_by_a_writer_from_before_the_volume_was_shared` shows it.
 

@@ -11,7 +11,8 @@ Its guest was then started at b and wrote, but nobody was fenced. The QEMU at a 
 
 **Cost.** A guest that migrates away and back with no write in between is fenced at its first host, if it has had to reconnect at the second and then writes there before it leaves.
 
-**What remains.** Such a takeover still spares an older connection of a third client that has not written and was opened after the lost session. The log sees the same entries if that is the destination of a migration whose source has reconnected.
+**What remains.** Such a takeover also spared an older connection of a third client that had not written, and was opened after the lost session. It [now fences that](new-change-of-access-hides-the-writer.md) if it was opened after the loss.
+One that was opened while the reader was connected is still spared. The log sees the same entries if that is the destination of a migration whose source has reconnected.
 That client is not a replaced writer, and its first write is a takeover like any other.
 
 **The simulator's check.** An independent tester agreed that the old check rejected a correct fence, but found that its first replacement missed the planted bug `RenewLostRank` at `lost-takeovers` seed 2931.

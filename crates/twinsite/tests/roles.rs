@@ -173,7 +173,7 @@ fn each_keeps_its_folder_and_its_files_from_other_users() {
 fn each_refuses_a_folder_of_another_owner_or_format() {
     for setup in ROLES.map(Setup::new) {
         drop(setup.start().unwrap());
-        for marker in ["twinsite format 11 the manager", "twinsite format 99"] {
+        for marker in ["twinsite format 12 the manager", "twinsite format 99"] {
             std::fs::write(setup.dir().join("FORMAT"), marker).unwrap();
             setup.expect_refusal(marker.rsplit(' ').next().unwrap());
         }

@@ -205,7 +205,7 @@ fn the_format_is_pinned() {
     let (from, to) = (Peer::Gateway(GatewayId(1)), Peer::Node(NodeId(2)));
     let mut bytes =
         Hello { from, to, lane: Lane::Data, connection: ConnectionId(3), compress: true }.encode();
-    assert_eq!(&bytes[..30], b"twinsite\x0f\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0\x01");
+    assert_eq!(&bytes[..30], b"twinsite\x10\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0\x01");
     bytes[8] = 1;
     assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(1)));
 }

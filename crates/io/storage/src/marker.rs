@@ -1,4 +1,4 @@
-//! The file that says whose folder this is, and in which format: `twinsite format 11 node 3`.
+//! The file that says whose folder this is, and in which format: `twinsite format 12 node 3`.
 //!
 //! Formatting writes a draft of it first and renames the draft last. So a folder with the draft
 //! holds nothing of value, and a folder with neither is never formatted unless it is empty.

@@ -178,10 +178,11 @@ impl Fences {
     /// other clients that are no newer. Those include every earlier writer. A session that the last
     /// takeover does not list makes another, so that a promoted log learns of it from the manager.
     pub(crate) fn note_write(&mut self, view: View, origin: Origin, token: FencingToken) {
-        let mut is_recorded = true;
+        let (mut is_recorded, mut first_loss) = (true, None);
         if let Connection::Session(number) = token.connection {
             let id = SessionId::of(origin, number);
             self.sessions.note_write(id);
+            first_loss = self.sessions.take_first_loss(id).map(|loss| (loss, id));
             is_recorded = self.policy.takeover.as_ref().is_some_and(|last| last.spares(id));
         }
         if self.policy.access.access() == Access::Shared {
@@ -202,6 +203,10 @@ impl Fences {
             }
         };
         let former = self.policy.writer().filter(|former| *former != writer);
+        // The writer may be an idle guest, which reconnects only after its migration has begun.
+        if let Some((loss, id)) = first_loss.filter(|_| self.policy.writer() != Some(writer)) {
+            self.sessions.fence_opened_since(loss, id);
+        }
         self.policy.access = access;
         if self.policy.writer() == Some(writer)
             && is_recorded

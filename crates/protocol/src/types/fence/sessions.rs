@@ -149,6 +149,9 @@ struct Session {
     rank: Rank,
     /// It has the rank of a session that was lost, and takes its place once it has written.
     resumed: bool,
+    /// The newest rank when it was lost or, until it has written, when the first of those was whose
+    /// rank it has taken.
+    first_loss: Option<Rank>,
     /// The rank of the newest session when this one last wrote.
     newest_at_write: Rank,
     lost: bool,
@@ -169,6 +172,7 @@ impl Session {
             host: host.clone(),
             rank,
             resumed: false,
+            first_loss: None,
             newest_at_write: Rank::OLDEST,
             lost: false,
             lost_before_promotion: false,
@@ -181,6 +185,7 @@ impl Session {
     fn lose(&mut self, newest: Rank) {
         if !self.lost {
             (self.lost, self.since, self.unlisted) = (true, newest, Vec::new());
+            self.first_loss.get_or_insert(newest);
         }
     }
 
@@ -254,7 +259,8 @@ impl SessionTable {
         let absent = lost().filter(|it| !self.is_connected(it.writer())).map(|it| it.rank);
         let lost_rank = own.or_else(|| absent.min());
         let rank = lost_rank.filter(|_| !mutants::active(Mutant::RenewLostRank));
-        let session = Session::new(id, host, rank.unwrap_or(self.newest));
+        let first_loss = lost().map(|it| it.first_loss.unwrap_or(Rank::OLDEST)).min();
+        let session = Session { first_loss, ..Session::new(id, host, rank.unwrap_or(self.newest)) };
         self.make_room(id.gateway, writer);
         self.insert(Session { fenced, resumed: lost_rank.is_some(), ..session });
     }
@@ -481,6 +487,23 @@ impl SessionTable {
         let opened = self.get(taker).expect("the session has passed its check").since;
         for session in self.sessions.iter_mut().filter(|it| it.writer() == former) {
             if session.rank <= opened && !mutants::active(Mutant::SpareFormerWriter) {
+                session.fenced.get_or_insert(Fenced::Replaced);
+            }
+        }
+    }
+
+    /// Says when the client of `id` had lost a session before this one. It says so only once.
+    pub(super) fn take_first_loss(&mut self, id: SessionId) -> Option<Rank> {
+        self.sessions.iter_mut().find(|it| it.id == id)?.first_loss.take()
+    }
+
+    /// Fences the sessions that other clients opened after `first_loss` and before `taker`. That has
+    /// the rank of the lost session, but it may belong to a new guest, which replaces theirs.
+    pub(super) fn fence_opened_since(&mut self, first_loss: Rank, taker: SessionId) {
+        let taker = self.get(taker).expect("the session has passed its check");
+        let (writer, opened) = (taker.writer(), taker.since);
+        for session in self.sessions.iter_mut().filter(|it| it.rank > first_loss) {
+            if session.is_replaced_by(writer, opened) {
                 session.fenced.get_or_insert(Fenced::Replaced);
             }
         }

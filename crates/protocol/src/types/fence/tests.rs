@@ -863,15 +863,35 @@ fn nor_does_it_forget_one_that_began_while_the_volume_was_shared() {
     assert_eq!(scene.try_open(A, None).1, RECONNECTED);
 }
 
-/// See `journal/bugs/new-change-of-access-hides-the-writer.md`.
 #[test]
-#[should_panic(expected = "the older connection has been spared")]
-fn known_issue_a_host_that_crashed_while_the_volume_was_shared_spares_an_older_connection() {
+fn a_host_that_crashed_while_the_volume_was_shared_spares_no_older_connection() {
     let mut scene = Scene::new(Access::Exclusive);
     let crashed = scene.open(B);
     scene.close(crashed, Ending::Lost);
     let shared = scene.policy().access.with(Access::Shared);
     scene.order(FencePolicy { access: shared.with(Access::Exclusive), ..scene.policy() });
+    let held_up = scene.open(A);
+    scene.writer(B);
+    assert_eq!(scene.write(held_up), REPLACED);
+}
+
+#[test]
+fn a_source_that_has_yet_to_write_spares_a_destination_that_connected_before_its_loss() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (source, destination) = (scene.open(A), scene.open(B));
+    scene.close(source, Ending::Lost);
+    let again = scene.writer(A);
+    let verdicts = [again, destination, again].map(|host| scene.write(host));
+    assert_eq!(verdicts, [Ok(()), Ok(()), REPLACED]);
+}
+
+/// See `journal/bugs/new-change-of-access-hides-the-writer.md`.
+#[test]
+#[should_panic(expected = "the older connection has been spared")]
+fn known_issue_a_new_guest_on_the_writers_host_spares_an_older_connection() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let crashed = scene.writer(B);
+    scene.close(crashed, Ending::Lost);
     let held_up = scene.open(A);
     scene.writer(B);
     assert!(scene.write(held_up).is_err(), "the older connection has been spared");
@@ -925,7 +945,7 @@ fn a_takeover_with_the_rank_of_a_lost_reader_fences_the_former_writers_older_con
     let (old, other) = (scene.open(A), scene.open(C));
     let (taker, newer) = (scene.open(B), scene.open(A));
     assert_eq!([taker, old, taker].map(|host| scene.write(host)), [Ok(()), REPLACED, Ok(())]);
-    assert_eq!([other, newer].map(|host| scene.write(host)), [Ok(()); 2]);
+    assert_eq!([other, newer].map(|host| scene.write(host)), [REPLACED, Ok(())]);
 }
 
 /// Gateway A restarts, and recalls a session that it had saved.

@@ -186,11 +186,17 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
             is_fresh(connections, index) && connections.exclusive_since < connection.requested;
         let may_fence = |(tag, rival): (&Tag, &usize)| {
             let other = &connections.all[*rival];
-            // A takeover fences the former writer's older sessions, even with the rank of a lost one.
+            // Even with the rank of a lost session, a takeover fences the former writer's older
+            // sessions, and those that were opened since that loss.
+            let was_lost_before = |it: &Connection| {
+                it.has_session() && !it.by_client && it.ended <= connection.opened
+            };
             let may_replace = || {
                 other.has_session()
                     && other.opened >= connection.requested
-                    && may_take_over_from(evidence, *tag, write)
+                    && (may_take_over_from(evidence, *tag, write)
+                        || connections.siblings(*rival).any(was_lost_before)
+                            && !was_writer_already(evidence, *tag))
             };
             other.gateway != connection.gateway
                 && (!(is_fresh && ranks_below(connections, *rival, connection)) || may_replace())
@@ -224,6 +230,28 @@ fn may_take_over_from(evidence: &Evidence, tag: Tag, refused: &Request) -> bool 
                 && may_have_landed(own)
                 && !is_overtaken(own)
         })
+}
+
+/// Whether the gateway of the write `tag` was certainly the volume's writer when that took effect.
+fn was_writer_already(evidence: &Evidence, tag: Tag) -> bool {
+    let request = |tag: &Tag| &evidence.history.requests[tag.0 as usize];
+    let writes = || evidence.connections.writes.keys().map(request);
+    let answered = |write: &Request| write.answer.map_or(NEVER, |(at, _)| at);
+    let taker = request(&tag);
+    let may_be_overtaken = |own: &Request| {
+        writes().any(|it| {
+            it.gateway != taker.gateway
+                && fence_before(evidence, it).is_none()
+                && own.issued <= answered(it)
+                && it.issued <= answered(taker)
+        })
+    };
+    writes().any(|own| {
+        own.gateway == taker.gateway
+            && own.issued > evidence.connections.exclusive_since
+            && matches!(own.answer, Some((at, Ok(()))) if at < taker.issued)
+            && !may_be_overtaken(own)
+    })
 }
 
 /// Whether a connection is certainly older than `new`, or has taken the place of one that was.
