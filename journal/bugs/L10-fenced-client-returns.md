@@ -20,22 +20,26 @@
 | A proxy closed an idle connection while the volume was shared | Any close counted as the client's. | One without `NBD_CMD_DISC` counts as a loss if the last request is 5 s old. |
 | A host tried a second gateway, closed that connection and went back | Nothing, but the abandoned connection was the newer. | Its write has [an old stamp](L7-closed-connection.md). |
 
-A gateway saves the sessions that their clients have not closed in the file `sessions-1`. No handshake and no write waits for that. It sends the log a `Recall` for each of them when it restarts, and for a session that it loses while it runs.
-The log adds a lost session if it has none of that client, apart from unfenced ones that were lost before the last promotion. It fences it if another client is the writer. It does so only if the session was never logged, or if there has been a promotion since the last `volume unfence`.
-Otherwise a gateway that was down during that command would undo it.
+A gateway saves the sessions that their clients have not closed in the file `sessions-2`, each with its id and the epoch of access in which it connected. No handshake and no write waits for that.
+A lost session stays in that list, since a promotion may give up whatever the log has recorded of it. The gateway recalls a volume's lost sessions when it restarts, when it loses another, and in the entry that opens a session.
+The log remembers the ids of the sessions that have ended, so it ignores the recall of one that it has had, even if `volume unfence` has dropped it. If it still has that session as open, it marks it as lost.
+It adds any other as lost, if that was never logged or the group has ever been promoted. It fences it if another client made the last takeover, in the session's epoch or a later one.
 
 **Test.** In `crates/protocol/src/types/fence/tests.rs`: `a_connection_that_only_reads_does_not_hide_a_client_that_was_lost`, `a_promoted_log_recognises_a_later_session_of_the_same_writer`, `a_reader_that_the_log_had_no_room_for_is_fenced_if_it_is_lost` and
 `a_writer_of_a_shared_volume_that_was_lost_is_fenced_unless_it_has_come_back`. In `crates/twinsite/tests/end_to_end/fences.rs`: `so_is_one_that_closes_its_connection_after_a_refusal`,
 `so_is_one_whose_connection_ended_without_a_goodbye`, `so_is_one_whose_proxy_closed_its_idle_connection_to_the_shared_volume`, `so_is_one_that_lost_a_connection_to_the_shared_volume_before_it_had_written` and `so_is_one_whose_gateway_was_down_when_the_volume_became_exclusive`.
 For the recall, that file has `a_writer_that_only_the_lost_survivor_knew_does_not_take_the_volume_back` and `nor_does_a_reader_whose_gateway_died_before_the_log_had_heard_of_it`.
-The protocol's tests have `a_session_that_a_promotion_has_given_up_is_recalled` and the four that follow it. The simulator's gateways recall nothing.
+The protocol's tests have `a_session_that_a_promotion_has_given_up_is_recalled` and those that follow it. The simulator's gateways recall nothing.
+So `no_replaced_guest_writes_and_the_last_writer_goes_on` runs the log through 20,000 random histories of guests, readers, losses, restarts, changes of access, unfences and promotions.
 
 **Cost.** `volume unfence` is needed more often: before a guest returns to a host where it was killed, or where it got an error as a fenced writer. So it is after a volume has become exclusive, for a client that had
 lost a connection to it without writing, and for every client of a gateway that had lost a reader with no name in the table. A guest that was killed while it was idle counts as lost too. A connection to a shared volume costs two more log entries, or three if it writes.
 Each connection that writes to an exclusive volume costs a change of the catalog.
 A gateway rewrites one file in the background when connections open or close. A lost connection costs one more log entry, and so does each client and volume when a gateway restarts.
 A gateway that dies between a clean close and its save recalls that session too. If it was never logged, or the group has been promoted, its client may then need `volume unfence`.
-So may one whose gateway was down from before a `volume unfence` until after a later promotion.
+A gateway keeps 32 lost sessions for each volume, and they make the entry that opens a session longer by some 15 bytes and a name each. The log keeps 128 ids for each gateway and volume, and 512 for a volume.
+In a group that has been promoted, the recall of a session whose id has been pushed out may cost one `volume unfence`. So may that of a session which only the lost survivor had, even if its client had reconnected there and closed cleanly,
+or if the command was given before the recall. `volume list` shows such a fence only once that gateway has restarted, or has opened or lost a session.
 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
 - A fenced client closes with no write failed or unanswered, or leaves its connection open and [still answers on it](new-reset-at-the-host.md), and connects again. A guest that migrates back does the same.
@@ -64,19 +68,22 @@ Only a wait for one more disk before the handshake or the first write would make
   The handshake would have to fail, or wait for the gateway's disk, which may be lost with it. The test is `known_issue_a_reader_that_the_log_never_heard_of_takes_the_volume_back`.
   A gateway saves at most 64 connections to a volume that wait for their registration. The same holds for any connection beyond those, or beyond the 64 sessions of a gateway or the 256 of a volume, once writers have filled those.
 
-A `volume unfence` that the promoted log commits also ends the recall of given-up sessions, even if the command was given before the promotion.
-A recall that only the survivor has committed is lost with it, unless the client has connected again by then.
+A gateway also has nothing to recall of a client if 32 other clients have lost sessions of that volume there since.
 
 An independent tester of the fixes to fencing found two holes in 05b4abc4, on real processes. In both, the survivor's QEMU took the volume back after a promotion.
-- Any lost session of the client made the log ignore a recall, even that of a reader which had been killed long before. A promotion now marks the sessions that are already lost, and those hide a recall only if they are fenced.
-  That adds a flag to each session on the wire and on disk. The tests are `a_session_that_was_lost_before_the_promotion_does_not_hide_a_recalled_one` and `a_recall_does_not_fence_the_destination_of_a_migration`.
-  A session that was open at the promotion, or was opened later, still hides a recall: `known_issue_a_session_that_was_open_at_the_promotion_hides_a_recalled_one`. The recall may be about that very session, which may be a migration's destination.
-  A recall that carried the session's first id would tell them apart, if the log also kept the ids of the lost sessions that it drops as redundant. That has not been built.
-- The gateway drops a lost session from its list once the close is committed, even if only the survivor has it. Nothing recalls it after the promotion. This is open: `known_issue_a_writer_whose_loss_only_the_survivor_recorded_takes_the_volume_back`.
-  No fix has been tried. The gateway could keep the entry until that client closes a later session cleanly. The log would then get recalls for sessions that it has, and would need their ids so as not to fence a later migration's destination.
+- Any lost session of the client made the log ignore a recall, even that of a reader. A first fix marked the sessions that were lost before the promotion, but one that was open then still hid a recall.
+  The recall now names its session. The tests are `a_session_that_was_lost_before_the_promotion_does_not_hide_a_recalled_one`, `a_session_that_was_open_at_the_promotion_does_not_hide_a_recalled_one` and `a_recall_does_not_fence_the_destination_of_a_migration`.
+- The gateway dropped a lost session from its list once the close was committed, even if only the survivor had it. It now keeps it. The test is `nor_does_a_writer_whose_loss_only_the_survivor_recorded`, on real processes.
+
+The same change closed three relatives.
+- The promoted log had the session as open, because only the survivor had recorded its loss, so the reconnection passed for a new client (`a_loss_that_only_the_survivor_recorded_is_recalled_when_a_session_opens`).
+- A `volume unfence` ended all recalls until the next promotion, even one that was meant for another host (`an_unfence_does_not_let_in_a_client_that_has_yet_to_be_recalled`).
+- A session that was recalled while the volume was shared was not fenced, although it had been replaced. The random histories found that (`a_client_that_is_recalled_while_the_volume_is_shared_stays_replaced`).
+
+It is part of wire version 16 and folder format 12.
 
 **Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. A second read the registration of readers,
 reran four of the cases, and moved QEMU between the sites on a volume that `nbdcopy`, `fio` and QEMU had used while it was shared. No rightful host was fenced. `fio` closes without `NBD_CMD_DISC`, so it counts as lost on an exclusive volume.
 A third read the session without a name, and found that a reader which was registered twice could stay in it after its close, and so have its gateway's clients fenced (`nor_does_a_reader_that_took_the_last_room_and_was_registered_twice`).
 That is fixed. It ran the migrations of guests and the audit's `fenced_writers`, and moved a writer to a gateway that `nbdinfo`, `nbdcopy`, `qemu-img` or `fio` had used. None was refused.
-Nobody else has reviewed the recall.
+Nobody else has reviewed the recall by id.

@@ -20,12 +20,12 @@ A destination that connected before its source lost the connection is still spar
 That costs one more number for each session, in wire version 16 and folder format 12. A migration fails if its source has not written since the volume became exclusive, or since another client did, had lost its connection
 before the destination connected, and then writes. The simulator's check that no host is fenced without a reason accepts this reason, unless that gateway was certainly the writer already.
 
-**What remains.**
-- A client that is the volume's writer already still spares those sessions: `known_issue_a_new_guest_on_the_writers_host_spares_an_older_connection`. In two histories the writer at B loses its connection, a client connects at A,
-  the client at B connects and writes, and then A's first write arrives. In the first, B's guest had crashed, and the guest at A was frozen and has been replaced by a new one at B, so the write must be refused.
-  In the second, B's guest was idle when its connection was lost, reconnected only for its next request, and has now migrated to A, so the write must land. The gateways receive the same in both.
-  If the host at A has gone instead, its write has [an old stamp](L7-closed-connection.md).
-- A client whose session the log missed while the volume was shared is fenced when it is recalled, by a writer from before that, however long ago it left. This fix caused that.
-  `known_issue_a_recalled_client_is_fenced_by_a_writer_from_before_the_volume_was_shared` shows it.
+**A client was fenced by a writer that had left.** The first fix caused this. A client whose session the log missed while the volume was shared was fenced when it was recalled, by a writer from before that.
+A recall now carries the epoch in which its connection was made, and only a takeover in that epoch or a later one fences it. The test is `a_recalled_client_is_not_fenced_by_a_writer_from_before_the_volume_was_shared`.
 
-That tester also ran the promise check's 15 scenarios on fencing, on `aba8a2f4` with seed 9202. All passed, with 500,866 requests.
+**What remains.** A client that is the volume's writer already still spares those sessions: `known_issue_a_new_guest_on_the_writers_host_spares_an_older_connection`. In two histories the writer at B loses its connection, a client connects at A,
+the client at B connects and writes, and then A's first write arrives. In the first, B's guest had crashed, and the guest at A was frozen and has been replaced by a new one at B, so the write must be refused.
+In the second, B's guest was idle when its connection was lost, reconnected only for its next request, and has now migrated to A, so the write must land. The gateways receive the same in both.
+If the host at A has gone instead, its write has [an old stamp](L7-closed-connection.md).
+
+The tester of the first fix also ran the promise check's 15 scenarios on fencing, on `aba8a2f4` with seed 9202. All passed, with 500,866 requests.

@@ -243,6 +243,10 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    pub fn incarnation(&self) -> Incarnation {
+        self.context.incarnation
+    }
+
     /// The driver must pass a new `seed` at every start. A gateway keeps no request on disk, so it
     /// sends no write until all the writes of its previous incarnation have expired.
     pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {

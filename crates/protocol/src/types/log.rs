@@ -491,7 +491,7 @@ impl Log {
                 None
             }
             Entry::Fence { volume, policy } => {
-                self.fences.entry(volume).or_default().follow(view, &policy);
+                self.fences.entry(volume).or_default().follow(&policy);
                 None
             }
             Entry::Resize { volume, size } => {

@@ -341,7 +341,7 @@ impl Validate for Entry {
             Entry::Fence { volume: _, policy } => policy.validate(),
             Entry::Session(update) => {
                 let SessionUpdate { origin: _, volume: _, number: _, change } = &**update;
-                require(change.is_well_formed(), "a host's name is too long")
+                change.validate()
             }
             Entry::Delete { volume: _ } | Entry::Rescrub(_) | Entry::Quorum(_) => Ok(()),
         }

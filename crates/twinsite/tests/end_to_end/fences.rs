@@ -326,9 +326,9 @@ fn fences_that_only_the_lost_survivor_committed_hold_after_a_promotion() {
     writer(&lab, "b", 3);
 }
 
-/// Waits until gateway a has saved so many sessions. The file begins with their number.
+/// Waits until gateway a has saved so many open sessions. The file begins with their number.
 fn await_saved_sessions(lab: &Lab, count: u8) {
-    let file = format!("{}/sessions-1", lab.process("a-gateway-0")["dir"].as_str().unwrap());
+    let file = format!("{}/sessions-2", lab.process("a-gateway-0")["dir"].as_str().unwrap());
     eventually("the gateway has saved its sessions", || {
         std::fs::read(lab.path(&file)).is_ok_and(|bytes| bytes[0] == count)
     });
@@ -381,29 +381,38 @@ fn a_writer_that_only_the_lost_survivor_knew_does_not_take_the_volume_back() {
     }
 }
 
-/// See `journal/bugs/L10-fenced-client-returns.md`.
 #[test]
-#[should_panic(expected = "it has taken the volume back")]
-fn known_issue_a_writer_whose_loss_only_the_survivor_recorded_takes_the_volume_back() {
-    let lab = exclusive_lab();
-    lab.wait_in_sync();
-    lab.control("kill b-node-0").succeeds();
-    lab.wait_alone_at("g", "a");
-    lab.control("kill manager-0").succeeds();
-    let old = writer(&lab, "a", 0);
-    await_saved_sessions(&lab, 1);
-    old.socket.shutdown(Shutdown::Write).unwrap();
-    old.expect_hang_up();
-    await_saved_sessions(&lab, 0);
-    lab.control("kill a-node-0").succeeds();
-    lab.control("kill a-gateway-0").succeeds();
-    lab.control("start b-node-0").succeeds();
-    lab.control("start manager-0").succeeds();
-    promote_b(&lab);
-    let _new = writer(&lab, "b", 1);
-    lab.control("start a-gateway-0").succeeds();
-    let outcome = write_once_served(&mut connect(&lab, "a"), 2);
-    assert_eq!(outcome, REFUSED, "it has taken the volume back");
+fn nor_does_a_writer_whose_loss_only_the_survivor_recorded() {
+    for gateway_dies in [true, false] {
+        let lab = exclusive_lab();
+        lab.wait_in_sync();
+        lab.control("kill b-node-0").succeeds();
+        lab.wait_alone_at("g", "a");
+        lab.control("kill manager-0").succeeds();
+        let old = writer(&lab, "a", 0);
+        await_saved_sessions(&lab, 1);
+        old.socket.shutdown(Shutdown::Write).unwrap();
+        old.expect_hang_up();
+        await_saved_sessions(&lab, 0);
+        // A session opens only once the loss before it has been committed.
+        disconnect(connect(&lab, "a"));
+        lab.control("kill a-node-0").succeeds();
+        if gateway_dies {
+            lab.control("kill a-gateway-0").succeeds();
+        }
+        lab.control("start b-node-0").succeeds();
+        lab.control("start manager-0").succeeds();
+        promote_b(&lab);
+        let mut new = writer(&lab, "b", 1);
+        if gateway_dies {
+            lab.control("start a-gateway-0").succeeds();
+        }
+        assert_eq!(write_once_served(&mut connect(&lab, "a"), 2), REFUSED);
+        write(&mut new, 3).unwrap();
+
+        lab.admin("volume unfence v").succeeds();
+        writer(&lab, "a", 4);
+    }
 }
 
 #[test]

@@ -25,7 +25,9 @@ pub use self::policy::{
     Revocations, Takeover, TakeoverNumber, Writer,
 };
 pub(crate) use self::sessions::validate_hosts;
-pub use self::sessions::{Client, Ending, SessionChange, SessionId, SessionNumber};
+pub use self::sessions::{
+    Client, Ending, LostSession, RECALLS_MAX, SessionChange, SessionId, SessionNumber,
+};
 use self::sessions::{Rank, SessionTable};
 pub use self::stamp::{StampHold, WriterStamp};
 pub(crate) use self::wanted::WantedFences;
@@ -89,8 +91,6 @@ pub(crate) struct Fences {
     hold: Option<StampHold>,
     /// The connection that has asked for `hold`, unless several have.
     holder: Option<SessionId>,
-    /// How many promotions the group had had when the operator last unfenced the volume.
-    promotions_at_unfence: u32,
 }
 
 impl Fences {
@@ -103,9 +103,8 @@ impl Fences {
     }
 
     /// A promotion may have given up a change of the stamp, so it makes one too. No write
-    /// from before it carries the default stamp, so that can stay. It may have given up sessions too.
+    /// from before it carries the default stamp, so that can stay.
     pub(crate) fn note_promotion(&mut self) {
-        self.sessions.note_promotion();
         if self.stamp != WriterStamp::default() {
             self.stamp.0 = self.stamp.0.wrapping_add(1);
         }
@@ -125,10 +124,9 @@ impl Fences {
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
-    pub(crate) fn follow(&mut self, view: View, wanted: &FencePolicy) {
+    pub(crate) fn follow(&mut self, wanted: &FencePolicy) {
         let unfences = wanted.unfence_requests > self.policy.unfence_requests;
         if unfences {
-            self.promotions_at_unfence = view.promotions;
             self.sessions.unfence(self.policy.writer());
         }
         if wanted.access > self.policy.access {
@@ -146,6 +144,7 @@ impl Fences {
             } else if unfences {
                 // The request came after the takeover, so it lifts those fences too.
                 self.sessions.unfence(Some(takeover.writer));
+                takeover.fenced.iter().for_each(|(id, _)| self.sessions.note_ended(*id));
             }
         }
         self.policy.merge(wanted);
@@ -236,7 +235,10 @@ impl Fences {
         let SessionUpdate { origin, number, change, .. } = update;
         let id = SessionId::of(*origin, *number);
         match change {
-            SessionChange::Open { host } => self.sessions.open(id, host, self.policy.writer()),
+            SessionChange::Open { host, lost } => {
+                self.recall(view, id, lost);
+                self.sessions.open(id, host, self.policy.writer());
+            }
             SessionChange::Register { host, since, writes } => {
                 let writer =
                     Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
@@ -268,32 +270,43 @@ impl Fences {
                 self.hold = self.hold.filter(|_| self.holder != Some(id))
             }
             SessionChange::Close(ending) => self.sessions.close(id, *ending),
-            SessionChange::Recall { host, was_logged } => {
-                // Without a promotion, a session that was logged is missing only if it was dropped.
-                if !was_logged || view.promotions > self.promotions_at_unfence {
-                    self.recall(id, host);
-                }
-            }
+            SessionChange::Recall(lost) => self.recall(view, id, lost),
         }
     }
 
-    /// Adds a lost session that the log has missed. It counts as older than any takeover.
-    fn recall(&mut self, id: SessionId, host: &Option<String>) {
-        if !self.sessions.has_missed(id, host) {
-            return;
+    /// Takes in the sessions that the gateway of `sender` has lost. It does no harm to repeat that.
+    fn recall(&mut self, view: View, sender: SessionId, lost: &[LostSession]) {
+        self.sessions.note_run(sender);
+        for session in lost {
+            let id =
+                SessionId { incarnation: session.incarnation, number: session.number, ..sender };
+            // Without a promotion, a session that was logged is missing only if it was dropped.
+            if !self.sessions.has_had(id) && (!session.was_logged || view.promotions > 0) {
+                self.add_missed(id, session);
+                continue;
+            }
+            // A promotion may have given up its close alone.
+            if id != sender {
+                self.sessions.close(id, Ending::Lost);
+            }
+            self.sessions.note_ended(id);
         }
+    }
+
+    /// Adds a lost session that the log has missed. It counts as older than any takeover in its own
+    /// epoch or a later one. A new epoch may have no writer yet, but the last one may still be there.
+    fn add_missed(&mut self, id: SessionId, LostSession { host, since, .. }: &LostSession) {
         let client = Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
-        if self.policy.access.access() == Access::Exclusive
+        let replaces = |last: &Takeover| last.writer != client && last.access >= *since;
+        let is_replaced = self.policy.takeover.as_ref().is_some_and(replaces);
+        if is_replaced
+            || self.policy.access.access() == Access::Exclusive
             || self.sessions.has_ample_room_for(id.gateway)
         {
-            // A new epoch has no writer yet, but the last one may still be there.
-            let is_replaced = self.policy.access.access() == Access::Exclusive
-                && self.policy.takeover.as_ref().is_some_and(|last| last.writer != client);
-            self.sessions.register(id, host, is_replaced.then_some(Fenced::Replaced), false);
+            self.sessions.add_missed(id, host, is_replaced);
         } else {
-            self.sessions.register_unlisted(id);
+            self.sessions.add_missed_unlisted(id);
         }
-        self.sessions.close(id, Ending::Lost);
     }
 
     /// The verdict on a change that has been applied, now or when it was first sent. The volume's
@@ -322,9 +335,9 @@ impl Fences {
                 self.check(*origin, *token).map_err(Failure::Fenced)?;
                 Err(Failure::OldStamp(self.stamp))
             }
-            SessionChange::Close(_)
-            | SessionChange::ReleaseStamp
-            | SessionChange::Recall { .. } => Ok(()),
+            SessionChange::Close(_) | SessionChange::ReleaseStamp | SessionChange::Recall(_) => {
+                Ok(())
+            }
             _ if !self.sessions.contains(id) => Err(Failure::TooManySessions),
             _ => self.sessions.check(id).map_err(Failure::Fenced),
         }
@@ -333,8 +346,7 @@ impl Fences {
 
 impl Validate for Fences {
     fn validate(&self) -> Validity {
-        let Fences { policy, sessions, stamp: _, hold: _, holder: _, promotions_at_unfence: _ } =
-            self;
+        let Fences { policy, sessions, stamp: _, hold: _, holder: _ } = self;
         policy.validate().and(sessions.validate())
     }
 }

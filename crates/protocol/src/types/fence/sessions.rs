@@ -22,6 +22,13 @@ pub(super) const GATEWAY_SESSIONS_MAX: usize = 64;
 /// The most lost sessions that are kept for one client, unless a further one says something new.
 const LOST_SESSIONS_MAX: usize = 16;
 
+/// The most lost sessions that one change recalls.
+pub const RECALLS_MAX: usize = 32;
+
+/// How many ended sessions are remembered. A gateway's share covers all that it may recall at a restart.
+const ENDED_MAX: usize = 2 * SESSIONS_MAX;
+pub(super) const GATEWAY_ENDED_MAX: usize = 2 * GATEWAY_SESSIONS_MAX;
+
 const HOST_NAME_MAX: usize = 255;
 
 /// Name the session that stands for those readers of a shared volume, through one run of a gateway,
@@ -59,11 +66,25 @@ pub struct Client {
     pub host: Option<String>,
 }
 
+/// What a gateway remembers of a session whose connection was lost, in this run or an earlier one.
+/// The log may lack it: it never had it unless it `was_logged`, and a promotion may have given it up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostSession {
+    pub incarnation: Incarnation,
+    pub number: SessionNumber,
+    pub host: Option<String>,
+    /// The epoch in which the connection was made.
+    pub since: AccessEpoch,
+    pub was_logged: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionChange {
-    /// For a connection whose handshake waits for the answer.
+    /// For a connection whose handshake waits for the answer. It first recalls the `lost` sessions,
+    /// in the same entry, so that no promotion can come between the two.
     Open {
         host: Option<String>,
+        lost: Vec<LostSession>,
     },
     /// For a connection that was made in the epoch `since`, when the volume was shared. Its writes
     /// stay sessionless. The session serves only to notice if the connection is lost.
@@ -95,26 +116,25 @@ pub enum SessionChange {
     Close(Ending),
     /// Ends the hold on the stamp, if no other connection has asked for it too.
     ReleaseStamp,
-    /// For a connection that was lost, in this run of its gateway or an earlier one. The log may
-    /// lack its session: it never had it unless it `was_logged`, and a promotion may have given it up.
-    Recall {
-        host: Option<String>,
-        was_logged: bool,
-    },
+    /// Tells the log of lost sessions. That of the change's own number is about to be closed.
+    Recall(Vec<LostSession>),
 }
 
-impl SessionChange {
-    pub(crate) fn is_well_formed(&self) -> bool {
+impl Validate for SessionChange {
+    fn validate(&self) -> Validity {
+        let recalls = |lost: &[LostSession]| {
+            at_most(lost.len(), RECALLS_MAX).and(validate_hosts(lost.iter().map(|it| &it.host)))
+        };
         match self {
-            SessionChange::Open { host }
-            | SessionChange::Register { host, .. }
-            | SessionChange::Recall { host, .. } => {
-                host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX)
+            SessionChange::Open { host, lost } => {
+                validate_hosts([host].into_iter()).and(recalls(lost))
             }
+            SessionChange::Register { host, .. } => validate_hosts([host].into_iter()),
+            SessionChange::Recall(lost) => recalls(lost),
             SessionChange::StartWriting { .. }
             | SessionChange::HoldStamp { .. }
             | SessionChange::ReleaseStamp
-            | SessionChange::Close(_) => true,
+            | SessionChange::Close(_) => Ok(()),
         }
     }
 }
@@ -155,9 +175,6 @@ struct Session {
     /// The rank of the newest session when this one last wrote.
     newest_at_write: Rank,
     lost: bool,
-    /// It was lost before the last promotion, as were all that it stands for. So its gateway has
-    /// finished with it, and a recall is about another.
-    lost_before_promotion: bool,
     /// The newest rank when it was opened or, once it is lost, when that happened.
     since: Rank,
     fenced: Option<Fenced>,
@@ -175,7 +192,6 @@ impl Session {
             first_loss: None,
             newest_at_write: Rank::OLDEST,
             lost: false,
-            lost_before_promotion: false,
             since: Rank::OLDEST,
             fenced: None,
             unlisted: Vec::new(),
@@ -217,6 +233,9 @@ impl Session {
 pub(super) struct SessionTable {
     sessions: Vec<Session>,
     newest: Rank,
+    /// The sessions that were last lost, unfenced or recalled, oldest first. The log has had these,
+    /// so a recall does not bring them back once they have been dropped.
+    ended: Vec<SessionId>,
 }
 
 impl SessionTable {
@@ -338,18 +357,45 @@ impl SessionTable {
         }
     }
 
-    /// Whether the table lacks the session `id`, which `host` has lost. After a gateway's restart the
-    /// session has a new id, so another of that client may be the same. A fenced one is enough too.
-    pub(super) fn has_missed(&mut self, id: SessionId, host: &Option<String>) -> bool {
-        self.note_run(id);
-        let stands_for_it = |it: &Session| {
-            it.was_lost_by(id.gateway, host) && (it.fenced.is_some() || !it.lost_before_promotion)
-        };
-        !self.sessions.iter().any(|it| it.id == id || stands_for_it(it))
+    /// Whether the log has had the session `id`. One that it has forgotten counts as missed.
+    pub(super) fn has_had(&self, id: SessionId) -> bool {
+        self.contains(id) || self.ended.contains(&id)
     }
 
-    pub(super) fn note_promotion(&mut self) {
-        self.sessions.iter_mut().for_each(|it| it.lost_before_promotion = it.lost);
+    pub(super) fn note_ended(&mut self, id: SessionId) {
+        self.ended.retain(|it| *it != id);
+        let is_sibling = |it: &SessionId| it.gateway == id.gateway;
+        if self.ended.iter().filter(|it| is_sibling(it)).count() >= GATEWAY_ENDED_MAX {
+            let oldest = self.ended.iter().position(is_sibling).expect("they have been counted");
+            self.ended.remove(oldest);
+        } else if self.ended.len() >= ENDED_MAX {
+            self.ended.remove(0);
+        }
+        self.ended.push(id);
+    }
+
+    /// Adds a lost session that the log has missed. If there is no room, it stays missed.
+    pub(super) fn add_missed(&mut self, id: SessionId, host: &Option<String>, is_fenced: bool) {
+        self.newest.0 += 1;
+        let fenced = is_fenced.then_some(Fenced::Replaced);
+        self.insert(Session {
+            fenced,
+            resumed: !is_fenced,
+            ..Session::new(id, host, Rank::OLDEST)
+        });
+        if self.contains(id) {
+            self.close(id, Ending::Lost);
+        }
+    }
+
+    /// The same for a reader of a shared volume, without its name.
+    pub(super) fn add_missed_unlisted(&mut self, id: SessionId) {
+        let shared = SessionId { number: UNLISTED, ..id };
+        match self.contains(shared) {
+            true => self.close(shared, Ending::Lost),
+            false => self.add_missed(shared, &Some(ANY_HOST.into()), false),
+        }
+        self.note_ended(id);
     }
 
     /// Registers a reader without its name, which takes less room.
@@ -414,6 +460,9 @@ impl SessionTable {
         } else {
             self.sessions.remove(at);
         }
+        if matches!(ending, Ending::Lost | Ending::WithoutDisconnect) {
+            self.note_ended(id);
+        }
     }
 
     /// Whether `source` went on writing after another client, which is still connected, had opened a
@@ -434,12 +483,15 @@ impl SessionTable {
     }
 
     /// The sessions of the gateway's other runs are lost.
-    fn note_run(&mut self, id: SessionId) {
+    pub(super) fn note_run(&mut self, id: SessionId) {
+        let mut ended = Vec::new();
         for session in self.sessions.iter_mut().filter(|it| it.id.gateway == id.gateway) {
-            if session.id.incarnation != id.incarnation {
+            if session.id.incarnation != id.incarnation && !session.lost {
                 session.lose(self.newest);
+                ended.push(session.id);
             }
         }
+        ended.into_iter().for_each(|id| self.note_ended(id));
         self.drop_redundant();
     }
 
@@ -468,7 +520,6 @@ impl SessionTable {
             });
             if let Some(cover) = covers.max_by_key(|it| it.since) {
                 cover.since = cover.since.max(session.since);
-                cover.lost_before_promotion &= session.lost_before_promotion;
             }
         }
     }
@@ -558,15 +609,21 @@ impl SessionTable {
     /// to replace a client that is only cut off. But lost sessions must not keep the table full, so
     /// where they take over half of the room, only those of the `writer` stay.
     pub(super) fn unfence(&mut self, writer: Option<Writer>) {
-        self.sessions.retain(|it| it.fenced.is_none());
+        self.drop_sessions(|it| it.fenced.is_some());
         let lost =
             Vec::from_iter(self.sessions.iter().filter(|it| it.lost).map(|it| it.id.gateway));
         let is_crowded = |gateway| {
             lost.len() > SESSIONS_MAX / 2
                 || lost.iter().filter(|it| **it == gateway).count() > GATEWAY_SESSIONS_MAX / 2
         };
-        self.sessions
-            .retain(|it| !it.lost || Some(it.writer()) == writer || !is_crowded(it.id.gateway));
+        self.drop_sessions(|it| {
+            it.lost && Some(it.writer()) != writer && is_crowded(it.id.gateway)
+        });
+    }
+
+    fn drop_sessions(&mut self, is_dropped: impl Fn(&Session) -> bool) {
+        let dropped = Vec::from_iter(self.sessions.extract_if(.., |it| is_dropped(it)));
+        dropped.into_iter().for_each(|it| self.note_ended(it.id));
     }
 
     pub(super) fn bars_a_client(&self) -> bool {
@@ -594,7 +651,8 @@ pub(crate) fn validate_hosts<'a>(
 
 impl Validate for SessionTable {
     fn validate(&self) -> Validity {
-        let SessionTable { sessions, newest } = self;
+        let SessionTable { sessions, newest, ended } = self;
+        at_most(ended.len(), ENDED_MAX)?;
         sessions.iter().try_for_each(|it| at_most(it.unlisted.len(), UNLISTED_MAX))?;
         counters([newest.0]).and(validate_hosts(sessions.iter().map(|session| &session.host)))
     }

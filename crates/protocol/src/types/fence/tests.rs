@@ -1,6 +1,8 @@
 //! The verdicts of one log, in the cases that the documents describe.
 
-use super::sessions::{GATEWAY_SESSIONS_MAX, UNLISTED_MAX};
+mod random;
+
+use super::sessions::{GATEWAY_ENDED_MAX, GATEWAY_SESSIONS_MAX, UNLISTED_MAX};
 use super::*;
 use crate::types::extent::{Content, Piece};
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
@@ -102,12 +104,34 @@ impl Scene {
 
     fn try_open(&mut self, gateway: usize, name: Option<&str>) -> (Host, Result<(), Failure>) {
         let host = self.host(gateway, Connection::Session(SessionNumber(self.requests)));
-        (host, self.change(host, SessionChange::Open { host: name.map(Into::into) }))
+        (
+            host,
+            self.change(host, SessionChange::Open { host: name.map(Into::into), lost: Vec::new() }),
+        )
     }
 
     fn open(&mut self, gateway: usize) -> Host {
         let (host, result) = self.try_open(gateway, None);
         result.map(|()| host).unwrap()
+    }
+
+    /// What the gateway of `host` has saved of its session.
+    fn saved(&self, host: Host) -> LostSession {
+        let Connection::Session(number) = host.token.connection else { panic!("no session") };
+        let (incarnation, since) = (host.incarnation, self.policy().access);
+        LostSession { incarnation, number, host: None, since, was_logged: true }
+    }
+
+    /// Opens a session at gateway A, which has `lost` one.
+    fn open_after(&mut self, lost: &LostSession) -> (Host, Result<(), Failure>) {
+        let host = self.host(A, Connection::Session(SessionNumber(self.requests)));
+        (host, self.change(host, SessionChange::Open { host: None, lost: vec![lost.clone()] }))
+    }
+
+    fn restart_and_recall(&mut self, lost: Vec<LostSession>) {
+        self.boots[A] += 1;
+        let sender = self.host(A, Connection::Session(SessionNumber(self.requests)));
+        self.change(sender, SessionChange::Recall(lost)).unwrap();
     }
 
     fn close(&mut self, host: Host, ending: Ending) {
@@ -897,16 +921,16 @@ fn known_issue_a_new_guest_on_the_writers_host_spares_an_older_connection() {
     assert!(scene.write(held_up).is_err(), "the older connection has been spared");
 }
 
-/// See `journal/bugs/new-change-of-access-hides-the-writer.md`.
 #[test]
-#[should_panic(expected = "nobody has replaced it")]
-fn known_issue_a_recalled_client_is_fenced_by_a_writer_from_before_the_volume_was_shared() {
-    let mut scene = Scene::new(Access::Exclusive);
-    scene.writer(B);
-    let shared = scene.policy().access.with(Access::Shared);
-    scene.order(FencePolicy { access: shared.with(Access::Exclusive), ..scene.policy() });
-    restart_and_recall(&mut scene, false);
-    assert_eq!(scene.try_open(A, None).1, Ok(()), "nobody has replaced it");
+fn a_recalled_client_is_not_fenced_by_a_writer_from_before_the_volume_was_shared() {
+    for (since, verdict) in [(0, RECONNECTED), (2, Ok(()))] {
+        let mut scene = Scene::new(Access::Exclusive);
+        scene.writer(B);
+        let shared = scene.policy().access.with(Access::Shared);
+        scene.order(FencePolicy { access: shared.with(Access::Exclusive), ..scene.policy() });
+        recall_missed(&mut scene, since, false);
+        assert_eq!(scene.try_open(A, None).1, verdict);
+    }
 }
 
 #[test]
@@ -948,11 +972,11 @@ fn a_takeover_with_the_rank_of_a_lost_reader_fences_the_former_writers_older_con
     assert_eq!([other, newer].map(|host| scene.write(host)), [REPLACED, Ok(())]);
 }
 
-/// Gateway A restarts, and recalls a session that it had saved.
-fn restart_and_recall(scene: &mut Scene, was_logged: bool) {
-    scene.boots[A] += 1;
-    let lost = scene.host(A, Connection::Session(SessionNumber(scene.requests)));
-    scene.change(lost, SessionChange::Recall { host: None, was_logged }).unwrap();
+/// Gateway A restarts, and recalls a session that the log has missed, from the epoch `since`.
+fn recall_missed(scene: &mut Scene, since: u64, was_logged: bool) {
+    let missed = scene.host(A, Connection::Session(SessionNumber(u64::from(u32::MAX))));
+    let lost = LostSession { since: AccessEpoch(since), was_logged, ..scene.saved(missed) };
+    scene.restart_and_recall(vec![lost]);
 }
 
 #[test]
@@ -961,10 +985,10 @@ fn a_session_that_a_promotion_has_given_up_is_recalled() {
         let mut scene = Scene::new(Access::Exclusive);
         scene.promote();
         if recalls_first {
-            restart_and_recall(&mut scene, true);
+            recall_missed(&mut scene, 1, true);
         }
         let writer = scene.writer(B);
-        restart_and_recall(&mut scene, true);
+        recall_missed(&mut scene, 1, true);
         assert_eq!(scene.try_open(A, None).1, RECONNECTED);
         scene.write(writer).unwrap();
     }
@@ -987,7 +1011,7 @@ fn promoted_with_a_reader(is_reader_lost: bool) -> (Scene, Host) {
 #[test]
 fn a_session_that_was_lost_before_the_promotion_does_not_hide_a_recalled_one() {
     let (mut scene, writer) = promoted_with_a_reader(true);
-    restart_and_recall(&mut scene, true);
+    recall_missed(&mut scene, 1, true);
     assert_eq!(scene.try_open(A, None).1, RECONNECTED);
     scene.write(writer).unwrap();
 }
@@ -997,7 +1021,7 @@ fn a_recall_is_fenced_in_a_new_epoch_that_has_no_writer_yet() {
     let (mut scene, _) = promoted_with_a_reader(true);
     let access = scene.policy().access.with(Access::Shared).with(Access::Exclusive);
     scene.order(FencePolicy { access, ..scene.policy() });
-    restart_and_recall(&mut scene, true);
+    recall_missed(&mut scene, 1, true);
     assert_eq!(scene.try_open(A, None).1, RECONNECTED);
 }
 
@@ -1005,23 +1029,77 @@ fn a_recall_is_fenced_in_a_new_epoch_that_has_no_writer_yet() {
 fn a_recall_does_not_fence_the_destination_of_a_migration() {
     for is_reader_lost in [false, true] {
         let (mut scene, source) = promoted_with_a_reader(is_reader_lost);
+        let mut lost = Vec::new();
         for _restart in 0..2 {
-            scene.open(A);
-            restart_and_recall(&mut scene, true);
+            let destination = scene.open(A);
+            lost.push(scene.saved(destination));
+            scene.restart_and_recall(lost.clone());
             scene.write(source).unwrap();
         }
         scene.writer(A);
     }
 }
 
-/// See `journal/bugs/L10-fenced-client-returns.md`. The recall is about a guest on the survivor.
+/// The recall is about a guest on the survivor.
 #[test]
-#[should_panic(expected = "it has taken the volume back")]
-fn known_issue_a_session_that_was_open_at_the_promotion_hides_a_recalled_one() {
-    let (mut scene, _) = promoted_with_a_reader(false);
-    restart_and_recall(&mut scene, true);
+fn a_session_that_was_open_at_the_promotion_does_not_hide_a_recalled_one() {
+    let (mut scene, writer) = promoted_with_a_reader(false);
+    recall_missed(&mut scene, 1, true);
     let (again, _) = scene.try_open(A, None);
-    assert!(scene.write(again).is_err(), "it has taken the volume back");
+    assert_eq!([again, writer].map(|host| scene.write(host)), [RECONNECTED, Ok(())]);
+}
+
+#[test]
+fn a_loss_that_only_the_survivor_recorded_is_recalled_when_a_session_opens() {
+    for opens_before_the_split in [false, true] {
+        let mut survivor = Scene::new(Access::Exclusive);
+        let before = survivor.clone();
+        let old = survivor.writer(A);
+        let mut promoted = if opens_before_the_split { survivor.clone() } else { before };
+        let lost = survivor.saved(old);
+        promoted.requests = survivor.requests;
+        promoted.promote();
+        promoted.writer(B);
+        assert_eq!(promoted.open_after(&lost).1, RECONNECTED);
+    }
+}
+
+#[test]
+fn a_client_that_is_recalled_while_the_volume_is_shared_stays_replaced() {
+    let mut scene = Scene::new(Access::Exclusive);
+    scene.promote();
+    scene.writer(B);
+    scene.set(Access::Shared);
+    recall_missed(&mut scene, 1, true);
+    scene.set(Access::Exclusive);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
+fn an_unfence_does_not_let_in_a_client_that_has_yet_to_be_recalled() {
+    let mut scene = Scene::new(Access::Exclusive);
+    scene.promote();
+    scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+    scene.writer(B);
+    recall_missed(&mut scene, 1, true);
+    assert_eq!(scene.try_open(A, None).1, RECONNECTED);
+}
+
+#[test]
+fn the_losses_at_one_gateway_do_not_make_the_log_forget_those_at_another() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let old = scene.writer(A);
+    let lost = scene.saved(old);
+    scene.close(old, Ending::Lost);
+    scene.writer(B);
+    scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+    for _ in 0..8 * GATEWAY_ENDED_MAX {
+        let reader = scene.open(C);
+        scene.close(reader, Ending::Lost);
+    }
+    scene.log.fences()[&VOLUME].validate().unwrap();
+    scene.promote();
+    assert_eq!(scene.open_after(&lost).1, Ok(()));
 }
 
 #[test]
@@ -1029,7 +1107,7 @@ fn a_recall_keeps_out_no_client_that_nobody_has_replaced() {
     let mut scene = Scene::new(Access::Exclusive);
     scene.promote();
     for _as_the_writer_too in 0..2 {
-        restart_and_recall(&mut scene, true);
+        recall_missed(&mut scene, 1, true);
         scene.writer(A);
     }
 }
@@ -1038,14 +1116,17 @@ fn a_recall_keeps_out_no_client_that_nobody_has_replaced() {
 fn nor_one_that_the_operator_has_let_in_again() {
     for is_promoted in [false, true] {
         let mut scene = Scene::new(Access::Exclusive);
-        scene.writer(A);
+        let old = scene.writer(A);
+        let lost = scene.saved(old);
         if is_promoted {
             scene.promote();
         }
         scene.writer(B);
         scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
-        restart_and_recall(&mut scene, true);
-        scene.writer(A);
+        scene.restart_and_recall(vec![lost.clone()]);
+        scene.promote();
+        let (new, _) = scene.open_after(&lost);
+        scene.write(new).unwrap();
     }
 }
 
@@ -1055,7 +1136,7 @@ fn nor_the_source_of_a_migration_that_was_killed() {
     scene.promote();
     let (source, destination) = (scene.writer(A), scene.open(B));
     [source, destination].into_iter().for_each(|host| scene.write(host).unwrap());
-    scene.change(source, SessionChange::Recall { host: None, was_logged: true }).unwrap();
+    scene.change(source, SessionChange::Recall(vec![scene.saved(source)])).unwrap();
     scene.close(source, Ending::WithoutDisconnect);
     scene.writer(A);
 }
@@ -1065,7 +1146,7 @@ fn a_reader_that_the_log_never_heard_of_is_recalled() {
     for others in [0, GATEWAY_SESSIONS_MAX] {
         let mut scene = Scene::new(Access::Shared);
         readers(&mut scene, others);
-        restart_and_recall(&mut scene, false);
+        recall_missed(&mut scene, 0, false);
         scene.set(Access::Exclusive);
         scene.writer(B);
         assert_eq!(scene.try_open(A, None).1, RECONNECTED);

@@ -94,7 +94,9 @@ async fn serve(
     let backend =
         Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
     started.get_or_init(|| backend.clone());
-    backend.recall(saved::keep(&settings.dir, saved::SESSIONS, backend.unclosed_sessions()));
+    let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
+    let unclosed = saved::keep(&settings.dir, saved::SESSIONS, backend.unclosed_sessions());
+    backend.recall(gateway.incarnation(), unclosed);
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
@@ -102,10 +104,11 @@ async fn serve(
     let (points_file, points) = PointsFile::open(&settings.dir)?;
     backend.keep_points(points_file);
     backend.follow_groups_of(&points);
-    let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now())
-        .with_host_checks()
-        .with_acknowledged(points)
-        .with_cuts(saved::keep(&settings.dir, saved::CUTS, backend.cuts()));
+    let gateway = gateway.with_host_checks().with_acknowledged(points).with_cuts(saved::keep(
+        &settings.dir,
+        saved::CUTS,
+        backend.cuts(),
+    ));
     match drive(gateway, network, &*backend).await? {}
 }
 

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::checksummed;
 
 pub(super) const CUTS: &str = "cuts-1";
-pub(super) const SESSIONS: &str = "sessions-1";
+pub(super) const SESSIONS: &str = "sessions-2";
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

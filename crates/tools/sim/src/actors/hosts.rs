@@ -174,7 +174,7 @@ impl Hosts {
         }
         evidence.connections.all.push(connection);
         if has_session {
-            self.send(world, evidence, index, SessionChange::Open { host: None });
+            self.send(world, evidence, index, SessionChange::Open { host: None, lost: Vec::new() });
         }
     }
 

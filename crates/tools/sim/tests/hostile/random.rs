@@ -14,7 +14,8 @@ use rand::{Rng, SeedableRng};
 use twinsite_protocol::gateway::{Command, Failure, Tag};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, Ending, FencePolicy, SessionChange, SessionNumber, StampHold, WriterStamp,
+    Access, AccessEpoch, Ending, FencePolicy, LostSession, SessionChange, SessionNumber, StampHold,
+    WriterStamp,
 };
 use twinsite_protocol::types::ids::{Incarnation, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::types::layout::{Resume, VolumeSpec};
@@ -87,8 +88,15 @@ fn any_session_change(rng: &mut StdRng) -> SessionChange {
     let host = [None, Some("host"), Some("*")].choose(rng).unwrap().map(str::to_owned);
     let (token, stamp) = (Default::default(), WriterStamp(*[0, 0, u32::MAX].choose(rng).unwrap()));
     let endings = [Ending::ByClient, Ending::Lost, Ending::WithoutDisconnect, Ending::Unused];
+    let lost = |rng: &mut StdRng| LostSession {
+        incarnation: Incarnation(rng.random_range(0..2)),
+        number: SessionNumber(*[0, 1, 2, u64::MAX].choose(rng).unwrap()),
+        host: host.clone(),
+        since: AccessEpoch(rng.random_range(0..3)),
+        was_logged: rng.random_bool(0.2),
+    };
     match rng.random_range(0..10) {
-        0 => SessionChange::Open { host },
+        0 => SessionChange::Open { lost: Vec::new(), host },
         1 => {
             let waited = rng.random_bool(0.5).then_some((stamp, StampHold::Short));
             SessionChange::StartWriting { token, known: Some(stamp), stamp, waited }
@@ -96,7 +104,7 @@ fn any_session_change(rng: &mut StdRng) -> SessionChange {
         2 => SessionChange::HoldStamp { token, hold: StampHold::Short },
         3 => SessionChange::ReleaseStamp,
         4..6 => SessionChange::Close(*endings.choose(rng).unwrap()),
-        6 => SessionChange::Recall { host, was_logged: rng.random_bool(0.2) },
+        6 => SessionChange::Recall(vec![lost(rng), lost(rng)]),
         _ => SessionChange::Register { host, since: AccessEpoch(0), writes: rng.random_bool(0.2) },
     }
 }
@@ -263,7 +271,7 @@ impl Attack {
             100..130 => submit(Command::Read(extent)),
             130..150 => submit(Command::Map(extent)),
             150..160 => {
-                let open = SessionChange::Open { host: Some("host".to_owned()) };
+                let open = SessionChange::Open { host: Some("host".to_owned()), lost: Vec::new() };
                 submit(Command::Session(SessionNumber(extent.offset), open));
             }
             160..163 => cluster.isolate(node),

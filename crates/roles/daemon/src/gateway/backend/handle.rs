@@ -165,16 +165,17 @@ impl ExportHandle {
     /// Opens a session if the volume was exclusive when the connection looked it up. Otherwise the
     /// handshake does not wait for the log, so that hosts can connect during an outage.
     pub(super) async fn open(&self) -> Result<(), Failure> {
-        if self.sessionless_since().is_none_or(|since| since.access() == Access::Shared) {
+        let Some(since) = self.sessionless_since().filter(|it| it.access() == Access::Exclusive)
+        else {
             if self.volume.has_room_to_register() {
                 self.send_registration(false);
             }
             return Ok(());
-        }
+        };
         self.token.update(|it| FencingToken { connection: Connection::Session(self.number), ..it });
         let opening = async {
             self.end_cut_off_connections().await;
-            self.volume.clone().open_session(self.number, self.fencing_name.clone()).await
+            self.volume.clone().open_session(self.number, self.fencing_name.clone(), since).await
         };
         let opened = tokio::time::timeout(OPEN_TIMEOUT, opening).await;
         let (session, fenced) = opened.unwrap_or(Err(Failure::Unavailable))?;
@@ -236,6 +237,7 @@ impl ExportHandle {
                 *none = Some(self.volume.clone().register_session(
                     self.number,
                     self.fencing_name.clone(),
+                    since,
                     change,
                 ))
             }

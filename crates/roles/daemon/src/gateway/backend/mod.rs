@@ -31,10 +31,8 @@ use twinsite_protocol::gateway::{
     Acknowledged, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, PointChanges, Tag,
     VolumeAddress,
 };
-use twinsite_protocol::types::fence::{
-    Access, Ending, Fenced, FencingToken, SessionNumber, WriterStamp,
-};
-use twinsite_protocol::types::ids::{GroupId, Peer, Site, VolumeId};
+use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
+use twinsite_protocol::types::ids::{GroupId, Incarnation, Peer, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
@@ -105,8 +103,8 @@ pub(super) struct NbdBackend {
     /// The last changes that the state machine has asked to have saved. It asks for one save at a time.
     point_changes: watch::Sender<PointChanges>,
     unclosed: Unclosed,
-    /// The sessions that an earlier run has lost, and whose volumes have yet to be listed.
-    unrecalled: RefCell<Vec<(SessionNumber, VolumeId)>>,
+    /// The volumes of which an earlier run has lost sessions, and which have yet to be listed.
+    unrecalled: RefCell<Vec<VolumeId>>,
 }
 
 /// A group's placements, and the revision of the listing that they came from.
@@ -176,12 +174,8 @@ impl NbdBackend {
     }
 
     /// Tells the logs of the sessions that an earlier run has lost. It must precede any connection.
-    pub(super) fn recall(&self, lost: UnclosedSessions) {
-        for session in BTreeSet::from_iter(lost.into_values()) {
-            let number = SessionNumber(self.queue.new_tag().0);
-            self.unrecalled.borrow_mut().push((number, session.volume));
-            self.unclosed.insert(number, session);
-        }
+    pub(super) fn recall(&self, run: Incarnation, earlier: UnclosedSessions) {
+        self.unrecalled.replace(self.unclosed.begin(run, earlier));
         self.recall_listed();
     }
 
@@ -194,14 +188,12 @@ impl NbdBackend {
         let listings: HashMap<_, _> =
             directory.volumes.iter().map(|(name, it)| (it.address.volume, (name, it))).collect();
         let deleted: HashSet<_> = directory.deleted.iter().map(|(_, volume)| *volume).collect();
-        for (number, volume) in self.unrecalled.take() {
+        for volume in self.unrecalled.take() {
             if let Some((name, listing)) = listings.get(&volume) {
                 self.placement(listing);
-                self.open_volume(name.as_str(), listing.address).recall_session(number);
-            } else if deleted.contains(&volume) {
-                self.unclosed.remove(number);
-            } else {
-                self.unrecalled.borrow_mut().push((number, volume));
+                self.open_volume(name.as_str(), listing.address).recall_sessions();
+            } else if !deleted.contains(&volume) {
+                self.unrecalled.borrow_mut().push(volume);
             }
         }
     }
@@ -247,6 +239,7 @@ impl NbdBackend {
         while volumes.changed().await {
             self.recall_listed();
             let directory = volumes.current();
+            self.unclosed.forget_volumes(directory.deleted.iter().map(|(_, volume)| *volume));
             let mut idle = self.inherited_groups.borrow().clone();
             idle.extend(self.placements.borrow().keys());
             self.open.borrow_mut().retain(|_, volume| {

@@ -12,10 +12,12 @@ use std::time::Duration;
 use tokio::sync::{MutexGuard, oneshot};
 use tokio::task::spawn_local;
 use twinsite_protocol::gateway::{Command, Failure};
-use twinsite_protocol::types::fence::{Ending, SessionChange, SessionNumber};
+use twinsite_protocol::types::fence::{
+    AccessEpoch, Ending, RECALLS_MAX, SessionChange, SessionNumber,
+};
 
 use super::handle::OpenVolume;
-use super::unclosed::{Unclosed, UnclosedSession};
+use super::unclosed::Unclosed;
 
 /// The pause before a change that found its shard unavailable is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -57,6 +59,7 @@ impl OpenVolume {
         self: Rc<Self>,
         number: SessionNumber,
         host: Option<String>,
+        since: AccessEpoch,
     ) -> Result<Opened, Failure> {
         let (mut handshake, opened) = oneshot::channel();
         spawn_local(async move {
@@ -66,8 +69,11 @@ impl OpenVolume {
                 guard = self.session_lock.lock() => guard,
             };
             let (sender, ended) = oneshot::channel();
-            let opened = self.send(number, SessionChange::Open { host: host.clone() }).await;
-            let session = || self.list_session(number, host, true, sender);
+            // Any beyond the limit have a recall of their own still to come.
+            let mut lost = self.unclosed.lost(self.address.volume);
+            lost.truncate(RECALLS_MAX);
+            let opened = self.send(number, SessionChange::Open { host: host.clone(), lost }).await;
+            let session = || self.list_session(number, host, since, true, sender);
             let result = match opened {
                 Ok(()) => Ok((session(), None)),
                 Err(fenced @ Failure::Fenced(_)) => Ok((session(), Some(fenced))),
@@ -89,10 +95,11 @@ impl OpenVolume {
         self: Rc<Self>,
         number: SessionNumber,
         host: Option<String>,
+        since: AccessEpoch,
         register: SessionChange,
     ) -> Session {
         let (sender, ended) = oneshot::channel();
-        let session = self.list_session(number, host, false, sender);
+        let session = self.list_session(number, host, since, false, sender);
         self.registering.update(|count| count + 1);
         spawn_local(async move {
             let guard = self.session_lock.lock().await;
@@ -108,28 +115,30 @@ impl OpenVolume {
         &self,
         number: SessionNumber,
         host: Option<String>,
+        since: AccessEpoch,
         was_logged: bool,
         task: oneshot::Sender<Ending>,
     ) -> Session {
         let (volume, unclosed) = (self.address.volume, self.unclosed.clone());
-        unclosed.insert(number, UnclosedSession { volume, host, was_logged });
+        unclosed.insert(volume, number, host, since, was_logged);
         Session { number, unclosed, ending: Ending::Unused, task: Some(task) }
     }
 
-    /// Tells the log of a session that an earlier run has lost. Later sessions follow this, since
+    /// Tells the log of the sessions that earlier runs have lost. Later sessions follow this, since
     /// the lock is fair.
-    pub(super) fn recall_session(self: Rc<Self>, number: SessionNumber) {
+    pub(super) fn recall_sessions(self: Rc<Self>) {
         spawn_local(async move {
             let _guard = self.session_lock.lock().await;
-            self.recall(number).await;
-            self.unclosed.remove(number);
+            self.recall(SessionNumber(self.queue.new_tag().0)).await;
         });
     }
 
+    /// The caller holds the lock, so the volume's lost sessions do not change meanwhile.
     async fn recall(&self, number: SessionNumber) {
-        if let Some(recall) = self.unclosed.recall(number) {
-            self.send_until_answered(number, recall).await;
+        for lost in self.unclosed.lost(self.address.volume).chunks(RECALLS_MAX) {
+            self.send_until_answered(number, SessionChange::Recall(lost.to_vec())).await;
         }
+        self.unclosed.note_recalled(self.address.volume);
     }
 
     pub(super) fn has_room_to_register(&self) -> bool {
@@ -153,9 +162,10 @@ impl OpenVolume {
         drop(guard);
         let ending = ended.await.unwrap_or(Ending::Unused);
         let _guard = self.session_lock.lock().await;
-        self.recall(number).await;
+        if self.unclosed.lose(number) {
+            self.recall(number).await;
+        }
         self.send_until_answered(number, SessionChange::Close(ending)).await;
-        self.unclosed.remove(number);
     }
 
     async fn send(&self, number: SessionNumber, change: SessionChange) -> Result<(), Failure> {

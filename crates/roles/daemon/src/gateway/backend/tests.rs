@@ -14,7 +14,9 @@ use twinsite_net::clock;
 use twinsite_protocol::gateway::{Command, Description, Outcome};
 use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::extent::{Content, Piece};
-use twinsite_protocol::types::fence::{SessionChange, StampHold};
+use twinsite_protocol::types::fence::{
+    AccessEpoch, LostSession, SessionChange, SessionNumber, StampHold,
+};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, ShardIndex, Site};
 
 use super::*;
@@ -711,18 +713,20 @@ async fn a_group_with_a_saved_point_is_followed_although_the_cached_directory_la
 async fn a_lost_session_is_kept_and_recalled_although_the_cached_directory_lacks_its_volume() {
     with_backend(async |backend, manager, _client| {
         let lost = |id| {
-            let session = unclosed::UnclosedSession { volume: VolumeId(id), host: None, was_logged: false };
-            (SessionNumber(id), session)
+            let (incarnation, number, since) = (Incarnation(0), SessionNumber(id), AccessEpoch(0));
+            let session = LostSession { incarnation, number, host: None, since, was_logged: false };
+            (number, (VolumeId(id), session))
         };
         let saved = backend.unclosed_sessions();
-        let is_saved = |id| saved.borrow().values().any(|it| it.volume == VolumeId(id));
-        backend.recall([lost(2), lost(3)].into());
+        let is_saved = |id| saved.borrow().lost.contains_key(&VolumeId(id));
+        let open = [lost(2), lost(3)].into();
+        backend.recall(Incarnation(1), UnclosedSessions { open, ..Default::default() });
         assert!(is_saved(2) && is_saved(3));
         let mut directory = directory_of(&[("v", 1, 4096), ("w", 2, 4096)]);
         directory.deleted.insert((GroupId(1), VolumeId(3)));
         manager.send_replace(directory);
         let is_recall = |input: &GatewayInput| {
-            matches!(input, GatewayInput::Request(_, at, Command::Session(_, SessionChange::Recall { .. }), _) if at.volume == VolumeId(2))
+            matches!(input, GatewayInput::Request(_, at, Command::Session(_, SessionChange::Recall(_)), _) if at.volume == VolumeId(2))
         };
         while !take_inputs(&backend).await.iter().any(is_recall) {}
         assert!(is_saved(2) && !is_saved(3));
