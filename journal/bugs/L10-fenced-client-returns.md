@@ -14,6 +14,7 @@
 | The volume became exclusive while a gateway was down | Connections to a shared volume had no session. | A connection registers a session when it begins to write, on a shared volume too. |
 | The same, before the connection had written | The same. | It registers when it opens, too. The handshake does not wait for that. |
 | The same, on a volume with over 16 connections through that gateway or 64 in all | Readers had no room in the table. | They share one session without a name, listed as host `*`. If one of them is lost, every client of that gateway counts as that one. |
+| The same, for any connection beside 64 writers at that gateway | The gateway's share of the table had no room for that session either. | That session may exceed the share (`a_writer_that_its_gateway_had_no_room_for_is_fenced_if_it_is_lost`). |
 | A guest was started on a survivor, which was then lost | A new session of the same writer made no takeover, so the manager saved nothing. | A session that the last takeover does not list makes another. |
 | The same, before the manager had heard of the guest | Only the survivor's log had the session. | The gateway recalls it, as described below. |
 | A reader connected to a shared volume during an outage, and its gateway died | The log never got the registration. | The same. |
@@ -44,8 +45,11 @@ or if the command was given before the recall. `volume list` shows such a fence 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
 - A fenced client closes with no write failed or unanswered, or leaves its connection open and [still answers on it](new-reset-at-the-host.md), and connects again. A guest that migrates back does the same.
 - A host leaves a newer connection open with its first write unanswered, and writes through an older one. In a live migration the source writes and then the destination.
+  The test is `known_issue_a_host_that_goes_back_to_an_older_connection_is_overwritten_by_its_newer_one`.
 - A proxy closes the connection of a guest that had written while another client's newer connection was open, and the guest connects again. A migration whose source is killed, and that then goes back, does the same.
+  The test is `known_issue_a_writer_whose_proxy_closed_beside_a_newer_connection_takes_the_volume_back`.
 - Another host without a certificate writes and closes at the gateway where a client was lost. The lost client itself might have done that.
+  The test is `known_issue_a_client_whose_place_another_has_taken_takes_the_volume_back`.
 
 A proxy may also close a connection within 5 s of its last request, while the volume is still shared. Its session is then dropped, so its client is not recognised once the volume is exclusive. We tried counting every such close as a loss. But many programs close without
 `NBD_CMD_DISC`, and the gateway receives the same from them. A guest could then not move to a gateway that one had used, and the audit's `fenced_writers` failed, so we undid it.
@@ -66,7 +70,9 @@ Only a wait for one more disk before the handshake or the first write would make
   which would close the case unless the witness is lost too. That has not been built: it needs a list of sessions for each volume in the witness's record, and a way from there to the promoted log. The test is `known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back`.
 - A connection to a shared volume that has never written has no session if its gateway dies before the log has recorded it, as during an outage. The log then sees the same entries as if that client had never connected, and now migrates to that gateway.
   The handshake would have to fail, or wait for the gateway's disk, which may be lost with it. The test is `known_issue_a_reader_that_the_log_never_heard_of_takes_the_volume_back`.
-  A gateway saves at most 64 connections to a volume that wait for their registration. The same holds for any connection beyond those, or beyond the 64 sessions of a gateway or the 256 of a volume, once writers have filled those.
+  A gateway saves at most 64 connections to a volume that wait for their registration. The same holds for any connection beyond those, or beyond the 256 sessions of a volume, once writers have filled those.
+  The table must have a bound, and to refuse such connections would limit a shared volume to 256 hosts. One mark for the whole volume could stand for them, and would keep every host out after a takeover. That has not been built.
+  The test is `known_issue_a_client_that_a_full_table_had_no_room_for_takes_the_volume_back`.
 
 A gateway also has nothing to recall of a client if 32 other clients have lost sessions of that volume there since.
 

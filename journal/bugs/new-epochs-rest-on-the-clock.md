@@ -27,6 +27,9 @@ If a forgotten detachment reaches the log after its host has been attached again
 
 **What remains.** Two things that no node has ever known of are still ordered by the clock, once the catalog has forgotten them too.
 - A change of access that was never committed, or one before a promotion that the promoted copies, the witness and the catalog all lack. The epoch is raised once a gateway that has it is heard.
+  `known_issue_a_sharing_that_only_a_gateway_ever_had_keeps_its_hosts_unfenced` shows it. The log cannot tell two histories apart. In both it has the volume as exclusive, and gets a write from a later sharing.
+  In the first that sharing has been forgotten, so the write must be refused. In the second the gateway has heard of it before the log, and a refusal would give errors to a guest that has just reconnected.
+  The manager could withhold a sharing from the gateways until it is committed, which would leave only the case of the promotion. That has not been built.
 - A detachment that the log lacks. A new detachment of that name gets a lower number if the clock has gone back, so it misses an attachment that followed the forgotten one.
   `known_issue_a_detachment_misses_an_attachment_that_followed_one_which_only_a_gateway_knows` shows it. The log cannot tell two histories apart. In both it has a detachment with the number 10, and gets a token that has heard of 20.
   In the first, 20 and the attachment came before 10 and were forgotten, so the write must be refused. In the second they came after 10, and the gateway has heard of them before the log, so the host is attached.

@@ -13,7 +13,7 @@ Its guest was then started at b and wrote, but nobody was fenced. The QEMU at a 
 
 **What remains.** Such a takeover also spared an older connection of a third client that had not written, and was opened after the lost session. It [now fences that](new-change-of-access-hides-the-writer.md) if it was opened after the loss.
 One that was opened while the reader was connected is still spared. The log sees the same entries if that is the destination of a migration whose source has reconnected.
-That client is not a replaced writer, and its first write is a takeover like any other.
+That client is not a replaced writer, and its first write is a takeover like any other. The test is `known_issue_a_new_guest_where_a_reader_was_lost_spares_a_connection_from_before_that`.
 
 **The simulator's check.** An independent tester agreed that the old check rejected a correct fence, but found that its first replacement missed the planted bug `RenewLostRank` at `lost-takeovers` seed 2931.
 It wrote the present one, which excuses a refusal only if that gateway may have been the writer when the taker's write landed. That catches the seed, and passes 18,000 seeds without a planted bug.

@@ -31,7 +31,7 @@ pub(super) const GATEWAY_ENDED_MAX: usize = 2 * GATEWAY_SESSIONS_MAX;
 
 const HOST_NAME_MAX: usize = 255;
 
-/// Name the session that stands for those readers of a shared volume, through one run of a gateway,
+/// Name the session that stands for those clients of a shared volume, through one run of a gateway,
 /// which have no room for their own. Once one of them is lost, any client there may be that one.
 const ANY_HOST: &str = "*";
 const UNLISTED: SessionNumber = SessionNumber(u64::MAX);
@@ -349,8 +349,9 @@ impl SessionTable {
             let resumed = fenced.is_none() && !writes;
             self.insert(Session { fenced, resumed, ..Session::new(id, host, Rank::OLDEST) });
         }
-        if self.contains(id) {
-            self.drop_unlisted(id, false);
+        match self.contains(id) {
+            true => self.drop_unlisted(id, false),
+            false => self.register_unlisted(id),
         }
         if writes {
             self.note_write(id);
@@ -398,14 +399,17 @@ impl SessionTable {
         self.note_ended(id);
     }
 
-    /// Registers a reader without its name, which takes less room.
+    /// Registers a connection without its name, which takes less room. The session that stands for
+    /// it may exceed the gateway's share of the table.
     pub(super) fn register_unlisted(&mut self, id: SessionId) {
         self.note_run(id);
         let shared = SessionId { number: UNLISTED, ..id };
-        if !self.contains(shared) {
-            self.insert(Session::new(shared, &Some(ANY_HOST.into()), Rank::OLDEST));
+        if !self.contains(shared) && self.sessions.len() < SESSIONS_MAX {
+            let session = Session::new(shared, &Some(ANY_HOST.into()), Rank::OLDEST);
+            self.sessions.push(Session { since: self.newest, ..session });
         }
         match self.sessions.iter_mut().find(|it| it.id == shared && !it.lost) {
+            Some(session) if session.unlisted.contains(&id.number) => {}
             Some(full) if full.unlisted.len() >= UNLISTED_MAX => full.lose(self.newest),
             Some(session) => session.unlisted.push(id.number),
             None => {}

@@ -1215,6 +1215,106 @@ fn such_readers_leave_no_trace_if_they_close_or_get_sessions_of_their_own() {
     assert_eq!(scene.try_open(A, Some("vm20")).1, Ok(()));
 }
 
+/// Fills the share of `gateway` with writers of a shared volume, and returns them.
+fn fill_with_writers(scene: &mut Scene, gateway: u32) -> Vec<Host> {
+    let register = |number| {
+        let host = scene.host(A, Connection::Session(SessionNumber(number as u64)));
+        let host = Host { gateway: GatewayId(gateway), ..host };
+        let register = SessionChange::Register { host: None, since: AccessEpoch(0), writes: true };
+        scene.change(host, register).map(|()| host).unwrap()
+    };
+    (0..GATEWAY_SESSIONS_MAX).map(register).collect()
+}
+
+/// A writer of a shared volume registers at A while these `gateways` are full, and is lost. Returns
+/// the verdict on its reconnection after a takeover.
+fn lose_a_writer_beside_full(gateways: &[u32], has_registered: bool) -> Result<(), Failure> {
+    let mut scene = Scene::new(Access::Shared);
+    let others = Vec::from_iter(gateways.iter().flat_map(|it| fill_with_writers(&mut scene, *it)));
+    let last = scene.host(A, Connection::Session(SessionNumber(1 << 20)));
+    for writes in [false, true].into_iter().filter(|writes| *writes || has_registered) {
+        let (host, since) = (Some("last".into()), AccessEpoch(0));
+        _ = scene.change(last, SessionChange::Register { host, since, writes });
+    }
+    scene.close(last, Ending::Lost);
+    others.into_iter().for_each(|it| scene.close(it, Ending::ByClient));
+    scene.set(Access::Exclusive);
+    scene.writer(B);
+    scene.try_open(A, Some("last")).1
+}
+
+#[test]
+fn a_writer_that_its_gateway_had_no_room_for_is_fenced_if_it_is_lost() {
+    for has_registered in [false, true] {
+        assert_eq!(lose_a_writer_beside_full(&[A as u32], has_registered), RECONNECTED);
+    }
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`.
+#[test]
+#[should_panic(expected = "it may take the volume back")]
+fn known_issue_a_client_that_a_full_table_had_no_room_for_takes_the_volume_back() {
+    assert!(lose_a_writer_beside_full(&[4, 5, 6, 7], true).is_err(), "it may take the volume back");
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`.
+#[test]
+#[should_panic(expected = "the write that was left behind has landed")]
+fn known_issue_a_host_that_goes_back_to_an_older_connection_is_overwritten_by_its_newer_one() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (older, newer) = (scene.writer(A), scene.open(B));
+    scene.write(older).unwrap();
+    assert!(scene.write(newer).is_err(), "the write that was left behind has landed");
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`.
+#[test]
+#[should_panic(expected = "it has taken the volume back")]
+fn known_issue_a_writer_whose_proxy_closed_beside_a_newer_connection_takes_the_volume_back() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (old, new) = (scene.writer(A), scene.open(B));
+    scene.write(old).unwrap();
+    scene.close(old, Ending::WithoutDisconnect);
+    scene.write(new).unwrap();
+    let (again, _) = scene.try_open(A, None);
+    assert!(scene.write(again).is_err(), "it has taken the volume back");
+}
+
+/// See `journal/bugs/L10-fenced-client-returns.md`.
+#[test]
+#[should_panic(expected = "it has taken the volume back")]
+fn known_issue_a_client_whose_place_another_has_taken_takes_the_volume_back() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let old = scene.writer(A);
+    scene.close(old, Ending::Lost);
+    let other = scene.writer(A);
+    scene.close(other, Ending::ByClient);
+    scene.writer(B);
+    let (again, _) = scene.try_open(A, None);
+    assert!(scene.write(again).is_err(), "it has taken the volume back");
+}
+
+/// See `journal/bugs/new-lost-reader-spares-the-former-writer.md`.
+#[test]
+#[should_panic(expected = "the older connection has been spared")]
+fn known_issue_a_new_guest_where_a_reader_was_lost_spares_a_connection_from_before_that() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let (reader, held_up) = (scene.open(B), scene.open(A));
+    scene.close(reader, Ending::Lost);
+    scene.writer(B);
+    assert!(scene.write(held_up).is_err(), "the older connection has been spared");
+}
+
+/// See `journal/bugs/new-epochs-rest-on-the-clock.md`. The catalog has forgotten the sharing.
+#[test]
+#[should_panic(expected = "the replaced host has written")]
+fn known_issue_a_sharing_that_only_a_gateway_ever_had_keeps_its_hosts_unfenced() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let old = scene.host(A, Connection::Sessionless(scene.policy().access.with(Access::Shared)));
+    scene.writer(B);
+    assert!(scene.write(old).is_err(), "the replaced host has written");
+}
+
 /// A gateway registers a connection again if it has had no answer.
 #[test]
 fn nor_does_a_reader_that_took_the_last_room_and_was_registered_twice() {
