@@ -6,6 +6,7 @@ use twinsite_protocol::types::extent::{BLOCK, Extent, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, VolumeId};
 
 use super::Evidence;
+use super::image::Image;
 use super::sector::{Value, sectors};
 use crate::agenda::Time;
 use crate::world::World;
@@ -48,11 +49,21 @@ impl Evidence {
         }
         // Recovery can hide rot, by writing again.
         let asks_store = self.has_rotted(node) && world.is_up(Peer::Node(node));
-        let image = self.image(world, group, node);
+        let mut salvage = world.salvage(node);
+        let image = Image::of(&mut salvage, group, self.placement(group, node), &self.history);
         let is_readable = |(volume, sector, value): &(VolumeId, usize, Value)| {
             let extent = Extent { offset: *sector as u64 * SECTOR, len: SECTOR };
+            let register = &self.history.volume(*volume).registers[*sector];
             let volume = self.history.volume(*volume).address.image();
-            *value != Value::Lost && (!asks_store || world.is_readable(node, volume, extent))
+            if *value == Value::Lost || asks_store && !world.is_readable(node, volume, extent) {
+                return false;
+            }
+            // A member that has yet to hear of its admission has the current data in its staged layer.
+            let has_only_old_data = self.has_rotted(node)
+                && register.is_current(*value, world.now).is_err()
+                && (salvage.has_lost_staged(volume, extent)
+                    || world.has_lost_staged(node, volume, extent));
+            !has_only_old_data
         };
         image.sectors().filter(is_readable).map(|(volume, sector, _)| (volume, sector)).collect()
     }

@@ -17,7 +17,7 @@ use twinsite_storage::{
 };
 
 use super::engine::{Engine, WORKERS, Worker};
-use super::salvage::{Salvage, read};
+use super::salvage::{Salvage, has_lost_staged, read};
 use super::{Death, DiskHealth, Happening, Input, JournalWatch, Notice, World};
 use crate::agenda::{Time, ms};
 use crate::coverage::Mark;
@@ -406,6 +406,17 @@ impl World {
             return false;
         };
         read(&engine.store, disk, volume, extent).is_ok_and(|all| !all.iter().any(Piece::is_lost))
+    }
+
+    /// Whether a running node has staged some of an extent, and cannot read it.
+    pub(crate) fn has_lost_staged(
+        &mut self,
+        node: NodeId,
+        volume: ImageId,
+        extent: Extent,
+    ) -> bool {
+        let Drive { disk, engine, .. } = &mut self.drives[node.0 as usize];
+        engine.as_ref().is_some_and(|it| has_lost_staged(&it.store, disk, volume, extent))
     }
 }
 

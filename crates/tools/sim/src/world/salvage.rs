@@ -68,6 +68,22 @@ impl Salvage {
     pub(crate) fn read(&mut self, volume: ImageId, extent: Extent) -> Vec<Piece> {
         read(&self.recovered.store, &mut self.disk, volume, extent).expect("the disk is sound")
     }
+
+    pub(crate) fn has_lost_staged(&mut self, volume: ImageId, extent: Extent) -> bool {
+        has_lost_staged(&self.recovered.store, &mut self.disk, volume, extent)
+    }
+}
+
+/// Whether the staged layer has some of `extent`, and cannot read it.
+pub(super) fn has_lost_staged(
+    store: &Store,
+    disk: &mut SimDisk,
+    volume: ImageId,
+    extent: Extent,
+) -> bool {
+    let query = Query::ReadStaged { volume, extents: vec![extent], budget: u64::MAX };
+    let answer = store.read(query).answer(disk);
+    matches!(answer, Ok(Answer::Read(pieces)) if pieces.iter().any(Piece::is_lost))
 }
 
 pub(super) fn read(
