@@ -9,7 +9,12 @@ The first repair succeeded. The other member then lost the block, and was asked 
 
 **Test.** `crates/protocol/tests/lost_sectors/repairs.rs` has a test for each of the three ways. Each fails without the fix. The seed passes.
 
-**Cost.** While repairs are queued, each applied entry is compared with all of them, of which there are about 1,024 at most. Each repair looks through the node's queries. A block is no longer fetched once for each read that waits for it.
+**Cost.** While repairs are queued, each applied entry is compared with all of them, of which there are about 1,024 at most. A block is no longer fetched once for each read that waits for it.
 
-**What remains.** Both of these need the other member to lose the block within the time of one query, and neither has a test. A read that is at the store while its lost sector is overwritten can still fail. The next read succeeds.
-A step of the scrub that is at the store during a repair can still record the block as lost, until it compares that block again.
+**Three more ways.** Each needs the other member to lose the block within the time of one query. A read that was at the store while its lost sector was overwritten still failed.
+A step of the scrub that was at the store during a repair or a write still recorded the block as lost, and so did a read for another member's repair. The last of these lasted until the next scrub.
+
+A node now remembers the writes and repairs since its oldest pending query, and takes them out of what that query's answer has as lost. `repairs.rs` has a test for each way, which fails without that.
+The cost is a list of at most 65,536 writes, or 4 MiB, which is searched only when an answer has lost sectors.
+
+**What remains.** If more writes than that overtake one query, a read that has found lost sectors is retried. A step of the scrub or a fetch goes by the newest 65,536, so `status` could still count a readable block as lost until the scrub next compares it.

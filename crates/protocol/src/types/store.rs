@@ -170,6 +170,16 @@ pub enum Answer {
     Digest(Digests),
 }
 
+impl Answer {
+    pub(crate) fn has_lost_sectors(&self) -> bool {
+        match self {
+            Answer::Read(pieces) | Answer::ReadInPart(pieces) => pieces.iter().any(Piece::is_lost),
+            Answer::Digest(digests) => digests.blocks.iter().any(|(_, it)| it.is_none()),
+            Answer::Map(_) => false,
+        }
+    }
+}
+
 /// A collision-resistant hash of one block.
 pub type Fingerprint = [u8; 16];
 

@@ -68,3 +68,49 @@ fn a_read_whose_block_is_written_while_it_waits_for_a_repair_needs_no_other_memb
     cluster.rot(B, SECOND);
     assert_served(&mut cluster, reads);
 }
+
+#[test]
+fn a_read_that_is_at_the_store_while_its_block_is_written_needs_no_other_member() {
+    let mut cluster = with_rot();
+    cluster.delay_queries(A, 300);
+    let read = read(&mut cluster, 0);
+    cluster.run_until("node a has been asked", |it| !it.query_backlog(A).is_zero());
+    cluster.write(Site::A, FIRST, 2);
+    cluster.run_until("node b has the write", |it| it.holds(B, FIRST, 2));
+    cluster.rot(B, FIRST);
+    assert_served(&mut cluster, [read; 2]);
+}
+
+/// Runs for two seconds, in which node a must never say that it has lost a block.
+fn assert_nothing_is_called_lost(cluster: &mut Cluster) {
+    for _ in 0..400 {
+        cluster.step();
+        assert_eq!(cluster.status(A).unwrap().lost_blocks, 0);
+    }
+}
+
+#[test]
+fn a_step_of_the_scrub_that_is_at_the_store_during_a_repair_does_not_call_the_block_lost() {
+    let mut cluster = with_rot();
+    read(&mut cluster, 0);
+    rot_after_the_first_fetch(&mut cluster);
+    cluster.delay_queries(A, 300);
+    cluster.change_layout(|layout| layout.verify += 1);
+    cluster.run_until("node a has been asked", |it| !it.query_backlog(A).is_zero());
+    assert!(!cluster.holds(A, FIRST, 1), "the repair came before the step");
+    assert_nothing_is_called_lost(&mut cluster);
+    assert!(cluster.holds(A, 0..16, 1));
+}
+
+#[test]
+fn a_fetch_that_is_at_the_store_while_its_block_is_written_does_not_call_the_block_lost() {
+    let mut cluster = with_rot();
+    cluster.rot(B, FIRST);
+    cluster.delay_queries(A, 300);
+    cluster.request(Site::B, Command::Read(Extent::of_blocks(0..1)));
+    cluster.run_until("node a has been asked", |it| !it.query_backlog(A).is_zero());
+    cluster.write(Site::A, FIRST, 2);
+    cluster.run_until("node b has the write", |it| it.holds(B, FIRST, 2));
+    cluster.rot(B, FIRST);
+    assert_nothing_is_called_lost(&mut cluster);
+}

@@ -25,14 +25,13 @@ use super::other_shards::OtherShards;
 use super::peers::{PeerReplica, PeerReplicas};
 use super::proposer_client::ProposerClient;
 use super::resync::{Allowances, Joiner, SourceQuery, Sources};
-use super::shared::{Caller, Cx, Shared};
+use super::shared::{Caller, Cx, Shared, Written};
 use super::view::{Damage, OpenView, ViewQuery};
 use crate::connections::Change;
 use crate::membership::Fitness;
 use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
-use crate::types::extent::Extent;
 use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
 use crate::types::log::View;
 use crate::types::scrub::{Completeness, Rescrub};
@@ -53,9 +52,6 @@ const ROUNDS_MAX: u32 = 1000;
 pub(super) struct ClientQuery {
     pub(super) caller: Caller,
     pub(super) volume: VolumeId,
-    pub(super) extent: Extent,
-    /// Whether some of its sectors have been repaired since it was sent there.
-    pub(super) precedes_repair: bool,
 }
 
 /// Why a query was sent to the store, which decides who handles the answer.
@@ -538,14 +534,20 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_answer(&mut self, cx: &mut Cx, purpose: Purpose, answer: Answer) {
+    pub(super) fn handle_answer(
+        &mut self,
+        cx: &mut Cx,
+        purpose: Purpose,
+        answer: Answer,
+        written: &Written,
+    ) {
         match purpose {
             Purpose::Client(query) => {
-                super::view::answer_caller(cx, self.view.as_mut(), query, answer);
+                super::view::answer_caller(cx, self.view.as_mut(), query, answer, written);
             }
             Purpose::View(view, query) => {
                 if let Some(open) = self.view.as_mut().filter(|open| open.id() == view) {
-                    open.handle_answer(cx, query, answer);
+                    open.handle_answer(cx, query, answer, &written.sectors);
                 }
             }
             Purpose::Source(joiner, attempt, query) => {

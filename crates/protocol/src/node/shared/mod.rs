@@ -12,6 +12,7 @@ use self::admission::WriteAdmission;
 use self::clients::Routing;
 pub(super) use self::clients::{Caller, Clients};
 use self::journal::Journal;
+pub(super) use self::requests::Written;
 use self::requests::{DivergedSaves, Queries};
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
@@ -185,6 +186,7 @@ impl Cx<'_> {
     pub(super) fn record(&mut self, step: Step) -> Lsn {
         self.durable.check(&step).expect("recovery would refuse this record");
         self.durable.apply(&step, &mut self.shared.changes);
+        self.shared.queries.note_changes(&self.shared.changes);
         self.shared.journal.append(Record::Step(self.group, step), &mut self.shared.changes)
     }
 

@@ -6,11 +6,15 @@ use std::time::Duration;
 use crate::node::GiveUpId;
 use crate::node::replica::Purpose;
 use crate::pace::ReadPace;
+use crate::types::extent::Extent;
 use crate::types::ids::GroupId;
-use crate::types::store::QueryId;
+use crate::types::store::{Change, ImageId, QueryId};
 use crate::types::time::Instant;
 use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{Attempt, Preference};
+
+/// The most writes that are remembered for the queries that they have overtaken.
+const WRITES_MAX: usize = 1 << 16;
 
 /// The queries that the store has yet to answer. It may answer them in any order.
 pub(in crate::node) struct Queries {
@@ -18,6 +22,10 @@ pub(in crate::node) struct Queries {
     /// How many of them are steps of a scrub.
     pub(in crate::node) scrub_steps: u32,
     last: QueryId,
+    /// The writes and repairs since the oldest pending query, each with the last query before it.
+    writes: VecDeque<(QueryId, ImageId, Extent)>,
+    /// Some of the changes since this query are not in `writes`.
+    forgotten: QueryId,
     pace: ReadPace,
     /// Whether the hosts' reads are too slow, or have lately been, as of the last tick.
     pub(in crate::node) slowness: Option<Preference>,
@@ -29,6 +37,8 @@ impl Queries {
             pending: BTreeMap::new(),
             scrub_steps: 0,
             last: QueryId(0),
+            writes: VecDeque::new(),
+            forgotten: QueryId(0),
             pace: ReadPace::default(),
             slowness: None,
         }
@@ -50,13 +60,35 @@ impl Queries {
         Some((group, purpose))
     }
 
-    /// Marks the hosts' reads whose answers will not reflect a repair of their sectors.
-    pub(in crate::node) fn note_repaired(&mut self, group: GroupId, repaired: &ExtentSet) {
-        for (_, purpose) in self.pending.values_mut().filter(|(of, _)| *of == group) {
-            if let Purpose::Client(read) = purpose {
-                read.precedes_repair |= repaired.within(read.volume, read.extent).next().is_some();
+    /// Remembers the changes that the answers to the pending queries will not reflect.
+    pub(super) fn note_changes(&mut self, changes: &[Change]) {
+        let Some((&oldest, _)) = self.pending.first_key_value() else { return self.writes.clear() };
+        while self.writes.pop_front_if(|(after, ..)| *after < oldest).is_some() {}
+        for change in changes {
+            match change {
+                Change::Write { volume, piece } => {
+                    if self.writes.len() == WRITES_MAX
+                        && let Some((after, ..)) = self.writes.pop_front()
+                    {
+                        self.forgotten = after.max(self.forgotten);
+                    }
+                    self.writes.push_back((self.last, *volume, piece.extent()));
+                }
+                Change::AdmitStaged { .. } => self.forgotten = self.last,
+                _ => {}
             }
         }
+    }
+
+    /// What has been written or repaired in `group` since a query that is only now being answered.
+    pub(in crate::node) fn written_since(&self, id: QueryId, group: GroupId) -> Written {
+        let mut sectors = ExtentSet::default();
+        for (_, image, extent) in self.writes.iter().rev().take_while(|(after, ..)| *after >= id) {
+            if image.group == group {
+                sectors.insert(image.volume, *extent);
+            }
+        }
+        Written { sectors, is_complete: id > self.forgotten }
     }
 
     /// Times the hosts' reads over the `span` since the last tick. Returns whether the verdict is new.
@@ -67,6 +99,15 @@ impl Queries {
         let slowness = self.pace.verdict(now);
         std::mem::replace(&mut self.slowness, slowness) != slowness
     }
+}
+
+/// The sectors that were written or repaired while a query was at the store. If its answer has one of
+/// them as lost, that is out of date.
+#[derive(Default)]
+pub(in crate::node) struct Written {
+    pub(in crate::node) sectors: ExtentSet,
+    /// Whether there can have been no others.
+    pub(in crate::node) is_complete: bool,
 }
 
 /// The batches of diverged blocks that the driver has yet to save. It saves each group's in order.

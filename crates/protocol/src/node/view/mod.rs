@@ -41,6 +41,7 @@ use crate::types::log::{Entry, Index, Position, Quorum, Tail, View, Write};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
 use crate::types::time::Instant;
+use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{GroupMessage, Reached, Reply, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
@@ -450,16 +451,23 @@ impl OpenView {
         }
     }
 
-    pub(super) fn handle_answer(&mut self, cx: &mut Cx, query: ViewQuery, answer: Answer) {
+    /// `written` has the sectors that were written or repaired while the query was at the store.
+    pub(super) fn handle_answer(
+        &mut self,
+        cx: &mut Cx,
+        query: ViewQuery,
+        answer: Answer,
+        written: &ExtentSet,
+    ) {
         match (query, answer) {
             (ViewQuery::Fetch(node, volume), Answer::Read(pieces)) => {
                 self.service.fetches -= 1;
-                self.note_damage(cx, volume, &pieces);
+                self.note_damage(cx, volume, &pieces, written);
                 self.send(cx, node, ViewMessage::Fetched(pieces));
             }
             (ViewQuery::Compare(index, volume, from), Answer::Digest(digests)) => {
                 cx.note_scrubbed(volume, from, &digests);
-                self.repair_blocks(cx, volume, &digests);
+                self.repair_blocks(cx, volume, &digests, written);
                 self.unsent_digests = Some((index, digests));
             }
             _ => unreachable!("the answer does not match the query"),

@@ -6,7 +6,8 @@
 //! than this replica's image, or newer than its applied log.
 //!
 //! The other member may have lost a sector since this one got it back. So a sector that is repaired
-//! or written leaves the repairs that wait too, and a read that began before its repair is retried.
+//! or written leaves the repairs that wait too, and does not count as lost in the answer to an
+//! earlier query.
 //!
 //! No repair is silently lost when a view ends. The scrub waits for its repairs and then checks
 //! them, a resync keeps its unconfirmed sectors in the durable state, and a gateway resends its
@@ -111,12 +112,19 @@ impl OpenView {
 
     /// Repairs what a step of the scrub found. The step was committed, so every member is in the
     /// view.
-    pub(super) fn repair_blocks(&mut self, cx: &mut Cx, volume: VolumeId, digests: &Digests) {
+    pub(super) fn repair_blocks(
+        &mut self,
+        cx: &mut Cx,
+        volume: VolumeId,
+        digests: &Digests,
+        written: &ExtentSet,
+    ) {
         let lost = digests.blocks.iter().filter(|(_, fingerprint)| fingerprint.is_none());
         let lost = lost.take(if mutants::active(Mutant::DropRepairs) { 1 } else { usize::MAX });
         let lost: Vec<_> = lost.map(|(block, _)| Extent::of_blocks(*block..block + 1)).collect();
         for extents in lost.chunks((PART_MAX / BLOCK) as usize) {
-            self.add_job(cx, None, (volume, extents.to_vec()));
+            let extents = extents.iter().flat_map(|extent| written.gaps(volume, *extent));
+            self.add_job(cx, None, (volume, extents.collect()));
         }
     }
 
@@ -126,10 +134,16 @@ impl OpenView {
     }
 
     /// Records the lost sectors in what was read for another member, so that they are repaired too.
-    pub(super) fn note_damage(&mut self, cx: &mut Cx, volume: VolumeId, pieces: &[Piece]) {
+    pub(super) fn note_damage(
+        &mut self,
+        cx: &mut Cx,
+        volume: VolumeId,
+        pieces: &[Piece],
+        written: &ExtentSet,
+    ) {
         let rescrub = cx.durable.rescrub;
         let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
-        cx.note_lacking(volume, lost.collect());
+        cx.note_lacking(volume, lost.flat_map(|extent| written.gaps(volume, extent)).collect());
         self.follows_layout &= cx.durable.rescrub == rescrub;
     }
 
@@ -212,7 +226,6 @@ impl OpenView {
             good.iter().for_each(|piece| sectors.insert(volume, piece.extent()));
             let waiting = self.repairer.jobs.iter_mut().skip(1);
             waiting.for_each(|job| job.exclude_repaired(volume, &sectors));
-            cx.shared.queries.note_repaired(cx.group, &sectors);
             cx.record(Step::Repair(volume, good));
         }
         self.fetch_next(cx);

@@ -18,7 +18,7 @@ use crate::connections::LeaseCheck;
 use crate::gateway::{Failure, Outcome};
 use crate::mutants::{self, Mutant};
 use crate::node::replica::{ClientQuery, Purpose};
-use crate::node::shared::{Caller, Cx};
+use crate::node::shared::{Caller, Cx, Written};
 use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
 use crate::types::extent::{Extent, Piece};
@@ -402,10 +402,10 @@ impl OpenView {
                     cx.reply(caller, Reply::Failed(Failure::OutOfRange));
                 }
                 Read::Data(caller, volume, extent) => {
-                    cx.query(read_query(volume, vec![extent]), for_client(caller, volume, extent));
+                    cx.query(read_query(volume, vec![extent]), for_client(caller, volume));
                 }
                 Read::Map(caller, volume, extent) => {
-                    cx.query(Query::Map { volume, extent }, for_client(caller, volume, extent));
+                    cx.query(Query::Map { volume, extent }, for_client(caller, volume));
                 }
                 Read::Describe(caller, volume) => {
                     let outcome = cx.durable.log.describe(volume).map(Outcome::Described);
@@ -503,8 +503,8 @@ impl OpenView {
     }
 }
 
-fn for_client(caller: Caller, volume: VolumeId, extent: Extent) -> Purpose {
-    Purpose::Client(ClientQuery { caller, volume, extent, precedes_repair: false })
+fn for_client(caller: Caller, volume: VolumeId) -> Purpose {
+    Purpose::Client(ClientQuery { caller, volume })
 }
 
 fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query<VolumeId> {
@@ -516,13 +516,15 @@ fn read_query(volume: VolumeId, extents: Vec<Extent>) -> Query<VolumeId> {
 pub(in crate::node) fn answer_caller(
     cx: &mut Cx,
     view: Option<&mut OpenView>,
-    ClientQuery { caller, volume, precedes_repair, .. }: ClientQuery,
+    ClientQuery { caller, volume }: ClientQuery,
     answer: Answer,
+    written: &Written,
 ) {
     match answer {
         Answer::Read(pieces) if pieces.iter().any(Piece::is_lost) => {
             let lost = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
-            match view.filter(|_| !precedes_repair) {
+            let is_still_lost = |it| written.sectors.within(volume, it).next().is_none();
+            match view.filter(|_| written.is_complete && lost.clone().all(is_still_lost)) {
                 Some(view) => view.repair_for(cx, caller, (volume, lost.collect())),
                 None => cx.reply(caller, Reply::Retry),
             }
