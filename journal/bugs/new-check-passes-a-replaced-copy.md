@@ -13,6 +13,6 @@ and says how to end that.
 
 **Cost.** A node that stopped before it had dropped a replaced copy fails the check while that group does not serve.
 
-**What remains.** A replaced survivor that cannot read part of its image is named only in its own log, and by the warning of its diverged data.
+**What remains.** Nothing that is known. A replaced survivor that cannot read part of its image [is now named too](new-unreadable-sector-bars-a-replaced-survivor.md).
 
 **Review.** An independent review only read this. It found no fault.

@@ -22,4 +22,7 @@ In the manager, `diverged_data_is_incomplete_until_unsaved_sectors_are_given_up`
 An export that was called incomplete must be repeated before `--discard`, since the manager does not know what has been exported. The fix has had no review.
 
 **Review.** An independent tester ran 14 labs against this, with no wrong answer. It found that [a replaced survivor is not covered](new-unreadable-sector-bars-a-replaced-survivor.md).
-It also found that `--give-up-unsaved` makes no last try, so it gives up sectors that have become readable within the last 320 s. That has no test. After you mend a disk, wait that long before you give anything up.
+It also found that `--give-up-unsaved` made no last try, so it gave up sectors that had become readable within the last 320 s. Both are fixed.
+
+**The last try.** A node now gives a sector up only when a read that began after the order has failed, and saves what that read gets. That takes 2 s for each read that fails, so with many sets the command can end before the node does.
+`sectors_that_have_become_readable_are_saved_although_the_operator_gives_them_up` and `a_read_that_began_before_the_order_is_not_the_last_try` test it.

@@ -99,7 +99,6 @@ expected_to_fail! {
     older_image_is_not_named: ByTiming,
     restore_revives_an_abandoned_promotion: ByTiming,
     restore_misses_a_promotion_on_an_unlisted_node: ByTiming,
-    unreadable_sector_bars_a_replaced_survivor: ByTiming,
     overload_gives_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
     both_sites_dip_one_returns: Always,

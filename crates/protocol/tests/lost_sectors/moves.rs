@@ -3,7 +3,7 @@
 use twinsite_protocol::gateway::Command;
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::Extent;
-use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::ids::{NodeId, Site};
 
 use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, THIRD_A};
 
@@ -207,8 +207,8 @@ fn a_replaced_copy_is_dropped_if_it_has_lost_the_same_sectors() {
     replace_b(&mut cluster);
 }
 
-#[test]
-fn a_replaced_survivor_is_kept_until_it_has_read_its_whole_image() {
+/// Node a has been replaced since a promotion, and cannot read the block that only it has.
+fn replaced_survivor_with_a_failed_read() -> Cluster {
     let mut cluster = Cluster::in_sync();
     cluster.cut_link();
     cluster.await_members(&[A]);
@@ -224,9 +224,66 @@ fn a_replaced_survivor_is_kept_until_it_has_read_its_whole_image() {
     cluster.await_members(&[SPARE_A, B]);
     cluster.restart(A);
     cluster.run_for(25_000);
+    cluster
+}
+
+#[test]
+fn a_replaced_survivor_is_kept_until_it_has_read_its_whole_image() {
+    let mut cluster = replaced_survivor_with_a_failed_read();
     cluster.mend(A, 0..8, 2);
     cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
     assert_eq!(cluster.diverged(A), Vec::from_iter((0..8).map(|sector| (sector, Some(2)))));
+}
+
+fn unsaved_bytes(cluster: &Cluster, node: NodeId) -> Option<u64> {
+    cluster.status(node)?.unsaved.map(|it| it.bytes)
+}
+
+fn give_up_unsaved(cluster: &mut Cluster, node: NodeId) {
+    let status = cluster.status(node).unwrap();
+    cluster.tell(node, NodeInput::GiveUpUnsaved(status.group, status.unsaved.unwrap().below));
+}
+
+#[test]
+fn a_replaced_survivor_reports_what_it_cannot_read_until_the_operator_gives_that_up() {
+    let mut cluster = replaced_survivor_with_a_failed_read();
+    // An order from before that report does not cover it, and the repeats do not hide it.
+    let group = cluster.status(A).unwrap().group;
+    cluster.tell(A, NodeInput::GiveUpUnsaved(group, Default::default()));
+    cluster.delay_queries(A, 500);
+    for _ in 0..150 {
+        cluster.run_for(200);
+        assert_eq!(unsaved_bytes(&cluster, A), Some(4096));
+    }
+    cluster.mend(A, 0..3, 2);
+    // The manager repeats its order, which must not begin the last try anew.
+    for _ in 0..15 {
+        if unsaved_bytes(&cluster, A).is_some() {
+            give_up_unsaved(&mut cluster, A);
+        }
+        cluster.run_for(200);
+    }
+    assert_eq!(cluster.status(A), None);
+    assert_eq!(cluster.diverged(A)[..3], [0, 1, 2].map(|sector| (sector, Some(2))));
+}
+
+#[test]
+fn a_replaced_survivor_gives_up_no_more_than_it_has_reported() {
+    let mut cluster = replaced_survivor_with_a_failed_read();
+    cluster.rot_block(A, 8);
+    give_up_unsaved(&mut cluster, A);
+    cluster.run_for(25_000);
+    assert_eq!(unsaved_bytes(&cluster, A), Some(8192));
+    give_up_unsaved(&mut cluster, A);
+    cluster.run_until("the copy is dropped", |it| it.status(A).is_none());
+}
+
+#[test]
+fn a_replaced_copy_is_dropped_once_the_operator_gives_up_the_lost_sectors_that_it_cannot_read() {
+    let mut cluster = kept_for_a_failed_read();
+    assert_eq!(unsaved_bytes(&cluster, B), Some(2048));
+    give_up_unsaved(&mut cluster, B);
+    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
 }
 
 /// Restarts node b for a resync that cannot resume its layer. The members forget their resync of a

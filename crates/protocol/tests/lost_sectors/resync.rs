@@ -449,6 +449,31 @@ fn a_former_copy_is_dropped_once_the_operator_gives_up_what_it_keeps() {
 }
 
 #[test]
+fn sectors_that_have_become_readable_are_saved_although_the_operator_gives_them_up() {
+    let (mut cluster, block) = with_a_kept_block();
+    run_for_six_minutes(&mut cluster);
+    let (status, mended) = (cluster.status(B).unwrap(), block.start..block.start + 3);
+    cluster.mend_kept(B, mended.clone(), 1);
+    cluster.tell(B, NodeInput::GiveUpUnsaved(status.group, status.unsaved.unwrap().below));
+    cluster.run_for(1000);
+    assert_eq!((cluster.status(B).unwrap().unsaved, cluster.kept_sectors(B)), (None, 0));
+    assert_eq!(cluster.diverged(B), Vec::from_iter(mended.map(|sector| (sector, Some(1)))));
+}
+
+#[test]
+fn a_read_that_began_before_the_order_is_not_the_last_try() {
+    let (mut cluster, block) = with_a_kept_block();
+    cluster.run_for(1000);
+    cluster.delay_queries(B, 2000);
+    cluster.run_until("a try has begun", |it| !it.query_backlog(B).is_zero());
+    let status = cluster.status(B).unwrap();
+    cluster.mend_kept(B, block, 1);
+    cluster.tell(B, NodeInput::GiveUpUnsaved(status.group, status.unsaved.unwrap().below));
+    cluster.run_until("the block is released", |it| it.kept_sectors(B) == 0);
+    assert_eq!(cluster.diverged(B).len(), 8);
+}
+
+#[test]
 fn diverged_blocks_that_could_not_be_read_are_kept_once_and_saved_later() {
     let mut cluster = with_unreadable_diverged_blocks(4);
     cluster.held_saves = Some(Vec::new());

@@ -213,7 +213,7 @@ impl Replica {
             repaired_bytes: self.repaired_bytes,
             completeness: self.completeness(durable),
             lost_blocks: durable.lacking.lost().blocks(),
-            unsaved: durable.kept.unsaved(),
+            unsaved: self.joiner.unsaved(durable),
         }
     }
 

@@ -90,6 +90,16 @@ struct Batch {
     staged_by: Option<Attempt>,
 }
 
+/// How far the operator's order to give up the skipped sectors has got.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum LastTry {
+    #[default]
+    NotOrdered,
+    Due,
+    /// This export began after the order.
+    Begun,
+}
+
 /// The queue of old blocks that a joiner has yet to save.
 #[derive(Default)]
 pub(super) struct DivergedExport {
@@ -102,8 +112,11 @@ pub(super) struct DivergedExport {
     saved: ChunkId,
     /// Whether it saves only data that the members have lost.
     salvages: bool,
-    /// Whether it has gone past something that the disk failed to read.
-    pub(super) has_failed_read: bool,
+    /// The bytes that it has gone past because the disk failed to read them.
+    skipped: u64,
+    /// The same of the last export that finished, if this one repeats it.
+    skipped_before: u64,
+    last_try: LastTry,
     began: Option<Instant>,
     retry_at: Option<Instant>,
     next_read_at: Instant,
@@ -241,9 +254,39 @@ impl DivergedExport {
         self.batches.is_empty()
     }
 
+    pub(super) fn has_failed_read(&self) -> bool {
+        self.skipped > 0
+    }
+
+    /// The bytes that the last finished export skipped, unless the operator has given up as many.
+    pub(super) fn unsaved_bytes(&self) -> u64 {
+        match self.is_finished() {
+            true if self.last_try == LastTry::Begun && self.skipped <= self.skipped_before => 0,
+            true => self.skipped,
+            false => self.skipped_before,
+        }
+    }
+
+    /// Has the export repeated at once, after which what it still cannot read is given up.
+    pub(super) fn give_up_skipped(&mut self) {
+        if self.unsaved_bytes() > 0 && (self.is_finished() || self.last_try != LastTry::Begun) {
+            self.last_try = LastTry::Due;
+        }
+    }
+
+    /// Begins `again`, which exports the same data, in the place of this export.
+    pub(super) fn repeat(&mut self, again: DivergedExport) {
+        let last_try = if self.last_try == LastTry::Due { LastTry::Begun } else { again.last_try };
+        *self = DivergedExport { skipped_before: self.unsaved_bytes(), last_try, ..again };
+    }
+
     /// Whether it has finished without some data, and it is time to export everything again.
     pub(super) fn is_due_again(&mut self, cx: &mut Cx) -> bool {
-        let Some(began) = self.began.filter(|_| self.has_failed_read && self.is_finished()) else {
+        if self.last_try == LastTry::Due {
+            return true;
+        }
+        let Some(began) = self.began.filter(|_| self.is_finished() && self.unsaved_bytes() > 0)
+        else {
             return false;
         };
         let pause = RETRY_PAUSE.max(cx.now.since(began) * RETRY_FACTOR);
@@ -323,7 +366,10 @@ impl DivergedExport {
             },
             Some(Unread::Skip) | None => None,
         };
-        self.has_failed_read |= unread == Some(Unread::Skip);
+        if unread == Some(Unread::Skip) {
+            let lost = pieces.iter().filter(|it| it.is_lost()).map(|it| it.extent().len);
+            self.skipped = lost.fold(self.skipped, u64::saturating_add);
+        }
         batch.extents = unread_extents(&batch.extents, &pieces);
         for piece in pieces.iter().filter(|it| !(pause.is_some() && it.is_lost())) {
             self.queued.remove(batch.volume, piece.extent());

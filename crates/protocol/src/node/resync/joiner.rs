@@ -11,6 +11,7 @@ use super::kept::KeptExport;
 use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
+use crate::node::durable_state::DurableReplica;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
@@ -18,6 +19,7 @@ use crate::types::extent::Piece;
 use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::log::Index;
 use crate::types::scrub::LostSectors;
+use crate::types::status::Unsaved;
 use crate::types::store::{Answer, KeptId};
 use crate::types::time::Instant;
 use crate::window::cost;
@@ -159,19 +161,38 @@ impl Joiner {
     /// Exports that, and what the copy has of the `lost` sectors. Returns whether all of it has been
     /// read and saved, so that the copy may be dropped.
     pub(in crate::node) fn save_before_drop(&mut self, cx: &mut Cx, lost: &LostSectors) -> bool {
-        self.whole_export.take_if(|(_, it)| it.is_due_again(cx));
-        self.salvage.0.take_if(|(.., it)| it.is_due_again(cx));
+        if let Some((attempt, export)) = &mut self.whole_export
+            && export.is_due_again(cx)
+        {
+            *attempt = Attempt(cx.shared.rng.next_u32());
+            export.repeat(DivergedExport::of_whole_image(cx));
+        }
+        if let Some((attempt, begun_for, export)) = &mut self.salvage.0
+            && export.is_due_again(cx)
+        {
+            *attempt = Attempt(cx.shared.rng.next_u32());
+            export.repeat(DivergedExport::of_lost(cx, begun_for));
+        }
         if !self.export_whole_image(cx) || !self.salvage.advance(cx, lost, DivergedExport::of_lost)
         {
             return false;
         }
-        let whole = self.whole_export.iter().map(|(_, it)| it);
-        let mut exports = whole.chain(self.salvage.0.iter().map(|(.., it)| it));
-        let has_failed_read = exports.any(|it| it.has_failed_read);
-        if has_failed_read {
+        let has_skipped = self.skipped_bytes() > 0;
+        if has_skipped {
             cx.wake_at(cx.now + DELAY);
         }
-        !has_failed_read && cx.durable.kept.is_empty()
+        !has_skipped && cx.durable.kept.is_empty()
+    }
+
+    /// What the exports before a drop have yet to read. Both may have skipped the same sectors.
+    fn skipped_bytes(&self) -> u64 {
+        let whole = self.whole_export.iter().map(|(_, it)| it);
+        let exports = whole.chain(self.salvage.0.iter().map(|(.., it)| it));
+        exports.map(DivergedExport::unsaved_bytes).max().unwrap_or(0)
+    }
+
+    pub(in crate::node) fn unsaved(&self, durable: &DurableReplica) -> Option<Unsaved> {
+        durable.kept.unsaved(if durable.is_replaced() { self.skipped_bytes() } else { 0 })
     }
 
     fn diverged_export(&mut self, attempt: Attempt) -> Option<&mut DivergedExport> {
@@ -185,7 +206,7 @@ impl Joiner {
 
     pub(in crate::node) fn advance(&mut self, cx: &mut Cx) {
         // An export that began for a drop has kept nothing of what it could not read.
-        self.whole_export.take_if(|(_, it)| self.postponed.is_some() && it.has_failed_read);
+        self.whole_export.take_if(|(_, it)| self.postponed.is_some() && it.has_failed_read());
         if self.postponed.is_some() && self.export_whole_image(cx) {
             self.exported_timeline = Some(cx.durable.timeline);
             let (source, attempt, begin) = self.postponed.take().expect("it was just seen");
@@ -361,10 +382,14 @@ impl Joiner {
         }
     }
 
-    /// The sets are released once no read or save of them is under way.
+    /// Each sector is tried once more, and saved if it can be read.
     pub(in crate::node) fn give_up_unsaved(&mut self, cx: &mut Cx, below: KeptId) {
         let export = self.kept_export.get_or_insert_with(|| Box::new(KeptExport::new(cx)));
-        export.given_up_below = below;
+        export.give_up(cx, below);
+        if cx.durable.kept.covers_skipped(below) {
+            self.whole_export.iter_mut().for_each(|(_, it)| it.give_up_skipped());
+            self.salvage.0.iter_mut().for_each(|(.., it)| it.give_up_skipped());
+        }
     }
 
     pub(in crate::node) fn handle_diverged_saved(&mut self, attempt: Attempt) {

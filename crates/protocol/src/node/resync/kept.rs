@@ -3,7 +3,8 @@
 //! No wait tells a sector that will work again from one that never will. So a resync goes on without
 //! such a sector, but first has the store **keep** it: its place on the disk is not used again. The
 //! copy tries to read it from time to time, saves what it gets as diverged data, and only then lets
-//! the store release it, unless the operator gives it up. Nothing that is kept is ever served.
+//! the store release it, unless the operator gives it up and a last try fails. Nothing that is kept is
+//! ever served.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -81,10 +82,17 @@ impl Kept {
         self.sets.is_empty()
     }
 
-    pub(in crate::node) fn unsaved(&self) -> Option<Unsaved> {
+    /// The bytes that a former copy's exports have `skipped` count as one more set, with the next id.
+    pub(super) fn unsaved(&self, skipped: u64) -> Option<Unsaved> {
         let extents = self.sets.values().flat_map(|set| &set.unsaved);
-        let bytes = extents.map(|it| it.end() - it.offset).reduce(u64::saturating_add)?;
-        Some(Unsaved { bytes, below: self.next })
+        let bytes = extents.map(|it| it.end() - it.offset).fold(skipped, u64::saturating_add);
+        let below = KeptId(self.next.0.saturating_add(u64::from(skipped > 0)));
+        (bytes > 0).then_some(Unsaved { bytes, below })
+    }
+
+    /// Whether an order to give up the sets `below` answers a report that had skipped bytes.
+    pub(super) fn covers_skipped(&self, below: KeptId) -> bool {
+        below > self.next
     }
 
     /// `timeline` is that of the copy's image.
@@ -157,7 +165,8 @@ pub(super) fn keep(
 
 enum Stage {
     Waiting,
-    Reading(KeptId),
+    /// The flag is set if the read is the last try, having begun after the operator's order.
+    Reading(KeptId, bool),
     /// What has been read is being saved, and these sectors are left.
     Saving(KeptId, Vec<Extent>),
 }
@@ -172,7 +181,7 @@ pub(super) struct KeptExport {
     next_read_at: Instant,
     pause: Duration,
     /// The operator has given up the sets below this one.
-    pub(super) given_up_below: KeptId,
+    given_up_below: KeptId,
 }
 
 impl KeptExport {
@@ -187,19 +196,25 @@ impl KeptExport {
         }
     }
 
+    /// Begins a last try of the sets below `below`, since the disk may have been mended during the pause.
+    pub(super) fn give_up(&mut self, cx: &Cx, below: KeptId) {
+        let below = below.min(cx.durable.kept.next);
+        if below > self.given_up_below {
+            (self.given_up_below, self.next_read_at) = (below, cx.now);
+        }
+    }
+
     pub(super) fn advance(&mut self, cx: &mut Cx) {
-        if matches!(self.stage, Stage::Reading(_)) || cx.shared.diverged_saves.has_any_of(cx.group)
+        if matches!(self.stage, Stage::Reading(..)) || cx.shared.diverged_saves.has_any_of(cx.group)
         {
             return;
         }
         if let Stage::Saving(id, left) = std::mem::replace(&mut self.stage, Stage::Waiting) {
             cx.record_and_wait(Step::Kept(KeptStep::Narrow(id, left)));
         }
-        let given_up = cx.durable.kept.sets.range(..self.given_up_below);
-        for id in Vec::from_iter(given_up.map(|(id, _)| *id)) {
-            cx.record_and_wait(Step::Kept(KeptStep::Narrow(id, Vec::new())));
-        }
-        let Some((&id, set)) = cx.durable.kept.sets.range(self.next..).next() else {
+        let sets = &cx.durable.kept.sets;
+        let given_up = sets.range(..self.given_up_below).next();
+        let Some((&id, set)) = given_up.or(sets.range(self.next..).next()) else {
             (self.next, self.next_read_at) = (KeptId(0), cx.now + self.pause);
             self.pause = PAUSE_MAX.min(self.pause * 2);
             return cx.wake_at(self.next_read_at);
@@ -208,13 +223,18 @@ impl KeptExport {
         if cx.has_passed(self.next_read_at) {
             let read = Query::ReadKept { volume, id, extents, budget: READ_BUDGET };
             cx.query(read, Purpose::DivergedExport(self.id));
-            self.stage = Stage::Reading(id);
+            self.stage = Stage::Reading(id, id < self.given_up_below);
         }
     }
 
-    /// A sector that is lost although no read `has_failed` has a wrong checksum, and is given up.
+    /// A sector that is lost although no read `has_failed` has a wrong checksum, and is given up. So is
+    /// one that the last try has failed to read.
     pub(super) fn handle_read(&mut self, cx: &mut Cx, mut pieces: Vec<Piece>, has_failed: bool) {
-        let Stage::Reading(id) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return };
+        let Stage::Reading(id, is_last_try) = std::mem::replace(&mut self.stage, Stage::Waiting)
+        else {
+            return;
+        };
+        let has_failed = has_failed && !is_last_try;
         let Some(set) = cx.durable.kept.sets.get(&id) else { return };
         if has_failed && pieces.iter().all(Piece::is_lost) {
             self.next = KeptId(id.0.saturating_add(1));
