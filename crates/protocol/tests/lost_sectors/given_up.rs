@@ -92,8 +92,8 @@ fn a_survivor_does_not_save_a_volume_that_was_deleted() {
     assert_eq!(cluster.diverged(A), []);
 }
 
-#[test]
-fn a_survivor_saves_nothing_beyond_a_volume_that_ends_within_a_block() {
+/// Node a has been left out by a promotion, and alone has the volume's last sector, which is returned.
+fn diverged_in_a_short_last_block() -> (Cluster, u64) {
     let mut cluster = Cluster::in_sync();
     let last = cluster.status(A).unwrap().volumes[0].1 / SECTOR;
     cluster.change_layout(|layout| layout.volumes[0].size += SECTOR);
@@ -106,9 +106,28 @@ fn a_survivor_saves_nothing_beyond_a_volume_that_ends_within_a_block() {
     cluster.run_for(3000);
     cluster.promote(Site::B);
     cluster.await_members(&[B]);
+    (cluster, last)
+}
 
+#[test]
+fn a_survivor_saves_nothing_beyond_a_volume_that_ends_within_a_block() {
+    let (mut cluster, last) = diverged_in_a_short_last_block();
     cluster.restart(A);
     cluster.await_members(&[A, B]);
+    assert_eq!(cluster.diverged(A), [(last, Some(1))]);
+    assert_eq!(cluster.diverged_end(A), (last + 1) * SECTOR);
+}
+
+#[test]
+fn nor_does_it_if_it_can_read_that_block_only_later() {
+    let (mut cluster, last) = diverged_in_a_short_last_block();
+    cluster.rot_block(A, last);
+    cluster.fail_reads(A, last..last + 8);
+    cluster.restart(A);
+    cluster.await_members(&[A, B]);
+    cluster.mend_kept(A, last..last + 8, 0);
+    cluster.mend_kept(A, last..last + 1, 1);
+    cluster.run_until("the block is released", |it| it.kept_sectors(A) == 0);
     assert_eq!(cluster.diverged(A), [(last, Some(1))]);
     assert_eq!(cluster.diverged_end(A), (last + 1) * SECTOR);
 }

@@ -22,7 +22,7 @@ use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::{Config, LogPoint, Timeline};
-use crate::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
+use crate::types::extent::{BLOCK, Content, Extent, Piece, VOLUME_SIZE_MAX};
 use crate::types::ids::{GroupId, GroupKey, Lsn, VolumeId};
 use crate::types::log::{Applied, Index, Log};
 use crate::types::scrub::LostSectors;
@@ -381,7 +381,7 @@ impl DivergedExport {
         let (volume, log) = (batch.volume, &cx.durable.log);
         let images = if batch.staged_by.is_some() {
             pieces.retain(|piece| piece.payload() > 0);
-            vec![(salvaged_at, pieces)]
+            vec![(salvaged_at, without_padding(cx, volume, pieces))]
         } else if self.salvages {
             let newer = unapplied_writes(log, volume, &pieces);
             pieces.retain(|piece| piece.payload() > 0);
@@ -410,6 +410,31 @@ fn within_volume(log: &Log, volume: VolumeId, pieces: Vec<Piece>) -> Vec<Piece> 
     pieces.iter().filter_map(|piece| piece.clip(Extent { offset: 0, len })).collect()
 }
 
+/// Cuts the zeros that fill a volume's last block off what was read from a staged layer. The volume may
+/// have grown without this copy's knowledge, so nothing else is cut.
+pub(super) fn without_padding(cx: &Cx, volume: VolumeId, pieces: Vec<Piece>) -> Vec<Piece> {
+    let wanted = cx.durable.layout.volumes.iter().find(|it| it.id == volume).map(|it| it.size);
+    match wanted.max(cx.durable.log.volumes().get(&volume).copied()) {
+        Some(size) => cut_padding(size, pieces),
+        None => pieces,
+    }
+}
+
+fn cut_padding(size: u64, pieces: Vec<Piece>) -> Vec<Piece> {
+    let padding = Extent { offset: size, len: size.wrapping_neg() % BLOCK };
+    let has_data = |piece: Piece| match piece.content {
+        Content::Data(data) => data.iter().any(|byte| *byte != 0),
+        Content::Zero(_) | Content::Lost(_) => false,
+    };
+    if padding.len == 0 || pieces.iter().filter_map(|it| it.clip(padding)).any(has_data) {
+        return pieces;
+    }
+    pieces
+        .iter()
+        .flat_map(|it| it.extent().without(padding).filter_map(|part| it.clip(part)))
+        .collect()
+}
+
 /// What the tail of `log` would write to the sectors that have been `read`, in ascending order.
 fn unapplied_writes(log: &Log, volume: VolumeId, read: &[Piece]) -> Vec<Piece> {
     let (mut log, mut writes) = (log.clone(), Vec::new());
@@ -426,4 +451,22 @@ fn unapplied_writes(log: &Log, volume: VolumeId, read: &[Piece]) -> Vec<Piece> {
     }
     newest.sort_by_key(|piece| piece.offset);
     newest
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::extent::SECTOR;
+
+    #[test]
+    fn the_padding_of_a_staged_block_is_cut_unless_it_has_data() {
+        for (last_byte, len) in [(0, BLOCK + SECTOR), (1, 2 * BLOCK)] {
+            let mut data = vec![1; (BLOCK + SECTOR) as usize];
+            data.resize(2 * BLOCK as usize - 1, 0);
+            data.push(last_byte);
+            let piece = Piece { offset: 0, content: Content::Data(data.into()) };
+            let cut = cut_padding(BLOCK + SECTOR, vec![piece]);
+            assert_eq!(Vec::from_iter(cut.iter().map(Piece::extent)), [Extent { offset: 0, len }]);
+        }
+    }
 }

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::diverged_export::{Diverged, READ_BUDGET, is_staged};
+use super::diverged_export::{Diverged, READ_BUDGET, is_staged, without_padding};
 use super::unread_extents;
 use crate::node::Step;
 use crate::node::record_check::in_range;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
-use crate::types::extent::{Extent, Piece};
+use crate::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
 use crate::types::ids::{GroupId, Lsn, VolumeId};
 use crate::types::log::Index;
 use crate::types::status::Unsaved;
@@ -147,6 +147,10 @@ pub(super) fn keep(
 ) -> Option<Lsn> {
     let mut wanted = ExtentSet::default();
     pieces.iter().filter(|it| it.is_lost()).for_each(|it| wanted.insert(volume, it.extent()));
+    // The rest of the image's last block is not data. The volume may have grown by the time of the save.
+    if let Some(&size) = cx.durable.log.volumes().get(&volume).filter(|_| !is_staged(salvaged_at)) {
+        wanted.remove(volume, Extent { offset: size, len: VOLUME_SIZE_MAX.saturating_sub(size) });
+    }
     // Each attempt reads the same image again. A staged layer changes under one name.
     let name = (cx.durable.timeline, salvaged_at, volume);
     let same = cx.durable.kept.sets.values().filter(|set| {
@@ -247,6 +251,9 @@ impl KeptExport {
         self.stage = Stage::Saving(id, left.iter().map(|(_, extent)| extent).collect());
         self.pause = PAUSE_MIN;
         pieces.retain(|it| it.payload() > 0 || salvaged_at.is_none() && !it.is_lost());
+        if is_staged(salvaged_at) {
+            pieces = without_padding(cx, volume, pieces);
+        }
         if !pieces.is_empty() {
             let (group, key) = (cx.group, cx.durable.layout.key);
             let diverged = Diverged { group, key, timeline, salvaged_at, volume, pieces };
