@@ -226,7 +226,10 @@ fn a_frame_cannot_bring_more_messages_than_a_sender_would_put_in_it() {
 fn a_message_cannot_take_much_more_memory_than_the_longest_frame() {
     let frame = |pieces| {
         let pieces = vec![Piece { offset: 0, content: Content::Zero(0) }; pieces];
-        let message = GroupMessage::InView(Default::default(), ViewMessage::Fetched(pieces));
+        let message = GroupMessage::InView(
+            Default::default(),
+            ViewMessage::Fetched(Default::default(), pieces),
+        );
         frame_of(postcard::to_stdvec(&Message::Group(GroupId(1), message)).unwrap())
     };
     assert_eq!(decode::<Message>(Lane::Data, &frame(1 << 18), 1 << 20).1, Ok(()));

@@ -148,7 +148,7 @@ impl GroupMessage {
                 _,
                 ViewMessage::Forward { entry, .. } | ViewMessage::Append(_, entry),
             ) => entry.payload(),
-            GroupMessage::InView(_, ViewMessage::Fetched(pieces))
+            GroupMessage::InView(_, ViewMessage::Fetched(_, pieces))
             | GroupMessage::Reply(_, Reply::Done(Outcome::Read(pieces)), _) => sum(pieces),
             GroupMessage::Resync(_, message) => match &**message {
                 ResyncMessage::Chunk { pieces, .. } => sum(pieces),
@@ -157,6 +157,11 @@ impl GroupMessage {
             _ => 0,
         }
     }
+}
+
+newtype! {
+    /// Pairs a fetch with its answer, within one view.
+    FetchId(u32)
 }
 
 newtype! {
@@ -433,10 +438,12 @@ pub enum ViewMessage {
     Reached(Reached),
     /// Asks for a good copy of what failed its checksum.
     Fetch {
+        id: FetchId,
         volume: VolumeId,
         extents: Vec<Extent>,
     },
-    Fetched(Vec<Piece>),
+    /// Answers need not come in the order of the fetches.
+    Fetched(FetchId, Vec<Piece>),
     /// Asks the sequencer to log the deletion of a volume that the sender freed while it was out.
     Deleted(VolumeId),
     /// Asks the sequencer, which may not hear the manager, to log a volume's fence policy.

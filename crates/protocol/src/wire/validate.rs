@@ -279,10 +279,10 @@ impl Validate for ViewMessage {
             ViewMessage::Reached(Reached { durable, committed }) => {
                 durable.validate().and(committed.validate())
             }
-            ViewMessage::Fetch { volume: _, extents: wanted } => {
+            ViewMessage::Fetch { id: _, volume: _, extents: wanted } => {
                 extents(wanted.iter().copied(), PART_MAX)
             }
-            ViewMessage::Fetched(fetched) => pieces(fetched, PART_MAX),
+            ViewMessage::Fetched(_, fetched) => pieces(fetched, PART_MAX),
             ViewMessage::Fence(_, policy) => policy.validate(),
             ViewMessage::Digests(index, digests) => index.validate().and(digests.validate()),
         }

@@ -114,3 +114,47 @@ fn a_fetch_that_is_at_the_store_while_its_block_is_written_does_not_call_the_blo
     cluster.rot(B, FIRST);
     assert_nothing_is_called_lost(&mut cluster);
 }
+
+/// A fetch takes at least two steps of 5 ms, so one at a time could not repair these in ten seconds.
+#[test]
+fn a_long_queue_of_reads_at_a_rotten_copy_gets_no_error() {
+    const BLOCKS: u64 = 2048;
+    let value = |block: u64| (block % 255) as u8 + 1;
+    let sectors = |block: u64| block * 8..block * 8 + 8;
+    let mut cluster = Cluster::in_sync();
+    let writes = (0..BLOCKS).map(|block| cluster.submit(Site::A, sectors(block), value(block)));
+    let writes = Vec::from_iter(writes);
+    cluster
+        .run_until("all are written", |it| writes.iter().all(|tag| it.outcome(*tag) == Some(true)));
+    cluster.run_for(100);
+    cluster.rot(A, 0..BLOCKS * 8);
+    let reads = Vec::from_iter((0..BLOCKS).map(|block| read(&mut cluster, block)));
+    cluster.run_until("all are answered", |it| reads.iter().all(|tag| it.outcome(*tag).is_some()));
+    assert_eq!(reads.iter().filter(|tag| cluster.outcome(**tag) != Some(true)).count(), 0);
+    assert!((0..BLOCKS).all(|block| cluster.holds(A, sectors(block), value(block))));
+}
+
+/// Has node a repair 24 reads of the largest size, of which node b takes `millis` for each. Returns how
+/// many fetches waited at node b at most.
+fn most_fetches_at_once(millis: u64) -> u64 {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..24 * 512, 1);
+    cluster.run_for(100);
+    cluster.rot(A, 0..24 * 512);
+    cluster.delay_queries(B, millis);
+    let part = |number: u64| Command::Read(Extent::of_blocks(64 * number..64 * (number + 1)));
+    let reads = Vec::from_iter((0..24).map(|number| cluster.request(Site::A, part(number))));
+    let mut most = 0;
+    while reads.iter().any(|tag| cluster.outcome(*tag).is_none()) {
+        cluster.step();
+        most = most.max((cluster.query_backlog(B).as_millis() as u64).div_ceil(millis));
+    }
+    assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
+    most
+}
+
+#[test]
+fn large_fetches_overlap_only_while_their_answers_are_quick() {
+    assert!(most_fetches_at_once(10) > 4);
+    assert_eq!(most_fetches_at_once(200), 1);
+}

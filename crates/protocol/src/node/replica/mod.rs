@@ -505,8 +505,8 @@ impl Replica {
                 };
                 match message {
                     ViewMessage::Allowance(bytes) => self.allowances.hear(cx.now, from, bytes),
-                    ViewMessage::Fetched(pieces) => {
-                        self.repaired_bytes += open.repair(cx, from, pieces)
+                    ViewMessage::Fetched(id, pieces) => {
+                        self.repaired_bytes += open.repair(cx, from, id, pieces)
                     }
                     message => {
                         if open.handle_message(cx, from, message).is_err() {

@@ -42,7 +42,7 @@ use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
 use crate::types::time::Instant;
 use crate::util::extent_set::ExtentSet;
-use crate::wire::message::{GroupMessage, Reached, Reply, ViewMessage};
+use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
 const TAIL_CHECK_PERIOD: usize = 256;
@@ -52,7 +52,7 @@ const FORWARDED_MAX: usize = 1 << 15;
 
 /// Why a view sent a query to the store.
 pub(super) enum ViewQuery {
-    Fetch(NodeId, VolumeId),
+    Fetch(NodeId, FetchId, VolumeId),
     /// A step of the scrub, with its first block.
     Compare(Index, VolumeId, u64),
 }
@@ -296,8 +296,8 @@ impl OpenView {
             ViewMessage::Append(index, entry) if index == next && !sequencing => {
                 self.append(cx, entry, None);
             }
-            ViewMessage::Fetch { volume, extents } => {
-                self.service.fetch(cx, from, volume, extents)?
+            ViewMessage::Fetch { id, volume, extents } => {
+                self.service.fetch(cx, from, id, volume, extents)?
             }
             ViewMessage::Deleted(volume) if sequencing => {
                 self.append(cx, Entry::Delete { volume }, None);
@@ -460,10 +460,10 @@ impl OpenView {
         written: &ExtentSet,
     ) {
         match (query, answer) {
-            (ViewQuery::Fetch(node, volume), Answer::Read(pieces)) => {
+            (ViewQuery::Fetch(node, id, volume), Answer::Read(pieces)) => {
                 self.service.fetches -= 1;
                 self.note_damage(cx, volume, &pieces, written);
-                self.send(cx, node, ViewMessage::Fetched(pieces));
+                self.send(cx, node, ViewMessage::Fetched(id, pieces));
             }
             (ViewQuery::Compare(index, volume, from), Answer::Digest(digests)) => {
                 cx.note_scrubbed(volume, from, &digests);

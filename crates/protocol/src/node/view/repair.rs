@@ -15,6 +15,7 @@
 //! copy returns.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::OpenView;
 use crate::gateway::Failure;
@@ -25,12 +26,20 @@ use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::Entry;
 use crate::types::store::Digests;
+use crate::types::time::Instant;
 use crate::util::extent_set::ExtentSet;
-use crate::wire::message::{PART_MAX, Reply, ViewMessage};
+use crate::wire::message::{FetchId, PART_MAX, Reply, ViewMessage};
 
 /// A read may queue a repair only while fewer than this many are queued. The scrub and the resyncs
 /// add only a few at a time.
 const JOBS_MAX: usize = 1024;
+
+/// The most repairs that one shard has in progress. With only one, hosts could read no more than
+/// [`PART_MAX`] bytes of a rotten copy in each round trip.
+const IN_PROGRESS_MAX: usize = 8;
+
+/// An answer that takes longer than this shows that the fetches queue, and so delay the hosts' writes.
+const FETCH_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// Sectors that failed their checksum here, at most [`PART_MAX`] bytes of them.
 pub(in crate::node) type Damage = (VolumeId, Vec<Extent>);
@@ -63,6 +72,15 @@ impl Job {
         };
     }
 
+    fn bytes(&self) -> u64 {
+        self.extents.iter().map(|extent| extent.len).sum()
+    }
+
+    fn overlaps(&self, other: &Job) -> bool {
+        let overlaps = |ours: &Extent| other.extents.iter().any(|theirs| ours.overlaps(*theirs));
+        self.volume == other.volume && self.extents.iter().any(overlaps)
+    }
+
     /// Leaves sectors that another job has repaired out of this one.
     fn exclude_repaired(&mut self, volume: VolumeId, repaired: &ExtentSet) {
         let is_repaired = |extent: &Extent| repaired.within(volume, *extent).next().is_some();
@@ -73,20 +91,67 @@ impl Job {
     }
 }
 
-/// A queue of repairs. Only the first is in progress.
+/// A fetch that has not been answered.
+struct Fetch {
+    id: FetchId,
+    sent: Instant,
+    bytes: u64,
+}
+
+/// A queue of repairs.
 #[derive(Default)]
 pub(super) struct Repairer {
-    jobs: VecDeque<Job>,
+    /// The jobs that wait for an answer, each with its fetch. No two overlap.
+    in_progress: Vec<(Fetch, Job)>,
+    waiting: VecDeque<Job>,
+    last_fetch: FetchId,
+    /// How many bytes more than [`PART_MAX`] may be fetched at once.
+    extra_bytes: u64,
 }
 
 impl Repairer {
+    fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.in_progress.iter().map(|(_, job)| job).chain(&self.waiting)
+    }
+
+    fn bytes_in_progress(&self) -> u64 {
+        self.in_progress.iter().map(|(fetch, _)| fetch.bytes).sum()
+    }
+
+    /// The next job, if it may begin. Only the job of a read joins others. One that overlaps another
+    /// waits for it, and then needs no fetch of those sectors.
+    fn pop_ready(&mut self) -> Option<Job> {
+        let next = self.waiting.front()?;
+        let may_join = || {
+            next.caller.is_some()
+                && self.in_progress.len() < IN_PROGRESS_MAX
+                && self.bytes_in_progress() + next.bytes() <= PART_MAX + self.extra_bytes
+                && !self.in_progress.iter().any(|(_, job)| job.overlaps(next))
+        };
+        if self.in_progress.is_empty() || may_join() { self.waiting.pop_front() } else { None }
+    }
+
+    /// Takes out the job whose fetch has been answered. More bytes may be fetched at once after a quick
+    /// answer, if that limit was in use, and fewer after a slow one.
+    fn take_answered(&mut self, now: Instant, at: usize) -> Job {
+        let was_in_use = self.bytes_in_progress() > self.extra_bytes;
+        let (fetch, job) = self.in_progress.remove(at);
+        if now.since(fetch.sent) > FETCH_TIME_MAX {
+            self.extra_bytes /= 2;
+        } else if was_in_use {
+            self.extra_bytes += fetch.bytes;
+        }
+        job
+    }
+
     /// Excludes the sectors of an entry that is about to be applied from every repair.
     pub(super) fn exclude_written(&mut self, entry: &Entry) {
-        self.jobs.iter_mut().for_each(|job| job.exclude(entry));
+        let in_progress = self.in_progress.iter_mut().map(|(_, job)| job);
+        in_progress.chain(&mut self.waiting).for_each(|job| job.exclude(entry));
     }
 
     pub(super) fn close(self, cx: &mut Cx) {
-        for caller in self.jobs.into_iter().filter_map(|job| job.caller) {
+        for caller in self.jobs().filter_map(|job| job.caller) {
             cx.reply(caller, Reply::Retry);
         }
     }
@@ -95,7 +160,7 @@ impl Repairer {
 impl OpenView {
     /// Repairs the sectors that a read found damaged, and then tells the gateway to retry the read.
     pub(super) fn repair_for(&mut self, cx: &mut Cx, caller: Caller, damage: Damage) {
-        match self.established && self.repairer.jobs.len() < JOBS_MAX {
+        match self.established && self.repairer.waiting.len() < JOBS_MAX {
             true => self.add_job(cx, Some(caller), damage),
             false => cx.reply(caller, Reply::Retry),
         }
@@ -104,10 +169,8 @@ impl OpenView {
     /// Queues a repair. The view must be established, since a member that has not entered it
     /// ignores the fetch.
     fn add_job(&mut self, cx: &mut Cx, caller: Option<Caller>, (volume, extents): Damage) {
-        self.repairer.jobs.push_back(Job { caller, volume, extents, tried: 0, changed: false });
-        if self.repairer.jobs.len() == 1 {
-            self.fetch_next(cx);
-        }
+        self.repairer.waiting.push_back(Job { caller, volume, extents, tried: 0, changed: false });
+        self.begin_jobs(cx);
     }
 
     /// Repairs what a step of the scrub found. The step was committed, so every member is in the
@@ -130,7 +193,7 @@ impl OpenView {
 
     /// Whether a repair is queued that no read waits for.
     pub(in crate::node) fn has_background_repair(&self) -> bool {
-        self.repairer.jobs.iter().any(|job| job.caller.is_none())
+        self.repairer.jobs().any(|job| job.caller.is_none())
     }
 
     /// Records the lost sectors in what was read for another member, so that they are repaired too.
@@ -170,7 +233,7 @@ impl OpenView {
     /// Adds the queued repairs to `unrepaired`, for a later view. Those of reads are added only up
     /// to [`JOBS_MAX`], since the reads are resent anyway.
     pub(in crate::node) fn save_unfinished_repairs(&self, unrepaired: &mut Vec<Damage>) {
-        for job in &self.repairer.jobs {
+        for job in self.repairer.jobs() {
             let damage = (job.volume, job.extents.clone());
             if (job.caller.is_none() || unrepaired.len() < JOBS_MAX)
                 && !unrepaired.contains(&damage)
@@ -180,21 +243,25 @@ impl OpenView {
         }
     }
 
-    fn fetch_next(&mut self, cx: &mut Cx) {
-        while let Some(job) = self.repairer.jobs.front() {
-            if let Some(member) = self.others.get(job.tried).filter(|_| !job.extents.is_empty()) {
-                let fetch = ViewMessage::Fetch { volume: job.volume, extents: job.extents.clone() };
-                return self.send(cx, *member, fetch);
-            }
-            self.finish_job(cx);
+    fn begin_jobs(&mut self, cx: &mut Cx) {
+        while let Some(job) = self.repairer.pop_ready() {
+            self.ask_next_member(cx, job);
         }
     }
 
-    fn finish_job(&mut self, cx: &mut Cx) {
-        let Some(Job { caller, volume, extents, changed, .. }) = self.repairer.jobs.pop_front()
-        else {
-            return;
+    /// Finishes the job if it has no sectors left, or no member to ask.
+    fn ask_next_member(&mut self, cx: &mut Cx, job: Job) {
+        let Some(member) = self.others.get(job.tried).filter(|_| !job.extents.is_empty()) else {
+            return OpenView::finish_job(cx, job);
         };
+        let id = FetchId(self.repairer.last_fetch.0.wrapping_add(1));
+        let fetch = ViewMessage::Fetch { id, volume: job.volume, extents: job.extents.clone() };
+        self.send(cx, *member, fetch);
+        self.repairer.last_fetch = id;
+        self.repairer.in_progress.push((Fetch { id, sent: cx.now, bytes: job.bytes() }, job));
+    }
+
+    fn finish_job(cx: &mut Cx, Job { caller, volume, extents, changed, .. }: Job) {
         let is_known = |extent: &Extent| cx.durable.lacking.is_unavailable(volume, *extent);
         let is_awaited = cx.durable.dirty_logs.values().any(|it| it.bad_sectors.has_unconfirmed());
         if !extents.iter().all(|extent| is_known(extent) && !is_awaited) {
@@ -206,11 +273,18 @@ impl OpenView {
     }
 
     /// Handles a member's answer to a fetch, and returns the bytes repaired.
-    pub(in crate::node) fn repair(&mut self, cx: &mut Cx, from: NodeId, pieces: Vec<Piece>) -> u64 {
-        let job = self.repairer.jobs.front_mut();
-        let Some(job) = job.filter(|job| self.others.get(job.tried) == Some(&from)) else {
-            return 0;
+    pub(in crate::node) fn repair(
+        &mut self,
+        cx: &mut Cx,
+        from: NodeId,
+        id: FetchId,
+        pieces: Vec<Piece>,
+    ) -> u64 {
+        let is_answered = |(fetch, job): &(Fetch, Job)| {
+            fetch.id == id && self.others.get(job.tried) == Some(&from)
         };
+        let Some(at) = self.repairer.in_progress.iter().position(is_answered) else { return 0 };
+        let mut job = self.repairer.take_answered(cx.now, at);
         cx.durable.log.unapplied().for_each(|(_, entry)| job.exclude(entry));
         let exists = cx.durable.log.volumes().contains_key(&job.volume);
         let wanted =
@@ -224,11 +298,12 @@ impl OpenView {
         if repaired > 0 {
             let (volume, mut sectors) = (job.volume, ExtentSet::default());
             good.iter().for_each(|piece| sectors.insert(volume, piece.extent()));
-            let waiting = self.repairer.jobs.iter_mut().skip(1);
+            let waiting = self.repairer.waiting.iter_mut();
             waiting.for_each(|job| job.exclude_repaired(volume, &sectors));
             cx.record(Step::Repair(volume, good));
         }
-        self.fetch_next(cx);
+        self.ask_next_member(cx, job);
+        self.begin_jobs(cx);
         repaired
     }
 }
@@ -245,7 +320,7 @@ mod tests {
         let (volume, extents) =
             (VolumeId(1), vec![Extent::of_blocks(0..1), Extent::of_blocks(5..6)]);
         let job = Job { caller: None, volume, extents, tried: 0, changed: false };
-        let mut repairer = Repairer { jobs: [job].into() };
+        let mut repairer = Repairer { waiting: [job].into(), ..Repairer::default() };
         let origin = Origin {
             gateway: GatewayId(0),
             incarnation: Incarnation(0),
@@ -260,6 +335,6 @@ mod tests {
 
         let before = Extent { offset: 0, len: SECTOR };
         let after = Extent { offset: 2 * SECTOR, len: BLOCK - 2 * SECTOR };
-        assert_eq!(repairer.jobs[0].extents, [before, after, Extent::of_blocks(5..6)]);
+        assert_eq!(repairer.waiting[0].extents, [before, after, Extent::of_blocks(5..6)]);
     }
 }

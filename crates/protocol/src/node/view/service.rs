@@ -27,7 +27,7 @@ use crate::types::log::{Entry, Index};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Query};
 use crate::types::time::{Instant, TICK};
-use crate::wire::message::{PART_MAX, Reply, Request};
+use crate::wire::message::{FetchId, PART_MAX, Reply, Request};
 use crate::wire::validate::Validate;
 
 /// The most bytes that one replica may have admitted and not yet committed, for small and for bulk
@@ -44,7 +44,7 @@ const QUEUE_MAX: usize = 1 << 16;
 /// it. The queues are searched for such requests at the same interval.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 
-/// The most fetches that may wait at a replica. Each other member sends one at a time.
+/// The most fetches that may wait at a replica. Each other member sends only a few at a time.
 const FETCHES_MAX: usize = 64;
 
 /// A write that has been admitted, and counts against the windows until it is answered.
@@ -88,7 +88,7 @@ enum Read {
     Data(Caller, VolumeId, Extent),
     Map(Caller, VolumeId, Extent),
     Describe(Caller, VolumeId),
-    Fetch(NodeId, VolumeId, Vec<Extent>),
+    Fetch(NodeId, FetchId, VolumeId, Vec<Extent>),
 }
 
 impl Read {
@@ -160,6 +160,7 @@ impl Service {
         &mut self,
         cx: &Cx,
         from: NodeId,
+        id: FetchId,
         volume: VolumeId,
         extents: Vec<Extent>,
     ) -> Result<(), OutOfStep> {
@@ -168,7 +169,7 @@ impl Service {
         }
         self.fetches += 1;
         let barrier = cx.durable.log.barrier(volume, &extents);
-        self.parked.push((barrier, cx.now, Read::Fetch(from, volume, extents)));
+        self.parked.push((barrier, cx.now, Read::Fetch(from, id, volume, extents)));
         Ok(())
     }
 
@@ -414,8 +415,8 @@ impl OpenView {
                         outcome.map_or(Reply::Failed(Failure::OutOfRange), Reply::Done),
                     );
                 }
-                Read::Fetch(node, volume, extents) => {
-                    let purpose = Purpose::View(self.id, ViewQuery::Fetch(node, volume));
+                Read::Fetch(node, id, volume, extents) => {
+                    let purpose = Purpose::View(self.id, ViewQuery::Fetch(node, id, volume));
                     cx.query(read_query(volume, extents), purpose);
                 }
             }

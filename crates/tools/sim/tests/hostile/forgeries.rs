@@ -236,7 +236,11 @@ fn a_gateway_cannot_watch_any_number_of_groups() {
 #[test]
 fn a_member_cannot_make_a_tail_or_a_queue_of_fetches_grow_without_end() {
     let append = |index| ViewMessage::Append(Index(index), Entry::Delete { volume: VolumeId(5) });
-    let fetch = |_| ViewMessage::Fetch { volume: OWN.volume, extents: vec![FIRST_BLOCK] };
+    let fetch = |_| ViewMessage::Fetch {
+        id: Default::default(),
+        volume: OWN.volume,
+        extents: vec![FIRST_BLOCK],
+    };
     for (count, message) in [(140_000, &append as &dyn Fn(u64) -> _), (1000, &fetch)] {
         let (mut cluster, path) = (cluster_with_data(), (THIEF, NODES[3]));
         cluster.submit(GATEWAYS[0], OWN, write(0, 512, 1));
