@@ -16,6 +16,7 @@ The new copy was built with the block lost, and the old node then dropped the on
 **Cost.** A replaced copy keeps its space for as long as a member of its shard is out of the witness's reach or is being refilled. The members keep one more dirty map during a move. The report and the announcement have new fields.
 
 **What remains.** Once the replacement has been admitted, nothing shows that the old copy's blocks are current. They are kept, but hosts get errors until the operator writes them back.
+`known_issue_a_block_that_only_a_replaced_copy_has_is_saved_and_not_served` shows that, and is expected to fail.
 A copy is not asked for rot that no member has read yet.
 
 **Review.** An independent review reran the reproductions, and saw the manager's test fail without the fix. It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the old node could be cleared for wiping](L17-only-current-copy-removed.md)

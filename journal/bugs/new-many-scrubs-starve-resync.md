@@ -13,6 +13,7 @@ Members now often read different amounts, so a block is compared again for each 
 
 **Cost.** Such passes take more steps, each with two log entries. A member whose store is idle still reads 1 MiB for each, mostly from its cache, and sends up to 5 KiB of fingerprints.
 
-**What remains.** A step has at least 8 blocks, so at that speed the queue passes 3.2 s with about 2,300 groups on one node. A repair still fetches up to 256 KiB for each group at once.
+**What remains.** A step has at least 8 blocks, so at that speed the queue passes 3.2 s with about 2,300 groups on one node. A repair for the scrub still fetches up to 256 KiB for each group at once.
+`known_issue_the_least_steps_of_very_many_scrubs_keep_a_busy_group_out_of_sync` shows the first with fewer groups on a slower disk, and is expected to fail. No fix has been tried.
 
 **Review.** An independent review read the count of waiting steps and the tally of steps of unequal length, and ran the tests. It found no fault. The fix was not tried on a real slow disk.

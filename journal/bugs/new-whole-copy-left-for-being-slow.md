@@ -12,5 +12,6 @@ blocks that no member could give it, for as long as the slow copy was kept out. 
 **Cost.** A slow disk holds up its shard until the refill has ended.
 
 **What remains.** A site leaves as a whole. So a slow disk in one shard of a group can still take with it the only whole copy of another shard, as the loss of that node would.
+`known_issue_a_slow_disk_takes_the_only_whole_copy_of_another_shard_with_it` shows that, and is expected to fail. No fix has been tried. A copy hears only from its own shard, so the witness would have to keep the slow one.
 
 **Review.** An independent review read the fix and the code around it, and found no fault.

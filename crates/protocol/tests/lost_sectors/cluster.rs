@@ -212,6 +212,12 @@ impl Cluster {
         NODES.into_iter().for_each(|node| self.tell(node, NodeInput::Layout(self.layout.clone())));
     }
 
+    pub(crate) fn create_volume_in_second_shard(&mut self) {
+        self.layout.volumes.push(VolumeSpec { id: VolumeId(2), shard: ShardIndex(1), ..VOLUME });
+        self.add_shard(&[]);
+        self.run_for(2000);
+    }
+
     /// Founds more groups on [`A`] and [`B`], and has each verified. Their volumes show the same image
     /// as the first group's.
     pub(crate) fn verify_other_groups(&mut self, count: u128) {

@@ -30,7 +30,19 @@ fn the_scrubs_of_many_groups_keep_the_stores_queue_short() {
 
 #[test]
 fn a_busy_group_returns_to_sync_beside_the_scrubs_of_many_others() {
+    resync_a_busy_group(beside_many_scrubs());
+}
+
+/// The disks are 24 times slower, which has the effect of 24 times as many groups.
+#[test]
+#[should_panic(expected = "the resync has not ended")]
+fn known_issue_the_least_steps_of_very_many_scrubs_keep_a_busy_group_out_of_sync() {
     let mut cluster = beside_many_scrubs();
+    cluster.block_time *= 24;
+    resync_a_busy_group(cluster);
+}
+
+fn resync_a_busy_group(mut cluster: Cluster) {
     cluster.cut_link();
     cluster.await_members(&[A]);
     cluster.heal_link();

@@ -25,6 +25,16 @@ fn a_replaced_copy_saves_what_the_members_have_lost_before_it_is_dropped() {
     assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, Some(1)))));
 }
 
+#[test]
+#[should_panic(expected = "the block is not served")]
+fn known_issue_a_block_that_only_a_replaced_copy_has_is_saved_and_not_served() {
+    let mut cluster = rotten_survivor();
+    replace_b(&mut cluster);
+    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(1..2)));
+    cluster.run_until("the read is answered", |it| it.outcome(read).is_some());
+    assert_eq!(cluster.outcome(read), Some(true), "the block is not served");
+}
+
 /// Node a is away from a site that has a second copy, and only it can read sectors 8 to 16. No member has read them.
 fn rotten_but_for_an_absent_sibling() -> Cluster {
     let mut cluster = Cluster::in_sync();

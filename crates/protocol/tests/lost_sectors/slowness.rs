@@ -62,6 +62,25 @@ fn the_only_whole_copy_does_not_leave_for_being_slow() {
 }
 
 #[test]
+#[should_panic(expected = "the only whole copy has left")]
+fn known_issue_a_slow_disk_takes_the_only_whole_copy_of_another_shard_with_it() {
+    let mut cluster = Cluster::in_sync();
+    cluster.add_shard(&[SPARE_A, SPARE_B]);
+    cluster.await_members(&[A, B, SPARE_A, SPARE_B]);
+    cluster.create_volume_in_second_shard();
+    // The refill cannot end before this.
+    cluster.delay_queries(SPARE_B, 60_000);
+    cluster.restart_without_data(SPARE_A);
+    cluster.await_members(&[A, B, SPARE_A, SPARE_B]);
+    cluster.run_for(1000);
+    assert_eq!(cluster.completeness(SPARE_A), Some(Completeness::Unscrubbed));
+    assert_eq!(cluster.completeness(SPARE_B), Some(Completeness::Whole));
+    cluster.set_sync_time(B, 1000);
+    keep_writing(&mut cluster, Site::A, 10);
+    assert!(cluster.witness_config().unwrap().has(SPARE_B), "the only whole copy has left");
+}
+
+#[test]
 fn the_last_member_stays_however_slow_it_is() {
     let mut cluster = Cluster::in_sync();
     cluster.stop(B);
