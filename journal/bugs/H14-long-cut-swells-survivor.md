@@ -45,6 +45,7 @@ If both copies of the checkpoint are rolled back, the bitmaps that they refer to
 **What remains.** The maps are still in memory, at 2 bytes for each scattered block and at most a bit for each block of the volumes. That meets the [target](../../docs/resync.md) of 64 MiB for each TB of volumes, but it is 470 MiB for each TB that was written,
 and `docs/limits.md` allows 256 for each TB that is stored. So a node that stores little else can exceed its allowance beyond about 400 million blocks, and copies that left at different times share few bitmaps or none.
 `known_issue_a_map_of_scattered_blocks_outgrows_the_memory_allowed_for_their_data` shows it.
+Writes to parts of blocks add [a map of sectors](L2-resync-spreads-loss.md), with 2 bytes for each such sector and at most a bit for each sector of the volumes. With it the maps can exceed that target too.
 
 Two ways to bound the memory were built as prototypes, with the bound at zero so that the tests reach it. **Both lose data that the exact map keeps, so neither was adopted.**
 

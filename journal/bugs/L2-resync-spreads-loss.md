@@ -11,7 +11,8 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 - The joiner saves, as diverged data, whatever it can read that a lost sector is about to replace. It does so before it acknowledges the chunk. Each image has a set of its own, so that an older one never hides a newer.
 - The staged layer records which sources have sent lost sectors, and only another source is kept from resuming.
 - A large dirty map is sent to a joiner in parts before the freeze, and only its newer blocks go with the seal (`node/resync/map_transfer.rs`).
-- A dirty log remembers the unwritten sectors of blocks that were written in part. The source leaves those out if it has lost them, and the store completes the staged block from the joiner's image.
+- A dirty log has a map of the written sectors of blocks that were written in part (`node/resync/written_sectors.rs`). The source leaves the others out if it has lost them, and the store completes the staged block from the joiner's image.
+  The map has no limit. Checkpoints save it, absent copies share it, and a new member is sent it in parts, all as the map of blocks. During a comparison it covers the blocks that have been compared.
 - The store can read a staged layer, which may have the last copy of a write that the joiner missed. What it has of lost sectors is saved in a set of its own: before a chunk stages them as lost,
   before a source that knows of the loss begins the layer anew, and before a replaced copy is dropped. Later chunks wait behind such a chunk, outside the journal.
 - A layer that cannot be resumed is set aside until the admission, and is read together with the new one. So what it has is also saved if the source finds the rot only when it sends the block again. It never becomes part of the image.
@@ -25,22 +26,25 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 `layers_that_are_set_aside_can_be_read_until_an_admission_frees_them` covers the store, as do `any_number_of_layers_are_set_aside_and_take_the_space_of_one` and the property test `what_was_set_aside_is_read_until_it_is_staged_again`.
 `a_layer_that_was_set_aside_is_kept_while_the_resync_lacks_room` was the known issue, and `a_resync_that_begins_anew_needs_no_room_for_what_it_stages_again` covers the room. On real processes, a resync whose source was replaced by a copy with a rotten block saved that block only with the fix.
 
-**Cost.** A write that does not cover whole blocks costs a few lookups for each absent copy, and up to 4,096 runs of memory. A large dirty map delays the admission of a third copy by the time that it takes to send.
+`many_writes_to_parts_of_blocks_leave_the_joiner_the_rest_of_a_rotten_one` was the known issue of the 4,096 runs. The property tests `it_knows_exactly_what_the_joiner_has_of_each_dirty_block_and_so_does_its_heir`
+and `a_joiner_keeps_exactly_the_sectors_that_no_host_has_written` check the map of sectors, through moves and restarts. `a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks` checks the size of a chunk.
+
+**Cost.** A write that does not cover whole blocks costs a few lookups for each absent copy, and 2 bytes of memory for each sector that it has of such a block, up to a bit for each sector of the volume.
+So scattered writes of 512 bytes take twice the [memory](H14-long-cut-swells-survivor.md) that they did, and unaligned writes of 4 KiB five times. Writes of whole blocks take no more.
+The map of sectors made the wire's version 16 and the folders' format 12. A large dirty map delays the admission of a third copy by the time that it takes to send.
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.
 Each chunk with lost sectors waits for a read of the staged layer. `Begin` lists what the source has lost.
 A block that is set aside keeps its space until the checkpoint after it has been staged again, or else until the admission. `Begun` estimates that space, and the source counts it as room.
 It still wants an eighth of it free, up to 1 GiB. A joiner that has less, or whose blocks are not staged again and leave too little, shows `no-room` until the operator frees space, where it used to free the layer.
 
 **What remains.** In these cases a sector that was current is kept only as diverged data, and hosts get errors until the operator writes it back: a resync by comparison,
-a write to part of a rotten block once the dirty log has 4,096 such runs, and a sector that only a staged layer had.
+and a sector that only a staged layer had.
 
-The limit of 4,096 runs is easy to reach. A write to part of any block takes one or two runs, because the dirty log cannot know which blocks have rotted. An independent tester of the core
+**The limit of 4,096 runs.** At first the dirty log kept at most 4,096 runs of unwritten sectors, because they went whole into each checkpoint and seal. An independent tester of the core
 rotted one node heavily and then split the sites under unaligned writes, which left 368 blocks with no good copy. Runs with aligned writes lost none.
-On real processes, 5,001 writes of 512 bytes during a cut, followed by one to each of 16 rotten blocks, left those 16 blocks lost. `group diverged` then exported all 57,344 bytes of their other sectors intact. After only 101 such writes, nothing was lost.
-`known_issue_many_writes_to_parts_of_blocks_cost_the_joiner_the_rest_of_a_rotten_one` shows the loss, and `the_rest_of_a_rotten_block_is_kept_as_diverged_data_after_many_writes_to_parts_of_blocks` shows that the data is saved.
+On real processes, 5,001 writes of 512 bytes during a cut, followed by one to each of 16 rotten blocks, left those 16 blocks lost. `group diverged` then exported all 57,344 bytes of their other sectors intact.
 
-No fix has been tried. A higher limit only delays the loss, and the runs go whole into each checkpoint and seal. Two fixes remain to try. The dirty map could have sectors for the blocks that are written in part, and send them in parts as it does its blocks.
-Or the store could keep the last checksum of a rotten block that is written in part, so that a joiner whose block matches it keeps the rest.
+Recording the sectors only when the store meets the rot would take less memory. But a block may rot after it was written in part, and the store cannot know whether an earlier write of the same cut is in the rotten block.
 
 **Review.** An independent review looked for a sector that is left out although the joiner's is stale, through comparisons, resumed layers and inherited maps, and found none. It saw the tests of the store and the saver fail without the fix.
 It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the source forgot what it had left out](new-source-forgets-what-it-left-out.md).

@@ -306,6 +306,28 @@ fn begin_anew(cluster: &mut Cluster) {
     cluster.restart(B);
 }
 
+/// Node b is away, and hosts have written sectors 0 to 8 again since it left.
+fn away_with_one_stale_block() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..64, 1);
+    cluster.run_for(100);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, 0..8, 2);
+    cluster.run_for(100);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the resync has replaced current sectors with lost ones")]
+fn known_issue_a_comparison_costs_the_joiner_a_block_whose_checksum_the_source_has_lost() {
+    let mut cluster = away_with_one_stale_block();
+    cluster.rot(A, 8..16);
+    begin_anew(&mut cluster);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(B, 8..16, 1), "the resync has replaced current sectors with lost ones");
+}
+
 #[test]
 fn a_layer_that_is_begun_anew_is_asked_for_rot_that_the_source_reads_later() {
     let mut cluster = staged_in_part();

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use twinsite_protocol::gateway::Command;
 use twinsite_protocol::node::{DirtyMap, GiveUpId, NodeInput};
 use twinsite_protocol::types::extent::Extent;
@@ -65,17 +67,65 @@ fn with_a_late_write_to_part_of_a_rotten_block() -> (Cluster, Range<u64>) {
 }
 
 #[test]
-#[should_panic(expected = "the resync has replaced current sectors with lost ones")]
-fn known_issue_many_writes_to_parts_of_blocks_cost_the_joiner_the_rest_of_a_rotten_one() {
+fn many_writes_to_parts_of_blocks_leave_the_joiner_the_rest_of_a_rotten_one() {
     let (cluster, rest) = with_a_late_write_to_part_of_a_rotten_block();
-    assert!(cluster.holds(B, rest, 1), "the resync has replaced current sectors with lost ones");
+    assert!(
+        cluster.holds(B, rest.clone(), 1),
+        "the resync has replaced current sectors with lost ones"
+    );
+    assert!(cluster.holds(A, rest, 1));
+    assert_eq!((cluster.diverged(B), cluster.status(B).unwrap().lost_blocks), (Vec::new(), 0));
 }
 
+/// These trims are too short to be compacted. Each takes 4 KB of the map, which is therefore sent in
+/// parts.
+fn trim_much(cluster: &mut Cluster) {
+    let trims =
+        (3..1400).map(|number| cluster.submit(Site::A, number << 19..(number << 19) + 16_000, 0));
+    let trims = Vec::from_iter(trims);
+    cluster.run_until("the trims are done", |it| {
+        trims.iter().all(|tag| it.outcome(*tag) == Some(true))
+    });
+}
+
+/// Hosts write at random while the other site is away, while the survivor is moved and afterwards.
+/// The source then loses everything. The joiner must keep what was not written, and no more.
 #[test]
-fn the_rest_of_a_rotten_block_is_kept_as_diverged_data_after_many_writes_to_parts_of_blocks() {
-    let (cluster, rest) = with_a_late_write_to_part_of_a_rotten_block();
-    assert_eq!(cluster.diverged(B), Vec::from_iter(rest.map(|sector| (sector, Some(1)))));
-    assert_eq!(cluster.status(B).unwrap().lost_blocks, 1);
+fn a_joiner_keeps_exactly_the_sectors_that_no_host_has_written() {
+    for seed in 0..8 {
+        let (mut cluster, rng) = (Cluster::in_sync(), &mut SmallRng::seed_from_u64(seed));
+        let mut is_written = [false; 2048];
+        cluster.write(Site::A, 0..2048, 1);
+        cluster.run_for(100);
+        cluster.cut_link();
+        cluster.await_members(&[A]);
+        let mut write = |cluster: &mut Cluster| {
+            let start = rng.random_range(0..2000);
+            let longest = [1, 4, 20][rng.random_range(0..3)];
+            let sectors = start..start + rng.random_range(1..=longest);
+            is_written[sectors.start as usize..sectors.end as usize].fill(true);
+            cluster.write(Site::A, sectors, [0, 2][rng.random_range(0..2)]);
+        };
+        (0..100).for_each(|_| write(&mut cluster));
+        let source = if seed % 4 == 0 { A } else { SPARE_A };
+        if seed % 2 == 1 {
+            trim_much(&mut cluster);
+        }
+        cluster.place(&[source, B], if source == A { &[] } else { &[A] });
+        while cluster.serving_members() != Some([source].into()) {
+            write(&mut cluster);
+        }
+        (0..50).for_each(|_| write(&mut cluster));
+        cluster.run_for(100);
+        cluster.restart(source);
+        cluster.await_members(&[source]);
+        (0..2048).step_by(8).for_each(|first| cluster.rot_block(source, first));
+        cluster.heal_link();
+        cluster.await_whole(&[source, B]);
+        for (sector, is_written) in (0..).zip(is_written) {
+            assert_eq!(cluster.holds(B, sector..sector + 1, 1), !is_written, "{seed} {sector}");
+        }
+    }
 }
 
 #[test]

@@ -89,6 +89,10 @@ impl Survivor {
     }
 
     fn write(&mut self, volume: VolumeId, block: u64, content: Content) {
+        self.write_at(volume, block * BLOCK, content);
+    }
+
+    fn write_at(&mut self, volume: VolumeId, offset: u64, content: Content) {
         self.writes += 1;
         let origin = Origin {
             gateway: GatewayId(0),
@@ -97,7 +101,7 @@ impl Survivor {
             low_water: RequestId(self.writes),
             fingerprint: Fingerprint(0),
         };
-        let (piece, token) = (Piece { offset: block * BLOCK, content }, Default::default());
+        let (piece, token) = (Piece { offset, content }, Default::default());
         self.commit(Entry::Write(Write { origin, volume, token, piece, first: true, place: None }));
     }
 
@@ -162,6 +166,24 @@ fn a_checkpoint_saves_little_of_large_dirty_maps_and_absent_copies_share_them() 
     survivor.apply(Record::Step(GROUP, Step::Omit(Default::default())));
     survivor.checkpoint();
     assert_eq!(survivor.disk.size(FileId::Parts(0)).unwrap(), None);
+}
+
+#[test]
+fn each_written_sector_of_a_partly_written_block_takes_two_bytes_for_all_absent_copies() {
+    const WRITES: u64 = 500_000;
+    const BLOCKS: u64 = 1 << 23;
+    // A write of 4 KiB that begins at a block's last sector has 8 sectors of 2 blocks.
+    for (len, entries) in [(512, 1 + 1), (BLOCK, 8 + 2)] {
+        let (mut survivor, mut random) = (Survivor::new(), rng(0));
+        let content = one_block().slice(0..len);
+        for _ in 0..WRITES {
+            survivor.write_at(VOLUME, random(BLOCKS) * BLOCK + 7 * 512, content.clone());
+        }
+        // Everything is saved twice.
+        let written = survivor.checkpoint() / 2;
+        assert!(written < 2 * entries * WRITES * 5 / 4, "{written} bytes for writes of {len}");
+        survivor.restart();
+    }
 }
 
 /// Sixteen volumes of 1 TiB get 100 million dirty blocks, and then 20 s of 14,000 writes a second.

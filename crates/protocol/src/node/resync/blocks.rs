@@ -10,6 +10,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::dirty_map::DirtyMap;
+use super::written_sectors::WrittenSectors;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::VolumeId;
 use crate::wire::validate::{Validate, Validity};
@@ -27,6 +28,8 @@ pub enum BlockKind {
 pub(super) struct DirtyBlocks {
     zeros: DirtyMap,
     data: DirtyMap,
+    /// It is saved and passed on with the blocks. Only the dirty log knows how a write changes it.
+    pub(super) sectors: WrittenSectors,
 }
 
 impl DirtyBlocks {
@@ -41,8 +44,12 @@ impl DirtyBlocks {
         self.zeros.bytes() + self.data.bytes()
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.bytes() == 0 && self.sectors.is_empty()
+    }
+
     pub(super) fn encoded_len(&self) -> usize {
-        self.zeros.encoded_len() + self.data.encoded_len()
+        self.zeros.encoded_len() + self.data.encoded_len() + self.sectors.encoded_len()
     }
 
     pub(super) fn note_written(&mut self, volume: VolumeId, piece: &Piece) {
@@ -80,50 +87,57 @@ impl DirtyBlocks {
     pub(super) fn share_with(&mut self, other: &DirtyBlocks, volume: VolumeId, extent: Extent) {
         self.zeros.share_with(&other.zeros, volume, extent);
         self.data.share_with(&other.data, volume, extent);
+        self.sectors.share_with(&other.sectors, volume, extent);
     }
 
-    pub(super) fn maps_mut(&mut self) -> [&mut DirtyMap; 2] {
-        [&mut self.zeros, &mut self.data]
+    pub(super) fn maps_mut(&mut self) -> impl Iterator<Item = &mut DirtyMap> {
+        [&mut self.zeros, &mut self.data].into_iter().chain(self.sectors.maps_mut())
     }
 
     pub(super) fn touches(&self, volume: VolumeId, extent: Extent) -> bool {
         [&self.zeros, &self.data].iter().any(|map| map.within(volume, extent).next().is_some())
     }
 
-    /// The blocks that `earlier` lacks, or has as the other kind.
+    /// The blocks that `earlier` lacks, or has as the other kind, and the changes to its sectors.
     pub(super) fn without(&self, earlier: &DirtyBlocks) -> DirtyBlocks {
         DirtyBlocks {
             zeros: self.zeros.without(&earlier.zeros),
             data: self.data.without(&earlier.data),
+            sectors: self.sectors.changes_since(&earlier.sectors),
         }
     }
 
-    /// Adds the blocks of `later`, with the kinds that they have there.
+    /// Adds the blocks of `later`, with the kinds that they have there, and its changes to the sectors.
     pub(super) fn extend(&mut self, later: &DirtyBlocks) {
         self.zeros.remove_all(&later.data);
         self.data.remove_all(&later.zeros);
         self.zeros.insert_all(&later.zeros);
         self.data.insert_all(&later.data);
+        self.sectors.apply(&later.sectors);
     }
 
-    /// Takes out blocks of one kind that have about `len` bytes when encoded, or all of that kind.
+    /// Takes out blocks of one kind, or else sectors, that have up to about `len` bytes when encoded.
     pub(super) fn take_front(&mut self, len: usize) -> DirtyBlocks {
-        match self.zeros.bytes() {
-            0 => DirtyBlocks { data: self.data.take_front(len), ..DirtyBlocks::default() },
-            _ => DirtyBlocks { zeros: self.zeros.take_front(len), ..DirtyBlocks::default() },
+        let mut front = DirtyBlocks::default();
+        match (self.zeros.bytes(), self.data.bytes()) {
+            (0, 0) => front.sectors = self.sectors.take_front(len),
+            (0, _) => front.data = self.data.take_front(len),
+            _ => front.zeros = self.zeros.take_front(len),
         }
+        front
     }
 
     pub(super) fn remove_volume(&mut self, volume: VolumeId) {
         self.zeros.remove_volume(volume);
         self.data.remove_volume(volume);
+        self.sectors.remove_volume(volume);
     }
 }
 
 impl Validate for DirtyBlocks {
     fn validate(&self) -> Validity {
-        let DirtyBlocks { zeros, data } = self;
-        zeros.validate().and(data.validate())
+        let DirtyBlocks { zeros, data, sectors } = self;
+        zeros.validate().and(data.validate()).and(sectors.validate())
     }
 }
 

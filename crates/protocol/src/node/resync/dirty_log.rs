@@ -6,7 +6,8 @@
 //! so does the start of a new attempt.
 //!
 //! A write to part of a block makes the whole block dirty, but the joiner still has the rest. If the
-//! source loses that rest, it must not send it as lost, so the log also remembers such sectors.
+//! source loses that rest, it must not send it as lost, so the log also records which sectors
+//! were [written](super::written_sectors).
 
 use std::collections::BTreeMap;
 
@@ -16,20 +17,16 @@ use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
 use crate::mutants::{self, Mutant};
 use crate::node::record_check::in_range;
-use crate::types::extent::{BLOCK, Content, Extent, Piece};
+use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Applied, Log};
 use crate::types::store::Digests;
-use crate::util::extent_set::ExtentSet;
 use crate::util::tables::SmallVec;
 use crate::wire::message::{Basis, ChunkId, ResumePoint, StagingId};
 use crate::wire::validate::{self, SPAN_MAX, Validate, Validity, require};
 
 /// About how many bytes a range of zeros takes in a chunk.
 const RANGE_BYTES: u64 = 16;
-
-/// The most runs of unwritten sectors that a dirty log remembers.
-const UNWRITTEN_RUNS_MAX: usize = 4096;
 
 /// A journalled change to a dirty log, other than those that follow from applied entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,9 +63,6 @@ pub(in crate::node) struct DirtyLog {
     in_flight: BTreeMap<ChunkId, InFlight>,
     /// The bytes in flight, indexed by [`BlockKind`].
     in_flight_bytes: [u64; 2],
-    /// Sectors that the joiner is known to have, although a write to the rest of their block made
-    /// that block dirty.
-    unwritten: ExtentSet,
     pub(in crate::node) bad_sectors: BadSectors,
     /// Set if the dirty blocks come from a comparison. It holds the next block to compare in each
     /// unfinished volume.
@@ -156,7 +150,7 @@ impl DirtyLog {
         match applied {
             Applied::Write(..) | Applied::Grown(..) => {
                 for (volume, piece) in applied.pieces() {
-                    self.track_unwritten(volume, piece.extent());
+                    self.track_sectors(volume, piece.extent());
                     self.dirty.note_written(volume, &piece);
                     self.bad_sectors.note_written(volume, piece.extent());
                 }
@@ -168,7 +162,6 @@ impl DirtyLog {
             Applied::Deleted(volume) => {
                 self.dirty.remove_volume(*volume);
                 self.bad_sectors.remove_volume(*volume);
-                self.unwritten.retain_volumes(|it| it != *volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
             Applied::Repeat(..) | Applied::Refused(_) | Applied::Rescrub(_) => {}
@@ -194,24 +187,18 @@ impl DirtyLog {
     }
 
     /// Accounts for a write whose blocks have yet to be marked as dirty.
-    fn track_unwritten(&mut self, volume: VolumeId, written: Extent) {
-        self.forget_unwritten(volume, written);
-        for rest in Extent::of_blocks(written.blocks()).without(written) {
-            if self.unwritten.run_count() < UNWRITTEN_RUNS_MAX
-                && self.next_to_compare().is_none()
-                && !self.dirty.touches(volume, rest)
-                && !self.is_in_flight(volume, rest)
-            {
-                self.unwritten.insert(volume, rest);
-            }
-        }
+    fn track_sectors(&mut self, volume: VolumeId, written: Extent) {
+        let mut sectors = std::mem::take(&mut self.dirty.sectors);
+        sectors.note_written(volume, written, |block| self.is_clean(volume, block));
+        self.dirty.sectors = sectors;
     }
 
-    /// A full set forgets whole blocks, so that it does not grow by splitting a run.
-    fn forget_unwritten(&mut self, volume: VolumeId, extent: Extent) {
-        let is_full = self.unwritten.run_count() >= UNWRITTEN_RUNS_MAX;
-        self.unwritten
-            .remove(volume, if is_full { Extent::of_blocks(extent.blocks()) } else { extent });
+    /// Whether the joiner is known to have all of `block`, in its image or in its staged layer.
+    fn is_clean(&self, volume: VolumeId, block: Extent) -> bool {
+        let uncompared = self.uncompared.as_ref().and_then(|it| it.get(&volume));
+        uncompared.is_none_or(|from| block.blocks().end <= *from)
+            && !self.dirty.touches(volume, block)
+            && !self.is_in_flight(volume, block)
     }
 
     fn is_in_flight(&self, volume: VolumeId, extent: Extent) -> bool {
@@ -221,28 +208,24 @@ impl DirtyLog {
         })
     }
 
-    /// The lost sectors of a chunk that the joiner is known to have.
-    pub(super) fn needless_losses(&self, volume: VolumeId, pieces: &[Piece]) -> Vec<Extent> {
-        let lost = pieces.iter().filter(|piece| piece.is_lost());
-        lost.flat_map(|piece| self.unwritten.within(volume, piece.extent())).collect()
-    }
-
-    /// Leaves those sectors out of a chunk.
-    pub(super) fn without_needless_losses(
+    /// Cuts the lost sectors that the joiner is known to have out of a read. Returns each piece with
+    /// whether the joiner needs it.
+    pub(super) fn mark_needed(
         &self,
         volume: VolumeId,
         pieces: Vec<Piece>,
-    ) -> Vec<Piece> {
-        let mut needed = Vec::with_capacity(pieces.len());
-        for piece in pieces {
-            if !piece.is_lost() {
-                needed.push(piece);
-                continue;
-            }
-            let lost = |gap: Extent| Piece { offset: gap.offset, content: Content::Lost(gap.len) };
-            needed.extend(self.unwritten.gaps(volume, piece.extent()).into_iter().map(lost));
-        }
-        needed
+    ) -> impl Iterator<Item = (Piece, bool)> {
+        pieces.into_iter().flat_map(move |piece| {
+            let Extent { mut offset, len } = piece.extent();
+            let had = piece.is_lost().then(|| self.dirty.sectors.unwritten(volume, piece.extent()));
+            let had = had.into_iter().flatten().chain([Extent { offset: offset + len, len: 0 }]);
+            let parts = had.flat_map(move |had| {
+                let needed = Extent { offset, len: had.offset - offset };
+                offset = had.end();
+                [(needed, true), (had, false)]
+            });
+            parts.filter_map(move |(part, is_needed)| Some((piece.clip(part)?, is_needed)))
+        })
     }
 
     /// Marks repaired sectors dirty if the joiner may have been sent them as lost.
@@ -267,7 +250,7 @@ impl DirtyLog {
             DirtyLogStep::Compared { volume, differing, next } => {
                 self.basis = None;
                 for (kind, run) in differing {
-                    self.forget_unwritten(*volume, *run);
+                    self.dirty.sectors.forget(*volume, *run);
                     self.dirty.add(*kind, *volume, *run);
                 }
                 let uncompared = self.uncompared.get_or_insert_default();
@@ -306,7 +289,9 @@ impl DirtyLog {
                     self.mark(chunk.kind, chunk.volume, &chunk.extents, log);
                 }
                 for (volume, extents) in std::mem::take(&mut self.bad_sectors).into_extents() {
-                    extents.iter().for_each(|extent| self.forget_unwritten(volume, *extent));
+                    for extent in &extents {
+                        self.dirty.sectors.note_written(volume, *extent, |_| false);
+                    }
                     self.mark(BlockKind::Zeros, volume, &extents, log);
                 }
             }
@@ -335,14 +320,12 @@ impl Validate for DirtyLog {
             dirty,
             in_flight,
             in_flight_bytes,
-            unwritten,
             bad_sectors,
             uncompared,
             copied_bytes,
         } = self;
         basis.validate().and(staged.validate()).and(validate::counters([*copied_bytes]))?;
-        dirty.validate().and(unwritten.validate()).and(bad_sectors.validate())?;
-        validate::at_most(unwritten.run_count(), 2 * UNWRITTEN_RUNS_MAX)?;
+        dirty.validate().and(bad_sectors.validate())?;
         uncompared.iter().flatten().try_for_each(|(_, from)| validate::block_or_end(*from))?;
         let mut sums = [0; 2];
         for InFlight { kind, volume: _, extents, bytes } in in_flight.values() {

@@ -185,8 +185,15 @@ impl DirtyMap {
 
 impl Validate for DirtyMap {
     fn validate(&self) -> Validity {
+        self.validate_below(VOLUME_SIZE_MAX / BLOCK)
+    }
+}
+
+impl DirtyMap {
+    /// Validates a map whose numbers must be less than `end`.
+    pub(super) fn validate_below(&self, end: u64) -> Validity {
         let DirtyMap { spans, blocks } = self;
-        let is_in_range = spans.keys().all(|(_, number)| *number < VOLUME_SIZE_MAX / BLOCK / SPAN);
+        let is_in_range = spans.keys().all(|(_, number)| *number < end / SPAN);
         require(is_in_range, "a dirty block is out of range")?;
         spans.values().try_for_each(|span| span.validate())?;
         let counted: u64 = spans.values().map(|span| span.len()).sum();

@@ -57,7 +57,7 @@ impl MapTransfer {
             }
             let mut is_first = rest.is_none();
             let mut rest = rest.unwrap_or_else(|| dirty_log.dirty.clone());
-            while rest.bytes() > 0 {
+            while !rest.is_empty() {
                 let blocks = rest.take_front(PART_MAX as usize);
                 let is_first = std::mem::take(&mut is_first);
                 self.unsent.push_back(MapPart { absent, is_first, blocks });

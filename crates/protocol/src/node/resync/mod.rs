@@ -61,6 +61,7 @@ mod staging;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod written_sectors;
 
 pub(super) use self::allowance::Allowances;
 pub(super) use self::dirty_log::DirtyLog;

@@ -129,10 +129,11 @@ pub(super) struct Source {
 }
 
 /// Keeps as many whole blocks of a read as one chunk can list.
-fn first_pieces(pieces: Vec<Piece>) -> Vec<Piece> {
-    let Some(excess) = pieces.get(CHUNK_PIECES_MAX) else { return pieces };
+fn first_pieces(pieces: impl Iterator<Item = (Piece, bool)>) -> (Vec<Piece>, Vec<bool>) {
+    let pieces = Vec::from_iter(pieces.take(CHUNK_PIECES_MAX + 1));
+    let Some((excess, _)) = pieces.get(CHUNK_PIECES_MAX) else { return pieces.into_iter().unzip() };
     let kept = Extent::of_blocks(0..excess.offset / BLOCK);
-    pieces.iter().map_while(|piece| piece.clip(kept)).collect()
+    pieces.iter().map_while(|(piece, is_needed)| Some((piece.clip(kept)?, *is_needed))).unzip()
 }
 
 impl Source {
@@ -510,16 +511,18 @@ impl Source {
 
     fn send_chunk(&mut self, cx: &mut Cx, mut pending: PendingChunk) {
         let (id, volume) = (pending.id, pending.volume);
-        let pieces = first_pieces(pending.pieces.take().unwrap_or_default());
+        let read = pending.pieces.take().unwrap_or_default();
+        let (pieces, are_needed) = first_pieces(self.dirty_log(cx).mark_needed(volume, read));
         let extents = unread_extents(&std::mem::take(&mut pending.extents), &pieces);
         if let Some(first) = extents.first() {
             self.cursor = self.cursor.min((pending.kind, (volume, first.blocks().start)));
             self.record(cx, DirtyLogStep::Unsent { id, volume, extents });
         }
         // What is sent as lost is asked for before the seal. What is left out must be repaired too.
-        let left_out = self.dirty_log(cx).needless_losses(volume, &pieces);
-        cx.note_lacking(volume, left_out);
-        let pieces = self.dirty_log(cx).without_needless_losses(volume, pieces);
+        let (needed, left_out): (Vec<_>, Vec<_>) =
+            pieces.into_iter().zip(are_needed).partition(|(_, is_needed)| *is_needed);
+        cx.note_lacking(volume, left_out.iter().map(|(piece, _)| piece.extent()).collect());
+        let pieces = Vec::from_iter(needed.into_iter().map(|(piece, _)| piece));
         let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
         if !lost.is_empty() {
             self.record(cx, DirtyLogStep::SentLost(volume, lost));

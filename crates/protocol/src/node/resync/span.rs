@@ -21,6 +21,10 @@ pub(super) const SPAN: u64 = 1 << 21;
 /// checkpoint then writes about as much for the lists as for the new bitmaps.
 const FLIPPED_MAX: usize = 512;
 
+/// The most that one write adds to that list after it has replaced the bitmap. Only a map of sectors
+/// takes a write in several steps.
+const FLIPPED_BY_A_WRITE: usize = 16;
+
 /// The most bytes that a block of that list takes when encoded.
 const FLIPPED_BYTES: usize = 3;
 
@@ -165,8 +169,8 @@ impl Span {
 
     /// Whether both have just got new bitmaps, which are equal, so that one could serve both.
     pub(super) fn duplicates(&self, other: &Span) -> bool {
-        self.flipped.is_empty()
-            && other.flipped.is_empty()
+        self.flipped.len() <= FLIPPED_BY_A_WRITE
+            && self.flipped == other.flipped
             && self.len == other.len
             && !Arc::ptr_eq(&self.base, &other.base)
             && self.base == other.base

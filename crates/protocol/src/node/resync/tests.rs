@@ -121,6 +121,38 @@ fn a_range_that_was_trimmed_block_by_block_is_sent_in_valid_chunks() {
     });
 }
 
+/// Such a range is one piece in the store's answer.
+#[test]
+fn a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks() {
+    as_survivor(|cx, _| {
+        let (view_nonce, all) = (cx.shared.new_view_nonce(), Extent::of_blocks(0..70_000));
+        let dirty = &mut cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty;
+        dirty.add(blocks::BlockKind::Zeros, VOLUME, all);
+        for offset in all.blocks().map(|block| block * BLOCK + 512) {
+            dirty.sectors.note_written(VOLUME, Extent { offset, len: 512 }, |_| true);
+        }
+        let mut source = Source::start(cx, OTHER, view_nonce);
+        let begun = ResyncMessage::Begun {
+            reached: ChunkId(0),
+            room: u64::MAX,
+            set_aside: 0,
+            gives_up: false,
+        };
+        source.handle_message(cx, begun);
+        let (mut id, mut sent) = (ChunkId(0), 0);
+        while sent < all.len {
+            id.0 += 1;
+            source.take_turn(cx);
+            let lost = Piece { offset: sent, content: Content::Lost(all.len - sent) };
+            source.handle_answer(cx, SourceQuery::Chunk(id), Answer::Read(vec![lost]));
+            let message = cx.shared.resync.path(OTHER).take_message();
+            assert_eq!(message.validate(), Ok(()));
+            sent += 8 * message_span(&message);
+            assert_eq!(source.dirty_log(cx).dirty.bytes(), all.len - sent);
+        }
+    });
+}
+
 fn message_span(message: &GroupMessage) -> u64 {
     let GroupMessage::Resync(_, message) = message else { return 0 };
     let ResyncMessage::Chunk { pieces, .. } = &**message else { return 0 };
