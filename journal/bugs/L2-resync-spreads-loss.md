@@ -13,6 +13,9 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 - A large dirty map is sent to a joiner in parts before the freeze, and only its newer blocks go with the seal (`node/resync/map_transfer.rs`).
 - A dirty log has a map of the written sectors of blocks that were written in part (`node/resync/written_sectors.rs`). The source leaves the others out if it has lost them, and the store completes the staged block from the joiner's image.
   The map has no limit. Checkpoints save it, absent copies share it, and a new member is sent it in parts, all as the map of blocks. During a comparison it covers the blocks that have been compared.
+- A chunk carries the checksums that the source's index has of its lost blocks. The joiner looks for a block with that checksum at the same address, in what it has staged or set aside, in its image, and in its image with the tail of its log.
+  It stages what it finds in place of the lost sectors (`node/resync/matching_blocks.rs`). That is the test which a read at the source has to pass, so it needs no dirty map, and holds across timelines.
+  A block that was stored with lost sectors gives no checksum. One that was written in part after it had rotted gives it only for its other sectors.
 - The store can read a staged layer, which may have the last copy of a write that the joiner missed. What it has of lost sectors is saved in a set of its own: before a chunk stages them as lost,
   before a source that knows of the loss begins the layer anew, and before a replaced copy is dropped. Later chunks wait behind such a chunk, outside the journal.
 - A layer that cannot be resumed is set aside until the admission, and is read together with the new one. So what it has is also saved if the source finds the rot only when it sends the block again. It never becomes part of the image.
@@ -28,17 +31,33 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 
 `many_writes_to_parts_of_blocks_leave_the_joiner_the_rest_of_a_rotten_one` was the known issue of the 4,096 runs. The property tests `it_knows_exactly_what_the_joiner_has_of_each_dirty_block_and_so_does_its_heir`
 and `a_joiner_keeps_exactly_the_sectors_that_no_host_has_written` check the map of sectors, through moves and restarts. `a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks` checks the size of a chunk.
+`a_comparison_keeps_the_joiners_blocks_that_have_the_checksums_of_rotten_ones_and_no_others` and the five tests after it cover the search by checksum.
+`a_source_is_told_the_checksums_of_rotten_blocks_for_the_sectors_that_are_as_they_were` and the property test `a_checksum_never_names_a_block_with_stale_sectors` cover the store.
+The simulator sends checksums in about a tenth of the seeds of `decay`. It catches a joiner that takes a block without comparing its checksum, and a map that counts every block as clean.
+On real processes, the 5,001 writes below now lose nothing. With 8,192 rotten blocks at a promoted site, a comparison recovered all but the one that the other site had overwritten.
 
 **Cost.** A write that does not cover whole blocks costs a few lookups for each absent copy, and 2 bytes of memory for each sector that it has of such a block, up to a bit for each sector of the volume.
 So scattered writes of 512 bytes take twice the [memory](H14-long-cut-swells-survivor.md) that they did, and unaligned writes of 4 KiB five times. Writes of whole blocks take no more.
-The map of sectors made the wire's version 16 and the folders' format 12. A large dirty map delays the admission of a third copy by the time that it takes to send.
+The map of sectors made the wire's version 16 and the folders' format 12.
+A chunk has checksums of at most as many blocks as it could have data of, and waits for two reads at the joiner. A block that is found is staged like any other, so it takes room, which the source learns of only a chunk ahead.
+The checksum has 56 bits and is not cryptographic. A host that crafts two blocks with one checksum can get the older back once the newer has rotted, as it already could after a write that the disk had dropped. A large dirty map delays the admission of a third copy by the time that it takes to send.
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.
 Each chunk with lost sectors waits for a read of the staged layer. `Begin` lists what the source has lost.
 A block that is set aside keeps its space until the checkpoint after it has been staged again, or else until the admission. `Begun` estimates that space, and the source counts it as room.
 It still wants an eighth of it free, up to 1 GiB. A joiner that has less, or whose blocks are not staged again and leave too little, shows `no-room` until the operator frees space, where it used to free the layer.
 
-**What remains.** In these cases a sector that was current is kept only as diverged data, and hosts get errors until the operator writes it back: a resync by comparison,
-and a sector that only a staged layer had.
+**What remains.** In a resync by comparison, a current sector is kept only as diverged data if the source has no checksum that a block of the joiner can match. Hosts get errors until the operator writes it back.
+That is so if the source has lost the page of its index, or has stored the block as lost, as it does with what it was sent as lost and once a volume has 1,024 rotten blocks that were written in part.
+It is also so for the rest of a block that was written in part, and rotted afterwards. Once the checksum is gone no fix is possible, because these histories cannot be told apart:
+
+1. The sites part, and the survivor then loses the index page that has block 7. The copies have no dirty map in common, so they compare.
+2. The same, but a host wrote block 7 at the survivor before the page was lost.
+
+The joiner's disk and all that the source can read are the same in both. The joiner's block is current in the first, and must not be served in the second. Likewise, the checksum of a block that was written in part
+matches nothing at the joiner, whether one of its sectors was written or all eight. If the rot has spared the written sectors, some mix of the two copies' sectors would match, and that has not been tried.
+No fix is possible either for a sector that only a staged layer has, once the source has had to send it again and has lost its checksum.
+`known_issue_a_comparison_costs_the_joiner_a_block_whose_checksum_the_source_has_lost` shows the first history.
+A joiner whose own disk fails to read a block during the search does not search again. It saves the block as diverged data when it can.
 
 **The limit of 4,096 runs.** At first the dirty log kept at most 4,096 runs of unwritten sectors, because they went whole into each checkpoint and seal. An independent tester of the core
 rotted one node heavily and then split the sites under unaligned writes, which left 368 blocks with no good copy. Runs with aligned writes lost none.

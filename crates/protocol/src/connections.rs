@@ -726,7 +726,13 @@ mod tests {
         let trim =
             |n: u64| Piece { offset: (1 << 30) + 2 * n * BLOCK, content: Content::Zero(BLOCK) };
         let pieces = (0..3000).map(trim).collect();
-        let chunk = ResyncMessage::Chunk { id: ChunkId(1), volume: VolumeId(0), pieces, needs: 0 };
+        let chunk = ResyncMessage::Chunk {
+            id: ChunkId(1),
+            volume: VolumeId(0),
+            pieces,
+            sums: Vec::new(),
+            needs: 0,
+        };
         let chunk = GroupMessage::Resync(Attempt(0), Box::new(chunk));
 
         let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));

@@ -6,10 +6,9 @@
 
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::extent::BLOCK;
+pub(crate) use twinsite_protocol::types::store::BLOCK_SUM_BITS;
+use twinsite_protocol::types::store::block_sum;
 use twox_hash::XxHash3_64;
-
-/// The width of a block's checksum in bits, which is all that fits in an index entry.
-pub(crate) const BLOCK_SUM_BITS: u32 = 56;
 
 /// The checksum of journal batches, the superblock and checkpoints. Each `seed` gives a different
 /// function.
@@ -28,7 +27,7 @@ pub(crate) fn of_block(block: &[u8; BLOCK as usize]) -> u64 {
     if mutants::active(Mutant::LinearChecksum) {
         return crc_fast::crc32_iscsi(block).into();
     }
-    XxHash3_64::oneshot(block) >> (u64::BITS - BLOCK_SUM_BITS)
+    block_sum(block)
 }
 
 #[cfg(test)]

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
-use crate::types::extent::{Extent, Piece, Run};
+use crate::types::extent::{BLOCK, Extent, Piece, Run};
 use crate::types::ids::{GroupId, Lsn, VolumeId, newtype};
 
 newtype! {
@@ -54,6 +55,9 @@ pub enum Asker {
     Node,
     /// The same, and in one order with those. It may be answered with [`Answer::ReadInPart`].
     Export,
+    /// The same again, but it may be answered with [`Answer::ReadWithSums`], so that a resync can look
+    /// for the lost blocks elsewhere.
+    Source,
 }
 
 /// A piece of a durable state that never changes, and may be large. The store recognises it by its
@@ -166,6 +170,8 @@ pub enum Answer {
     Read(Vec<Piece>),
     /// Some pieces are lost only because the disk failed to read them, which may not last.
     ReadInPart(Vec<Piece>),
+    /// The checksums of some lost pieces are known. Each counts against the budget as a block.
+    ReadWithSums(Vec<Piece>, Vec<LostSum>),
     Map(Vec<Run>),
     Digest(Digests),
 }
@@ -173,11 +179,29 @@ pub enum Answer {
 impl Answer {
     pub(crate) fn has_lost_sectors(&self) -> bool {
         match self {
-            Answer::Read(pieces) | Answer::ReadInPart(pieces) => pieces.iter().any(Piece::is_lost),
+            Answer::Read(pieces) | Answer::ReadInPart(pieces) | Answer::ReadWithSums(pieces, _) => {
+                pieces.iter().any(Piece::is_lost)
+            }
             Answer::Digest(digests) => digests.blocks.iter().any(|(_, it)| it.is_none()),
             Answer::Map(_) => false,
         }
     }
+}
+
+/// Lost sectors of one block. They have what the same sectors have in a block whose [`block_sum`] is
+/// `sum`. The block's other sectors may have been written since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostSum {
+    pub extent: Extent,
+    pub sum: u64,
+}
+
+/// The width of a block's checksum in bits, which is all that fits in an entry of the store's index.
+pub const BLOCK_SUM_BITS: u32 = 56;
+
+/// The checksum that the store keeps of each block.
+pub fn block_sum(block: &[u8; BLOCK as usize]) -> u64 {
+    XxHash3_64::oneshot(block) >> (u64::BITS - BLOCK_SUM_BITS)
 }
 
 /// A collision-resistant hash of one block.

@@ -27,7 +27,7 @@ use crate::types::log::{
 use crate::types::reservations::Reservation;
 use crate::types::scrub::LostSectors;
 use crate::types::status::Exposure;
-use crate::types::store::Digests;
+use crate::types::store::{Digests, LostSum};
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
 
@@ -520,6 +520,8 @@ pub enum ResyncMessage {
         id: ChunkId,
         volume: VolumeId,
         pieces: Vec<Piece>,
+        /// What the source knows of the lost pieces, in ascending order.
+        sums: Vec<LostSum>,
         needs: u64,
     },
     AskRoom,

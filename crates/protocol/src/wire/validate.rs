@@ -32,7 +32,7 @@ use crate::types::log::{Entry, Index, Position, SessionUpdate, Tail, TailLimit, 
 use crate::types::reservations::Reservation;
 use crate::types::scrub::LostSectors;
 use crate::types::status::{Exposure, VerifyStatus};
-use crate::types::store::Digests;
+use crate::types::store::{Digests, LostSum};
 use crate::util::tables::SmallVec;
 
 /// The most members of one shard. It has at most four, and as many again while they are replaced.
@@ -49,6 +49,9 @@ pub(crate) const ITEMS_MAX: usize = 1 << 16;
 
 /// The most bytes of data in one chunk.
 const CHUNK_PAYLOAD_MAX: u64 = 16 * PART_MAX;
+
+/// The most checksums of lost sectors in one chunk. A source's read has about half as many at most.
+pub(crate) const SUMS_MAX: usize = 2 * (PART_MAX / BLOCK) as usize;
 
 /// The most attachments or sessions that one fence policy lists.
 pub(crate) const FENCE_ITEMS_MAX: usize = 1 << 16;
@@ -124,6 +127,14 @@ pub(crate) fn extents(all: impl IntoIterator<Item = Extent>, bytes_max: u64) -> 
 
 fn pieces(all: &[Piece], bytes_max: u64) -> Validity {
     extents(all.iter().map(Piece::extent), bytes_max)
+}
+
+/// The joiner may stage data for each, so they are limited like a chunk's own data.
+fn lost_sums(all: &[LostSum]) -> Validity {
+    at_most(all.len(), SUMS_MAX)?;
+    extents(all.iter().map(|LostSum { extent, sum: _ }| *extent), SPAN_MAX)?;
+    let is_in_one_block = |it: &LostSum| it.extent.blocks().count() == 1;
+    require(all.iter().all(is_in_one_block), "a checksum covers several blocks")
 }
 
 /// Requires a list with at most one item for each copy of a group.
@@ -297,7 +308,8 @@ impl Validate for ResyncMessage {
                 staged.validate().and(basis.validate()).and(at_most(volumes.len(), VOLUMES_MAX))
             }
             ResyncMessage::Survey { volume: _, from } => block_or_end(*from),
-            ResyncMessage::Chunk { id, volume: _, pieces: chunk, needs: _ } => {
+            ResyncMessage::Chunk { id, volume: _, pieces: chunk, sums, needs: _ } => {
+                lost_sums(sums)?;
                 id.validate().and(at_most(chunk.len(), ITEMS_MAX))?;
                 let payload: u64 = chunk.iter().map(Piece::payload).sum();
                 require(payload <= CHUNK_PAYLOAD_MAX, "a chunk has too much data")?;

@@ -382,6 +382,12 @@ impl Cluster {
         self.restart(node);
     }
 
+    /// Loses the data of these blocks, but not their checksums.
+    pub(crate) fn rot_data(&mut self, node: NodeId, blocks: Range<u64>) {
+        blocks.for_each(|block| self.hosts[node.0 as usize].store.rot_data(block));
+    }
+
+    /// Loses the sectors with their checksums, as the loss of an index page does.
     pub(crate) fn rot(&mut self, node: NodeId, sectors: Range<u64>) {
         let image = &mut self.hosts[node.0 as usize].store.image;
         image.range_mut(sectors).for_each(|(_, value)| *value = None);
@@ -747,6 +753,9 @@ impl Cluster {
                     let answer = match host.store.answer(query) {
                         Answer::Read(pieces) if is_told && pieces.iter().any(Piece::is_lost) => {
                             Answer::ReadInPart(pieces)
+                        }
+                        Answer::Read(pieces) if asker == Asker::Source => {
+                            host.store.with_sums(pieces)
                         }
                         answer => answer,
                     };

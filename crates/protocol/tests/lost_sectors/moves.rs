@@ -319,6 +319,102 @@ fn away_with_one_stale_block() -> Cluster {
 }
 
 #[test]
+fn a_comparison_keeps_the_joiners_blocks_that_have_the_checksums_of_rotten_ones_and_no_others() {
+    let mut cluster = away_with_one_stale_block();
+    cluster.rot_data(A, 0..8);
+    cluster.write(Site::A, 10..11, 3);
+    begin_anew(&mut cluster);
+    cluster.await_whole(&[A, B]);
+    for node in [A, B] {
+        assert!(cluster.holds(node, 8..10, 1) && cluster.holds(node, 11..64, 1));
+        assert!(cluster.holds(node, 10..11, 3));
+        assert!((0..8).all(|sector| !cluster.holds(node, sector..sector + 1, 1)));
+        assert_eq!(cluster.status(node).unwrap().lost_blocks, 1);
+    }
+    assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
+}
+
+#[test]
+fn a_rotten_block_is_found_in_a_layer_that_was_set_aside() {
+    let mut cluster = staged_in_part();
+    cluster.rot_data(A, 0..100);
+    begin_anew(&mut cluster);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, 0..16_384, 2) && cluster.holds(B, 0..16_384, 2));
+    assert_eq!(cluster.diverged(B), []);
+}
+
+#[test]
+fn a_rotten_block_that_was_written_again_is_found_in_the_staged_layer_only_if_it_is_the_same() {
+    let mut cluster = staged_in_part();
+    cluster.write(Site::A, 0..8, 2);
+    cluster.write(Site::A, 8..16, 3);
+    cluster.run_for(100);
+    cluster.rot_data(A, 0..2);
+    cluster.restart(B);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(B, 0..8, 2) && !cluster.holds(B, 8..9, 2));
+    assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, Some(2)))));
+}
+
+#[test]
+fn a_rotten_block_is_found_although_part_of_it_is_only_in_the_joiners_log() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..64, 1);
+    cluster.run_for(100);
+    cluster.write(Site::A, 8..12, 2);
+    cluster.stop(B);
+    cluster.lose_lazy_records(B);
+    cluster.await_members(&[A]);
+    cluster.rot_data(A, 1..2);
+    begin_anew(&mut cluster);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(B, 8..12, 2) && cluster.holds(B, 12..16, 1));
+}
+
+#[test]
+fn the_search_for_rotten_blocks_outlasts_restarts_and_concurrent_writes() {
+    for delay in [1, 3, 10, 30, 100] {
+        let mut cluster = Cluster::in_sync();
+        cluster.write(Site::A, 0..2048, 1);
+        cluster.run_for(100);
+        cluster.stop(B);
+        cluster.await_members(&[A]);
+        cluster.rot_data(A, 0..256);
+        cluster.delay_queries(B, 5);
+        begin_anew(&mut cluster);
+        cluster.run_until("a block is staged", |it| it.has_staged(B, 0..8, 1));
+        for (sector, node) in [(3, B), (1000, A), (2047, B)] {
+            cluster.write(Site::A, sector..sector + 1, 2);
+            cluster.run_for(delay);
+            cluster.restart(node);
+        }
+        cluster.await_whole(&[A, B]);
+        for sector in 0..2048 {
+            let value = if [3, 1000, 2047].contains(&sector) { 2 } else { 1 };
+            assert!([A, B].iter().all(|it| cluster.holds(*it, sector..sector + 1, value)));
+        }
+    }
+}
+
+#[test]
+fn rotten_blocks_that_the_joiner_may_find_wait_for_room() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..16_384, 1);
+    cluster.run_for(100);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.rot_data(A, 0..2048);
+    begin_anew(&mut cluster);
+    cluster.tell(B, NodeInput::FreeSpace(4096));
+    cluster.run_for(5000);
+    assert!(!cluster.has_staged(B, 16_376..16_384, 1) && !cluster.holds(A, 0..8, 1));
+    cluster.tell(B, NodeInput::FreeSpace(u64::MAX));
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, 0..16_384, 1));
+}
+
+#[test]
 #[should_panic(expected = "the resync has replaced current sectors with lost ones")]
 fn known_issue_a_comparison_costs_the_joiner_a_block_whose_checksum_the_source_has_lost() {
     let mut cluster = away_with_one_stale_block();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
-use twinsite_protocol::types::store::{Answer, Change, Digests, KeptId, Query};
+use twinsite_protocol::types::store::{Answer, Change, Digests, KeptId, LostSum, Query, block_sum};
 
 const SECTORS_PER_BLOCK: u64 = BLOCK / SECTOR;
 
@@ -17,6 +17,8 @@ pub(crate) struct Store {
     pub(crate) staged: Vec<Piece>,
     pub(crate) set_aside: Vec<Piece>,
     pub(crate) kept: BTreeMap<KeptId, Sectors>,
+    /// The checksum of the block that each lost sector was part of, where the index still has that.
+    pub(crate) sums: BTreeMap<u64, u64>,
 }
 
 fn sectors(extent: Extent) -> Range<u64> {
@@ -38,7 +40,7 @@ pub(crate) fn write(image: &mut Sectors, piece: &Piece) {
 impl Store {
     pub(crate) fn apply(&mut self, change: Change) {
         match change {
-            Change::Write { piece, .. } => write(&mut self.image, &piece),
+            Change::Write { piece, .. } => self.write(&piece),
             Change::DropVolume { .. } => {
                 *self = Store { kept: std::mem::take(&mut self.kept), ..Store::default() }
             }
@@ -51,11 +53,38 @@ impl Store {
             Change::Stage { pieces, .. } => self.staged.extend(pieces),
             Change::AdmitStaged { .. } => {
                 self.set_aside.clear();
-                self.staged.drain(..).for_each(|piece| write(&mut self.image, &piece))
+                std::mem::take(&mut self.staged).iter().for_each(|piece| self.write(piece))
             }
             Change::DiscardStaged { .. } => (self.staged, self.set_aside) = Default::default(),
             Change::SetStagedAside { .. } => self.set_aside.append(&mut self.staged),
         }
+    }
+
+    fn write(&mut self, piece: &Piece) {
+        self.sums.extract_if(sectors(piece.extent()), |_, _| true).for_each(drop);
+        write(&mut self.image, piece);
+    }
+
+    /// Loses a sound block, but not its checksum.
+    pub(crate) fn rot_data(&mut self, block: u64) {
+        let (all, mut bytes) = (sectors(Extent::of_blocks(block..block + 1)), [0; _]);
+        for (sector, bytes) in all.clone().zip(bytes.chunks_mut(SECTOR as usize)) {
+            bytes.fill(self.image.insert(sector, None).map_or(0, Option::unwrap));
+        }
+        let sum = block_sum(&bytes);
+        self.sums.extend(all.map(|sector| (sector, sum)));
+    }
+
+    /// Adds the checksums to a read of the image, and ends it after a chunk's worth of them.
+    pub(crate) fn with_sums(&self, mut pieces: Vec<Piece>) -> Answer {
+        let mut sums = Vec::from_iter(pieces.iter().filter(|it| it.is_lost()).filter_map(|it| {
+            Some(LostSum { extent: it.extent(), sum: *self.sums.get(&(it.offset / SECTOR))? })
+        }));
+        if let Some(end) = sums.get(64).map(|excess| excess.extent.offset / BLOCK * BLOCK) {
+            pieces.retain(|it| it.offset < end);
+            sums.retain(|it| it.extent.offset < end);
+        }
+        if sums.is_empty() { Answer::Read(pieces) } else { Answer::ReadWithSums(pieces, sums) }
     }
 
     fn layer(&self) -> Sectors {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
-use twinsite_protocol::types::store::{ImageId, KeptId};
+use twinsite_protocol::types::store::{ImageId, KeptId, LostSum};
 
 use super::Generation;
 use super::kept::{Place, Source};
@@ -27,6 +27,8 @@ pub(super) struct Lookup<'a> {
     /// What was wrong with the blocks and index pages that it has read. Sectors that were already
     /// recorded as lost do not count.
     damage: Option<Damage>,
+    /// If it is set, it gets the checksums of the blocks that fail when they are fetched.
+    pub(super) lost_sums: Option<Vec<LostSum>>,
 }
 
 /// Why a block or an index page gave no data. Of several, the greatest counts.
@@ -110,7 +112,7 @@ impl<'a> Lookup<'a> {
             }));
             sources.push(LayerSource::Saved { layer, open: None });
         }
-        Lookup { sources, snapshot, patience, damage: None }
+        Lookup { sources, snapshot, patience, damage: None, lost_sums: None }
     }
 
     pub(super) fn of_kept(
@@ -119,11 +121,15 @@ impl<'a> Lookup<'a> {
         patience: Patience,
     ) -> Lookup<'a> {
         let sources = vec![LayerSource::Places { places: snapshot.kept.places(key), open: None }];
-        Lookup { sources, snapshot, patience, damage: None }
+        Lookup { sources, snapshot, patience, damage: None, lost_sums: None }
     }
 
     pub(super) fn damage(&self) -> Option<Damage> {
         self.damage
+    }
+
+    pub(super) fn lost_sum_count(&self) -> u64 {
+        self.lost_sums.as_ref().map_or(0, |sums| sums.len() as u64)
     }
 
     pub(super) fn forget_damage(&mut self) {
@@ -193,7 +199,19 @@ impl<'a> Lookup<'a> {
             }
         };
         entries.retain(|entry| entry.block * BLOCK < end);
+        // The checksum of a block that was stored with lost sectors does not cover what those had.
+        let were_whole =
+            self.lost_sums.is_some().then(|| Vec::from_iter(entries.iter().map(|it| it.lost == 0)));
         let data = self.read_blocks(disk, &mut entries)?;
+        if let Some((sums, were_whole)) = self.lost_sums.as_mut().zip(were_whole) {
+            for (entry, _) in
+                entries.iter().zip(were_whole).filter(|(it, was)| *was && it.lost != 0)
+            {
+                let offset = start.max(entry.block * BLOCK);
+                let extent = Extent { offset, len: end.min((entry.block + 1) * BLOCK) - offset };
+                sums.push(LostSum { extent, sum: entry.sum });
+            }
+        }
         let base = entries[0].block * BLOCK;
         let is_lost = |offset: u64| {
             entries[((offset - base) / BLOCK) as usize].lost >> (offset % BLOCK / SECTOR) & 1 == 1

@@ -123,7 +123,11 @@ impl PendingRead {
         };
         match self.kind {
             QueryKind::Read { budget } => {
+                lookup.lost_sums = (self.asker == Asker::Source).then(Vec::new);
                 let pieces = read(disk, lookup, &self.extents, budget)?;
+                if let Some(sums) = lookup.lost_sums.take().filter(|sums| !sums.is_empty()) {
+                    return Ok(Answer::ReadWithSums(pieces, sums));
+                }
                 Ok(match (self.asker, lookup.damage()) {
                     (Asker::Export, Some(Damage::Unreadable)) => Answer::ReadInPart(pieces),
                     _ => Answer::Read(pieces),
@@ -173,9 +177,10 @@ fn read(
             if !span.is_hole() || budget == 0 {
                 end = end.min((offset + budget.clamp(1, end - offset)).next_multiple_of(BLOCK));
             }
-            let had = pieces.len();
+            let (had, had_sums) = (pieces.len(), lookup.lost_sum_count());
             lookup.fetch(disk, span, end, &mut pieces)?;
             budget = budget.saturating_sub(pieces[had..].iter().map(Piece::payload).sum());
+            budget = budget.saturating_sub((lookup.lost_sum_count() - had_sums) * BLOCK);
             offset = end;
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
-use twinsite_protocol::types::store::{Answer, Asker, Change, Query};
+use twinsite_protocol::types::store::{Answer, Asker, Change, LostSum, Query, block_sum};
 use twinsite_storage::{
     Disk, DiskError, FileId, FileKind, Geometry, OpenError, ReadFault, Shape, SimDisk,
 };
@@ -273,6 +273,79 @@ fn an_unreadable_block_of_zeros_reads_the_same_whatever_else_fails_in_passing() 
         assert!(!pieces.iter().any(Piece::is_lost), "after {reads} reads");
         rig.disk.end_read_fault()
     });
+}
+
+/// The checksums of the lost sectors that a resync's read of volume 0 gives, and where it ends.
+fn lost_sums(rig: &mut Rig, budget: u64) -> (Vec<LostSum>, u64) {
+    let (volume, extents) = (image_id(0), vec![Extent { offset: 0, len: SECTORS * 512 }]);
+    let read = rig.store.read(Query::Read { volume, extents, budget }).asked_by(Asker::Source);
+    let (pieces, sums) = match read.answer(&mut rig.disk).unwrap() {
+        Answer::ReadWithSums(pieces, sums) => (pieces, sums),
+        Answer::Read(pieces) => (pieces, Vec::new()),
+        other => panic!("a read was answered with {other:?}"),
+    };
+    (sums, pieces.last().unwrap().extent().end())
+}
+
+/// Makes the first `blocks` of the first data file fail their checksums.
+fn rot_data(rig: &mut Rig, blocks: u64) {
+    (0..blocks)
+        .for_each(|block| rig.disk.write_at(FileId::Data(0), block * 4096, &[9; 4096]).unwrap());
+}
+
+#[test]
+fn a_source_is_told_the_checksums_of_rotten_blocks_for_the_sectors_that_are_as_they_were() {
+    let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(1 << 20));
+    let lost = Op::Write { volume: 0, sectors: 16..17, value: Sector::Lost };
+    rig.run([write(0..8, 1), write(8..32, 2), lost]);
+    rig.checkpoint();
+    assert_eq!(lost_sums(&mut rig, u64::MAX).0, []);
+    rot_data(&mut rig, 4);
+    rig.run([write(10..12, 3), write(24..32, 4)]);
+    let sum = |first: u64, end: u64, byte| LostSum {
+        extent: Extent { offset: first * 512, len: (end - first) * 512 },
+        sum: block_sum(&[byte; 4096]),
+    };
+    // The third block was stored with a lost sector, and the fourth has been written since.
+    for _ in 0..2 {
+        assert_eq!(lost_sums(&mut rig, u64::MAX).0, [sum(0, 8, 1), sum(8, 10, 2), sum(12, 16, 2)]);
+        assert_eq!(lost_sums(&mut rig, 4096), (vec![sum(0, 8, 1)], 4096));
+        rig.checkpoint();
+    }
+}
+
+proptest! {
+    /// A block with the checksum is one that the volume has had at some time. Whichever it is, it must
+    /// have the current contents of the sectors.
+    #[test]
+    fn a_checksum_never_names_a_block_with_stale_sectors(
+        rounds in vec((vec(any_op(), 1..12), any::<u64>()), 1..6),
+    ) {
+        let mut rig = Rig::new(GEOMETRY);
+        let mut blocks = std::collections::BTreeMap::new();
+        for (ops, seed) in rounds {
+            rig.run(ops);
+            let model = Model::of(&rig.ops);
+            let byte = |sector| match model.image.get(&(0, sector)) {
+                Some(Sector::Data(byte)) => Some(*byte),
+                Some(Sector::Lost) => None,
+                _ => Some(0),
+            };
+            for LostSum { extent, sum } in lost_sums(&mut rig, u64::MAX).0 {
+                let Some(block): Option<&[u8; 4096]> = blocks.get(&sum) else { continue };
+                for sector in extent.offset / 512..extent.end() / 512 {
+                    prop_assert_eq!(Some(block[sector as usize % 8 * 512]), byte(sector));
+                }
+            }
+            for first in (0..SECTORS).step_by(8) {
+                let block = std::array::from_fn(|at| byte(first + at as u64 / 512).unwrap_or(0));
+                blocks.insert(block_sum(&block), block);
+            }
+            rig.checkpoint();
+            let mut random = rng(seed);
+            (0..8).for_each(|_| _ = rig.disk.rot(FileKind::Data, &mut random));
+        }
+    }
 }
 
 #[test]

@@ -61,6 +61,7 @@ pub(super) enum Purpose {
     Source(NodeId, Attempt, SourceQuery),
     Survey(Attempt),
     DivergedExport(Attempt),
+    BlockSearch(Attempt),
 }
 
 impl Purpose {
@@ -557,6 +558,7 @@ impl Replica {
                     self.handle_lost_blocks();
                 }
             }
+            Purpose::BlockSearch(id) => self.joiner.handle_search_answer(cx, id, answer),
             Purpose::Survey(attempt) | Purpose::DivergedExport(attempt) => {
                 self.joiner.handle_answer(cx, attempt, answer)
             }

@@ -436,7 +436,7 @@ fn cut_padding(size: u64, pieces: Vec<Piece>) -> Vec<Piece> {
 }
 
 /// What the tail of `log` would write to the sectors that have been `read`, in ascending order.
-fn unapplied_writes(log: &Log, volume: VolumeId, read: &[Piece]) -> Vec<Piece> {
+pub(super) fn unapplied_writes(log: &Log, volume: VolumeId, read: &[Piece]) -> Vec<Piece> {
     let (mut log, mut writes) = (log.clone(), Vec::new());
     while log.committed().index < log.end().index {
         if let Some(applied @ Applied::Write(..)) = log.apply_next() {

@@ -8,6 +8,7 @@ use super::diverged_export::{
     DivergedExport, REPEATS_MAX, Unread, apply_tail, has_lost_volumes, has_tail,
 };
 use super::kept::KeptExport;
+use super::matching_blocks::BlockSearch;
 use super::{Staging, StagingStep, digest_compare};
 use crate::membership::Image;
 use crate::node::Step;
@@ -20,7 +21,7 @@ use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::log::Index;
 use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
-use crate::types::store::{Answer, KeptId};
+use crate::types::store::{Answer, KeptId, LostSum};
 use crate::types::time::Instant;
 use crate::window::cost;
 use crate::wire::message::{
@@ -41,12 +42,15 @@ struct Chunk {
     id: ChunkId,
     volume: VolumeId,
     pieces: Vec<Piece>,
+    /// The checksums that have yet to be looked for.
+    sums: Vec<LostSum>,
     needs: u64,
 }
 
 impl Chunk {
     fn bytes(&self) -> u64 {
-        cost(self.pieces.iter().map(|piece| piece.payload() + size_of::<Piece>() as u64).sum())
+        let pieces = self.pieces.iter().map(|piece| piece.payload() + size_of::<Piece>() as u64);
+        cost(pieces.sum::<u64>() + size_of_val(&self.sums[..]) as u64)
     }
 
     fn lost(&self) -> Option<LostSectors> {
@@ -90,9 +94,11 @@ struct CurrentAttempt {
     answers: VecDeque<(Lsn, ResyncMessage)>,
     diverged_export: DivergedExport,
     /// The chunks that have arrived and are not in the journal yet, and their size. The first has
-    /// lost sectors, and waits until what the layer has of those is saved.
+    /// lost sectors, and waits until they have been looked for here, and what the layer has of the
+    /// others is saved.
     unstaged: VecDeque<Chunk>,
     unstaged_bytes: u64,
+    block_search: Option<BlockSearch>,
     staged_salvage: Salvage,
     /// Since when the first answer has waited for the export.
     waiting_since: Option<Instant>,
@@ -333,8 +339,8 @@ impl Joiner {
                 self.surveys += 1;
                 return cx.query(digest_compare::query(volume, from), Purpose::Survey(attempt));
             }
-            ResyncMessage::Chunk { id, volume, pieces, needs } => {
-                let chunk = Chunk { id, volume, pieces, needs };
+            ResyncMessage::Chunk { id, volume, pieces, sums, needs } => {
+                let chunk = Chunk { id, volume, pieces, sums, needs };
                 current.unstaged_bytes += chunk.bytes();
                 current.unstaged.push_back(chunk);
                 return current.stage_chunks(cx);
@@ -378,7 +384,19 @@ impl Joiner {
                     diverged_export.handle_read(cx, attempt, pieces, unread);
                 }
             }
-            Answer::Map(_) => unreachable!("the answer does not match the query"),
+            Answer::Map(_) | Answer::ReadWithSums(..) => {
+                unreachable!("the answer does not match the query")
+            }
+        }
+    }
+
+    pub(in crate::node) fn handle_search_answer(&mut self, cx: &Cx, id: Attempt, answer: Answer) {
+        let Answer::Read(pieces) = answer else {
+            unreachable!("the answer does not match the query")
+        };
+        let search = self.current.as_mut().and_then(|it| it.block_search.as_mut());
+        if let Some(search) = search.filter(|it| it.id == id) {
+            search.handle_read(cx, &pieces);
         }
     }
 
@@ -403,7 +421,9 @@ impl CurrentAttempt {
     /// Stages the chunks that have arrived, as far as one that would replace staged data with lost
     /// sectors before that has been saved.
     fn stage_chunks(&mut self, cx: &mut Cx) {
-        while let Some(chunk) = self.unstaged.front() {
+        while self.find_lost_blocks(cx)
+            && let Some(chunk) = self.unstaged.front()
+        {
             if let Some(lost) = chunk.lost().filter(|_| self.unstaged_bytes <= UNSTAGED_MAX)
                 && !self.staged_salvage.advance(cx, &lost, DivergedExport::of_staged)
             {
@@ -411,7 +431,7 @@ impl CurrentAttempt {
             }
             self.staged_salvage = Salvage::default();
             self.unstaged_bytes -= chunk.bytes();
-            let Chunk { id, volume, pieces, needs } =
+            let Chunk { id, volume, pieces, needs, .. } =
                 self.unstaged.pop_front().expect("it was just seen");
             let (source, at) = (self.source, ResumePoint { attempt: self.attempt, chunk: id });
             self.diverged_export.add(id, volume, &pieces);
@@ -420,6 +440,27 @@ impl CurrentAttempt {
             let step = Step::Staging(StagingStep::Chunk { source, at, volume, pieces });
             self.answers.push_back((cx.record_and_wait(step), ResyncMessage::Staged { id, room }));
         }
+    }
+
+    /// Replaces the first chunk's lost sectors with the blocks of this copy that have their checksums.
+    /// Returns whether that is done.
+    fn find_lost_blocks(&mut self, cx: &mut Cx) -> bool {
+        let Some(chunk) = self.unstaged.front_mut().filter(|it| !it.sums.is_empty()) else {
+            return true;
+        };
+        if self.unstaged_bytes <= UNSTAGED_MAX {
+            let begin = || BlockSearch::new(cx, chunk.volume, chunk.sums.clone());
+            if !self.block_search.get_or_insert_with(begin).advance(cx) {
+                return false;
+            }
+        }
+        self.unstaged_bytes -= chunk.bytes();
+        if let Some(search) = self.block_search.take() {
+            chunk.pieces = search.fill(std::mem::take(&mut chunk.pieces));
+        }
+        chunk.sums.clear();
+        self.unstaged_bytes += chunk.bytes();
+        true
     }
 
     /// Resumes the staged layer, or starts a new one. Returns `None` if the source's dirty log is
@@ -469,6 +510,7 @@ impl CurrentAttempt {
             diverged_export,
             unstaged: VecDeque::new(),
             unstaged_bytes: 0,
+            block_search: None,
             staged_salvage: Salvage::default(),
             waiting_since: None,
             has_told_of_delay: false,

@@ -29,7 +29,8 @@
 //! - A seal is offered to the witness only while the shard has been frozen ever since it was made.
 //! - The source sends sectors that it cannot read as lost, and does not seal until it has asked the
 //!   other members for them ([`bad_sectors`]). It leaves out those that the joiner is known to have
-//!   ([`DirtyLog`]), and the joiner saves whatever else a lost sector replaces.
+//!   ([`DirtyLog`]). The joiner supplies those whose checksums its own blocks have
+//!   ([`matching_blocks`]), and saves whatever else a lost sector replaces.
 //! - A joiner inherits the dirty logs of the replicas that are still absent ([`map_transfer`]).
 //! - Acknowledged writes that only the joiner has are saved before they are replaced
 //!   ([`diverged_export`]). What it cannot read to save it is not freed, and is saved later ([`kept`]).
@@ -49,6 +50,7 @@ mod joiner;
 mod kept;
 mod lockstep;
 mod map_transfer;
+mod matching_blocks;
 mod path;
 mod probe_rtt;
 mod quiesce_limiter;

@@ -23,13 +23,13 @@ use crate::types::config::Seal;
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::status::ResyncState;
-use crate::types::store::{Answer, Query};
+use crate::types::store::{Answer, LostSum, Query};
 use crate::types::time::Instant;
 use crate::window::cost;
 use crate::wire::message::{
     Attempt, ChunkId, GroupMessage, PART_MAX, ResumePoint, ResyncMessage, StagingId, ViewNonce,
 };
-use crate::wire::validate::ITEMS_MAX;
+use crate::wire::validate::{ITEMS_MAX, SUMS_MAX};
 
 /// Zeroed blocks are sent as ranges without data, so a chunk of them can be much larger. It covers
 /// at most this many blocks.
@@ -82,6 +82,7 @@ struct PendingChunk {
     cost: u64,
     began: Instant,
     pieces: Option<Vec<Piece>>,
+    sums: Vec<LostSum>,
     /// The bytes of data that the read returned.
     payload: u64,
 }
@@ -102,6 +103,9 @@ pub(super) struct Source {
     joiner_exports: bool,
     /// The joiner's estimate of the bytes that it frees as the resync goes on.
     joiner_set_aside: u64,
+    /// The bytes that the last chunk had checksums of. Such blocks count as zeros in the dirty map,
+    /// but take space if the joiner finds them, and the next chunk may have as many.
+    summed_bytes: u64,
     /// Set while the resync is paused by the operator, or the joiner lacks space.
     blocked_by: Option<ResyncState>,
     /// Whether the joiner has been sent a sector as lost that another member may still have.
@@ -147,6 +151,7 @@ impl Source {
             shard_bytes: cx.durable.log.size(),
             joiner_exports: false,
             joiner_set_aside: 0,
+            summed_bytes: 0,
             blocked_by: None,
             has_unconfirmed: false,
             ask_space_at: cx.now,
@@ -298,7 +303,10 @@ impl Source {
         if dirty_log.dirty.bytes() == 0 && !comparing {
             self.end_pass(dirty_log.data_bytes());
         }
-        self.auto_converge.update(dirty_log.bytes_to_send(), freeze_bytes, comparing);
+        // Blocks that go with their checksums take about as long as data.
+        let zeros = dirty_log.dirty.of(BlockKind::Zeros).bytes();
+        let to_send = dirty_log.bytes_to_send() + if self.summed_bytes > 0 { zeros } else { 0 };
+        self.auto_converge.update(to_send, freeze_bytes, comparing);
         let is_complete = frozen && remaining == 0 && self.sent.is_empty();
         self.transfer_maps(cx, is_complete);
         self.blocked_by = self.find_blocker(cx);
@@ -371,8 +379,10 @@ impl Source {
 
     /// If the joiner frees less than it has estimated, the resync stops when its room runs out.
     fn space_needed(&self, cx: &Cx) -> u64 {
-        let all =
-            self.dirty_log(cx).data_bytes().saturating_mul(1 + u64::from(self.joiner_exports));
+        let dirty_log = self.dirty_log(cx);
+        let summed = self.summed_bytes.min(dirty_log.dirty.of(BlockKind::Zeros).bytes());
+        let staged = dirty_log.data_bytes().saturating_add(summed);
+        let all = staged.saturating_mul(1 + u64::from(self.joiner_exports));
         let least = (self.joiner_set_aside / RESTAGED_PARTS).min(RESTAGED_MAX);
         all.saturating_sub(self.joiner_set_aside).max(all.min(least))
     }
@@ -488,6 +498,7 @@ impl Source {
             cost,
             began,
             pieces: None,
+            sums: Vec::new(),
             payload: 0,
         });
     }
@@ -498,8 +509,10 @@ impl Source {
                 comparison.ours = Some(ours)
             }
             (SourceQuery::Chunk(id), Answer::Read(pieces), _) => {
-                let pending = self.reading.iter_mut().find(|pending| pending.id == id);
-                pending.expect("the chunk is being read").pieces = Some(pieces);
+                self.note_read(id, pieces, Vec::new())
+            }
+            (SourceQuery::Chunk(id), Answer::ReadWithSums(pieces, sums), _) => {
+                self.note_read(id, pieces, sums)
             }
             _ => unreachable!("the answer does not match the query"),
         }
@@ -507,6 +520,12 @@ impl Source {
         while let Some(pending) = self.reading.pop_front_if(|pending| pending.pieces.is_some()) {
             self.send_chunk(cx, pending);
         }
+    }
+
+    fn note_read(&mut self, id: ChunkId, pieces: Vec<Piece>, sums: Vec<LostSum>) {
+        let pending = self.reading.iter_mut().find(|pending| pending.id == id);
+        let pending = pending.expect("the chunk is being read");
+        (pending.pieces, pending.sums) = (Some(pieces), sums);
     }
 
     fn send_chunk(&mut self, cx: &mut Cx, mut pending: PendingChunk) {
@@ -524,14 +543,23 @@ impl Source {
         cx.note_lacking(volume, left_out.iter().map(|(piece, _)| piece.extent()).collect());
         let pieces = Vec::from_iter(needed.into_iter().map(|(piece, _)| piece));
         let lost: Vec<_> = pieces.iter().filter(|it| it.is_lost()).map(Piece::extent).collect();
+        let mut sums = std::mem::take(&mut pending.sums);
+        sums.retain(|it| lost.iter().any(|extent| extent.overlaps(it.extent)));
+        sums.truncate(SUMS_MAX);
+        self.summed_bytes = sums.len() as u64 * BLOCK;
         if !lost.is_empty() {
             self.record(cx, DirtyLogStep::SentLost(volume, lost));
         }
         pending.payload = pieces.iter().map(Piece::payload).sum();
-        let bytes = pending.payload + 16 * (1 + pieces.len() as u64);
+        let bytes = pending.payload + 16 * (1 + pieces.len() + sums.len()) as u64;
         cx.shared.resync.charge(bytes as i64 - pending.cost as i64);
-        let message =
-            self.wrap(ResyncMessage::Chunk { id, volume, pieces, needs: self.space_needed(cx) });
+        let message = self.wrap(ResyncMessage::Chunk {
+            id,
+            volume,
+            pieces,
+            sums,
+            needs: self.space_needed(cx),
+        });
         let chunk = QueuedChunk { group: cx.group, message, bytes, urgency: self.urgency };
         let site = cx.durable.layout.placement_of(self.joiner).map(|placement| placement.site);
         let path = cx.shared.resync.path(self.joiner);

@@ -306,7 +306,8 @@ fn send_as_lost(cx: &mut Cx, joiner: &mut Joiner, alone: &Config, attempt: Attem
     let lost = LostSectors::Listed(Vec::new());
     let begin = ResyncMessage::Begin { config, staging, staged, basis, volumes, lost };
     let pieces = vec![Piece { offset: 0, content: Content::Lost(BLOCK) }];
-    let chunk = ResyncMessage::Chunk { id: ChunkId(1), volume: VOLUME, pieces, needs: 0 };
+    let chunk =
+        ResyncMessage::Chunk { id: ChunkId(1), volume: VOLUME, pieces, sums: Vec::new(), needs: 0 };
     [begin, chunk].into_iter().for_each(|it| joiner.handle_message(cx, OTHER, attempt, it));
     joiner.advance(cx);
 }

@@ -532,7 +532,7 @@ pub(in crate::node) fn answer_caller(
         }
         Answer::Read(pieces) => cx.reply(caller, Reply::Done(Outcome::Read(pieces))),
         Answer::Map(runs) => cx.reply(caller, Reply::Done(Outcome::Map(runs))),
-        Answer::Digest(_) | Answer::ReadInPart(_) => {
+        Answer::Digest(_) | Answer::ReadInPart(_) | Answer::ReadWithSums(..) => {
             unreachable!("the answer does not match the query")
         }
     }

@@ -7,7 +7,9 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer};
 use twinsite_protocol::types::log::TailLimit;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
-use twinsite_protocol::wire::message::{GroupMessage, Lane, Message, Reply, Request};
+use twinsite_protocol::wire::message::{
+    GroupMessage, Lane, Message, Reply, Request, ResyncMessage,
+};
 use twinsite_protocol::witness::WitnessInput;
 use twinsite_protocol::{Effect, Event};
 
@@ -295,6 +297,11 @@ impl World {
                     && let Request::Reserve { .. } = request
                 {
                     self.coverage.count(Mark::new("write", "Reserved"));
+                }
+                if let Message::Group(_, GroupMessage::Resync(_, resync)) = &message
+                    && matches!(&**resync, ResyncMessage::Chunk { sums, .. } if !sums.is_empty())
+                {
+                    self.coverage.count(Mark::new("resync", "ChecksumsSent"));
                 }
                 self.send(Route { from, to }, message);
             }

@@ -68,7 +68,7 @@ fn resync(cluster: &mut Cluster, messages: &[ResyncMessage]) -> Vec<ResyncMessag
 }
 
 fn chunk(volume: VolumeId, pieces: Vec<Piece>) -> ResyncMessage {
-    ResyncMessage::Chunk { id: ChunkId(1), volume, pieces, needs: 0 }
+    ResyncMessage::Chunk { id: ChunkId(1), volume, pieces, sums: Vec::new(), needs: 0 }
 }
 
 #[test]

@@ -1,0 +1,142 @@
+//! Finding in the joiner's own store the blocks that its source cannot read.
+//!
+//! The source's index usually still has the checksum of such a block, and the chunk carries it. The
+//! joiner looks for a block with that checksum at the same address: in what it has ever staged, in
+//! its image, and in its image with the tail of its log. It stages what it finds in place of the lost
+//! sectors. That is the test which the source's own read would have had to pass, so nothing depends
+//! on how old the joiner's block is, or on the timeline that it comes from.
+
+use bytes::Bytes;
+
+use super::diverged_export::{READ_BUDGET, has_tail, unapplied_writes};
+use super::unread_extents;
+use crate::node::replica::Purpose;
+use crate::node::shared::Cx;
+use crate::types::extent::{BLOCK, Content, Extent, Piece};
+use crate::types::ids::VolumeId;
+use crate::types::store::{LostSum, Query, block_sum};
+use crate::util::extent_set::ExtentSet;
+use crate::wire::message::Attempt;
+
+/// The search for the lost sectors of one chunk.
+pub(super) struct BlockSearch {
+    /// Identifies this search's reads.
+    pub(super) id: Attempt,
+    volume: VolumeId,
+    /// What has yet to be found.
+    wanted: Vec<LostSum>,
+    found: Vec<Piece>,
+    /// The blocks that have yet to be read in the staged layer, or else in the image.
+    unread: Vec<Extent>,
+    reads_image: bool,
+    is_reading: bool,
+}
+
+fn block_of(extent: Extent) -> Extent {
+    Extent::of_blocks(extent.blocks())
+}
+
+/// The bytes of `block`, if all can be read. Later pieces lie on top of earlier ones.
+fn contents<'a>(
+    block: Extent,
+    pieces: impl Iterator<Item = &'a Piece>,
+) -> Option<[u8; BLOCK as usize]> {
+    let (mut bytes, mut is_read) = ([0; BLOCK as usize], [false; BLOCK as usize]);
+    for piece in pieces.filter_map(|piece| piece.clip(block)) {
+        let place =
+            (piece.offset - block.offset) as usize..(piece.extent().end() - block.offset) as usize;
+        is_read[place.clone()].fill(!piece.is_lost());
+        match &piece.content {
+            Content::Data(data) => bytes[place].copy_from_slice(data),
+            _ => bytes[place].fill(0),
+        }
+    }
+    (!is_read.contains(&false)).then_some(bytes)
+}
+
+/// The `wanted` sectors, if `pieces` make up a block that has their checksum.
+pub(super) fn matching<'a>(
+    wanted: LostSum,
+    pieces: impl Iterator<Item = &'a Piece>,
+) -> Option<Piece> {
+    let block = block_of(wanted.extent);
+    let bytes = contents(block, pieces).filter(|bytes| block_sum(bytes) == wanted.sum)?;
+    let content = Content::Data(Bytes::copy_from_slice(&bytes));
+    Piece { offset: block.offset, content }.clip(wanted.extent)
+}
+
+impl BlockSearch {
+    pub(super) fn new(cx: &mut Cx, volume: VolumeId, wanted: Vec<LostSum>) -> BlockSearch {
+        let id = Attempt(cx.shared.rng.next_u32());
+        let (found, unread) = Default::default();
+        let mut search = BlockSearch {
+            id,
+            volume,
+            wanted,
+            found,
+            unread,
+            reads_image: false,
+            is_reading: false,
+        };
+        search.unread = search.wanted_blocks();
+        search
+    }
+
+    fn wanted_blocks(&self) -> Vec<Extent> {
+        let mut blocks = ExtentSet::default();
+        self.wanted.iter().for_each(|it| blocks.insert(self.volume, block_of(it.extent)));
+        blocks.iter().map(|(_, run)| run).collect()
+    }
+
+    /// Reads more, and returns whether the search has ended.
+    pub(super) fn advance(&mut self, cx: &mut Cx) -> bool {
+        if self.unread.is_empty() && !self.reads_image {
+            (self.unread, self.reads_image) = (self.wanted_blocks(), true);
+        }
+        if !self.is_reading && !self.unread.is_empty() {
+            let (volume, extents, budget) = (self.volume, self.unread.clone(), READ_BUDGET);
+            let read = match self.reads_image {
+                true => Query::Read { volume, extents, budget },
+                false => Query::ReadStaged { volume, extents, budget },
+            };
+            cx.query(read, Purpose::BlockSearch(self.id));
+            self.is_reading = true;
+        }
+        self.unread.is_empty()
+    }
+
+    pub(super) fn handle_read(&mut self, cx: &Cx, pieces: &[Piece]) {
+        (self.unread, self.is_reading) = (unread_extents(&self.unread, pieces), false);
+        self.take_matches(pieces, &[]);
+        if self.reads_image && has_tail(cx) {
+            self.take_matches(pieces, &unapplied_writes(&cx.durable.log, self.volume, pieces));
+        }
+    }
+
+    fn take_matches(&mut self, pieces: &[Piece], on_top: &[Piece]) {
+        self.wanted.retain(|wanted| {
+            let found = matching(*wanted, pieces.iter().chain(on_top));
+            let is_missing = found.is_none();
+            self.found.extend(found);
+            is_missing
+        });
+    }
+
+    /// Puts what has been found in place of the lost sectors of `pieces`.
+    pub(super) fn fill(mut self, pieces: Vec<Piece>) -> Vec<Piece> {
+        self.found.sort_by_key(|piece| piece.offset);
+        let mut filled = Vec::with_capacity(pieces.len());
+        for piece in pieces {
+            let Extent { mut offset, len } = piece.extent();
+            let end = offset + len;
+            for found in self.found.iter().filter(|_| piece.is_lost()) {
+                let Some(found) = found.clip(piece.extent()) else { continue };
+                filled.extend(piece.clip(Extent { offset, len: found.offset - offset }));
+                offset = found.extent().end();
+                filled.push(found);
+            }
+            filled.extend(piece.clip(Extent { offset, len: end - offset }));
+        }
+        filled
+    }
+}
