@@ -501,6 +501,9 @@ impl DurableReplica {
                 Applied::Write(..) | Applied::Grown(..) => {
                     for (volume, piece) in applied.pieces() {
                         self.lacking.note_readable(volume, piece.extent());
+                        if let Some(staging) = &mut self.staging {
+                            staging.unchanged.remove(volume, piece.extent());
+                        }
                         changes.push(Change::Write { volume: self.image(volume), piece });
                     }
                 }

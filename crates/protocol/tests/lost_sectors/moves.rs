@@ -519,6 +519,38 @@ fn a_promotion_saves_the_staged_sectors_that_the_promoted_image_has_lost() {
     assert!(!cluster.holds(B, 8..9, 2) && !cluster.holds(B, 2048..2049, 2));
 }
 
+/// The same, but node b still has the checksums of that block and of the next, which it has staged
+/// newer data for.
+fn with_the_checksums_of_two_rotten_blocks() -> Cluster {
+    let mut cluster = survivor_lost_after_staging_a_rotten_block();
+    cluster.mend(B, 0..16, 1);
+    cluster.rot_data(B, 0..2);
+    cluster
+}
+
+#[test]
+fn a_promotion_repairs_the_image_from_the_staged_blocks_that_have_its_checksums_and_no_others() {
+    let mut cluster = with_the_checksums_of_two_rotten_blocks();
+    promote_b(&mut cluster);
+    await_freed_layer(&mut cluster);
+    assert!(cluster.holds(B, 0..8, 1));
+    assert!((8..16).all(|sector| !cluster.holds(B, sector..sector + 1, 2)));
+}
+
+#[test]
+fn that_repair_spares_a_write_that_lands_while_the_image_is_read() {
+    for delay in (0..1000).step_by(100) {
+        let mut cluster = with_the_checksums_of_two_rotten_blocks();
+        cluster.delay_queries(B, 400);
+        promote_b(&mut cluster);
+        cluster.run_for(delay);
+        cluster.write(Site::B, 2..4, 3);
+        await_freed_layer(&mut cluster);
+        assert!(cluster.holds(B, 2..4, 3), "the write is undone after {delay} ms");
+        assert!(cluster.holds(B, 0..2, 1) && cluster.holds(B, 4..8, 1));
+    }
+}
+
 #[test]
 fn a_promotion_keeps_those_staged_sectors_until_they_can_be_read() {
     let mut cluster = survivor_lost_after_staging_a_rotten_block();

@@ -62,6 +62,8 @@ pub(super) enum Purpose {
     Survey(Attempt),
     DivergedExport(Attempt),
     BlockSearch(Attempt),
+    /// A read of the image, where an abandoned layer has data.
+    LayerSearch(Attempt),
 }
 
 impl Purpose {
@@ -559,9 +561,9 @@ impl Replica {
                 }
             }
             Purpose::BlockSearch(id) => self.joiner.handle_search_answer(cx, id, answer),
-            Purpose::Survey(attempt) | Purpose::DivergedExport(attempt) => {
-                self.joiner.handle_answer(cx, attempt, answer)
-            }
+            Purpose::Survey(attempt)
+            | Purpose::DivergedExport(attempt)
+            | Purpose::LayerSearch(attempt) => self.joiner.handle_answer(cx, attempt, answer),
         }
     }
 }

@@ -5,19 +5,24 @@
 //! layer, and the image wherever the layer has data. It saves as diverged data what only the layer
 //! has, and then frees the layer. Hosts are served meanwhile, and a restart begins the search again.
 //! What it cannot read of those sectors is [`kept`].
+//!
+//! A block of the layer that has the checksum of the image's lost block is that same block, so the
+//! image is also repaired from it.
 
 use super::diverged_export::{
     Diverged, READ_BUDGET, REPEAT_PAUSE, REPEATS_MAX, RETRY_PAUSE, staged_at,
 };
+use super::matching_blocks::matching;
 use super::{Staging, StagingStep, kept};
 use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
-use crate::types::extent::{Extent, Piece};
+use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::VolumeId;
-use crate::types::store::Query;
+use crate::types::store::{LostSum, Query};
 use crate::types::time::Instant;
-use crate::wire::message::Attempt;
+use crate::util::extent_set::ExtentSet;
+use crate::wire::message::{Attempt, PART_MAX};
 
 /// The search of an abandoned layer for sectors that the image has lost.
 pub(super) struct LayerSearch {
@@ -81,10 +86,34 @@ impl LayerSearch {
         }
         pieces.retain(|piece| piece.payload() > 0 || has_failed && piece.is_lost());
         if !pieces.is_empty() {
-            let extents = pieces.iter().map(Piece::extent).collect();
+            let extents = Vec::from_iter(pieces.iter().map(Piece::extent));
+            if let Some(Staging { unchanged, .. }) = &mut cx.durable.staging {
+                *unchanged = ExtentSet::default();
+                extents.iter().for_each(|extent| unchanged.insert(volume, *extent));
+            }
             (self.staged, self.is_reading) = (pieces, true);
             let read = Query::Read { volume, extents, budget: READ_BUDGET };
-            cx.query(read, Purpose::DivergedExport(self.id));
+            cx.query(read, Purpose::LayerSearch(self.id));
+        }
+    }
+
+    /// Repairs the image's lost sectors from the blocks of the layer that have their checksums.
+    pub(super) fn repair(&self, cx: &mut Cx, sums: &[LostSum]) {
+        let volume = self.cursor.0;
+        let exists = cx.durable.log.volumes().contains_key(&volume);
+        let Some(Staging { unchanged, .. }) = cx.durable.staging.as_ref().filter(|_| exists) else {
+            return;
+        };
+        let mut good = Vec::new();
+        for found in sums.iter().filter_map(|wanted| matching(*wanted, self.staged.iter())) {
+            good.extend(unchanged.within(volume, found.extent()).filter_map(|it| found.clip(it)));
+        }
+        // No repair from another member is longer.
+        for pieces in good.chunks((PART_MAX / BLOCK) as usize) {
+            let mut sectors = ExtentSet::default();
+            pieces.iter().for_each(|piece| sectors.insert(volume, piece.extent()));
+            cx.shared.queries.note_repaired(cx.group, &sectors);
+            cx.record_and_wait(Step::Repair(volume, pieces.to_vec()));
         }
     }
 

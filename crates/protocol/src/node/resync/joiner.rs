@@ -384,9 +384,13 @@ impl Joiner {
                     diverged_export.handle_read(cx, attempt, pieces, unread);
                 }
             }
-            Answer::Map(_) | Answer::ReadWithSums(..) => {
-                unreachable!("the answer does not match the query")
+            Answer::ReadWithSums(pieces, sums) => {
+                if let Some(search) = self.search.as_mut().filter(|it| it.id == attempt) {
+                    search.repair(cx, &sums);
+                    search.handle_read(cx, pieces, false);
+                }
             }
+            Answer::Map(_) => unreachable!("the answer does not match the query"),
         }
     }
 

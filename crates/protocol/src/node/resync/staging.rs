@@ -28,6 +28,7 @@ use crate::types::ids::{NodeId, VolumeId};
 use crate::types::log::{Index, Log};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, ImageId};
+use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{Attempt, ChunkId, ResumePoint, StagingId};
 use crate::wire::validate::{Validate, Validity, per_copy, require};
 
@@ -89,6 +90,10 @@ pub(in crate::node) struct Staging {
     /// The parts of other replicas' dirty maps that have arrived.
     inherited: BTreeMap<NodeId, DirtyBlocks>,
     sealed: Option<Box<ReplicaSnapshot>>,
+    /// The sectors of the image that the [search](super::abandoned) of an abandoned layer is reading,
+    /// without those that have been written since the read began.
+    #[serde(skip)]
+    pub(in crate::node) unchanged: ExtentSet,
 }
 
 impl Staging {
@@ -243,6 +248,7 @@ impl DurableReplica {
             volumes: old.map(|it| it.volumes).unwrap_or_default(),
             set_aside,
             sealed: None,
+            unchanged: ExtentSet::default(),
         });
     }
 

@@ -206,7 +206,7 @@ impl Cx<'_> {
         let asker = match purpose {
             Purpose::Client(..) => Asker::Host,
             Purpose::DivergedExport(_) => Asker::Export,
-            Purpose::Source(..) => Asker::Source,
+            Purpose::Source(..) | Purpose::LayerSearch(_) => Asker::Source,
             _ => Asker::Node,
         };
         let id = self.shared.queries.begin(self.group, purpose);
