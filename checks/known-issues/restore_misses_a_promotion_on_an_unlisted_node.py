@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """After a backup, a promoted copy moves to a new node that the manager's settings do not list. That node is off when the witness and
-the catalog are lost, and the former survivor starts. The restore leaves it serving. CONTROL=1 adds the node before the backup."""
+the catalog are lost, and the group is rebuilt around the former survivor. The restore leaves it serving. CONTROL=1 adds the node before the backup."""
 from staging import *
 import glob
 
@@ -39,6 +39,8 @@ def stage():
     for name in "witness-0", "manager-0", "b-node-0", "a":
         lab.lab("start", name)
     time.sleep(5)
+    lab.ts("catalog", "adopt")
+    lab.sync()
     is_restored = lab.ts("catalog", "restore", backup, check=False).returncode == 0
     time.sleep(3)
     got = get(lab, "a", t=3)

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A promoted site and the third site are destroyed, and the group is rebuilt around the former survivor. A backup that knows of
-the promotion is later restored while the nodes are down, and the group stays down. CONTROL=1 takes the backup before the promotion."""
+the promotion is later restored to an empty catalog while the nodes and the witness are down, and the group stays down.
+CONTROL=1 takes the backup before the promotion."""
 from staging import *
 
 
@@ -31,11 +32,12 @@ def stage():
     lab.ts("catalog", "adopt")
     lab.sync()
     assert put(lab, "a", "newest")
-    kill(lab, "a-node-0", "b-node-0", "manager-0")
+    kill(lab, "a-node-0", "b-node-0", "witness-0", "manager-0")
+    lab.lab("wipe", "manager-0")
     lab.lab("start", "manager-0")
     time.sleep(2)
     lab.ts("catalog", "restore", backup)
-    for name in "a-node-0", "b-node-0":
+    for name in "witness-0", "a-node-0", "b-node-0":
         lab.lab("start", name)
     got = get(lab, "b", t=10)
     return got is None, "after the restore the volume reads %r" % got

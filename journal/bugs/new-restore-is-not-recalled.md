@@ -7,16 +7,30 @@ served stale reads, and acknowledged a write that was lost when the promoted sit
 and its watermarks and tail limits if the group had been reported.
 
 **Fix.** A restore has every witness told again, ahead of any later order, and waits for those in reach. It takes the backup's configuration, watermarks and tail limits if no copy serves.
-If the backup knows of a promotion that nothing else does, and the group serves or has a member that the backup does not know, the restore is refused while any node is silent. If all are heard, the promotion is left out, and an event says that its writes are lost.
+If the backup knows of a promotion that nothing else does, the promotion stands, and the witness stops a former survivor that is serving. The command says so, and fails if that copy still serves after 10 s. There are three exceptions:
+- A copy at the promoted site has been admitted to the old timeline since the promotion. The catalog keeps the admissions that the promotion inherited, so it can tell.
+- The group serves at both sites, or serves while the node of every promoted member has been removed or reports a copy without the promotion. An empty node is not enough, since its copy may have moved.
+- The backup does not know the present members, so that they could not be promoted if the promoted copies are lost.
 
-**Test.** `a_running_witness_is_told_what_a_restored_catalog_knows` and `a_promotion_that_a_serving_copy_has_missed_is_restored_once_that_has_stopped`.
+In those the restore is refused while any node is silent. If all are heard, the promotion is left out, and an event says that its writes are lost.
 
-**Cost.** A restore can be refused, and a former survivor that was serving goes on until the operator has acted on that.
+**Test.** In the manager's `failures.rs`, the tests from `a_running_witness_is_told_what_a_restored_catalog_knows` to `a_restored_promotion_is_not_ignored_while_a_node_that_may_have_been_given_it_is_silent`.
+On real processes, `a_former_survivor_that_a_restore_has_stopped_gets_the_promoted_sites_data` and `a_former_survivor_that_a_restore_has_stopped_can_be_promoted`.
 
-**What remains.** Until the restore, the witness and the manager know nothing of the promotion, as in [L24](L24-survivor-and-witness-both-old.md). So restore the catalog before a former survivor starts.
-A backup with an abandoned promotion that is restored while no copy serves still stops the group, until the operator promotes. If nothing has told the manager of the present members either, and they have moved since, they cannot be promoted. `restore_revives_an_abandoned_promotion` shows the stop.
-A promotion is left out wrongly if its copy has moved to a node that is off, and that neither the backup nor the manager's settings list. Nothing that the manager hears then knows of that node. `restore_misses_a_promotion_on_an_unlisted_node` shows it. One group's refusal holds up the whole restore.
-A witness that the manager does not hear is told only once it is heard, and the restore does not fail for that.
+**Cost.** A restore can be refused. If the promoted site is gone for good, a restore stops the former survivor until the operator promotes it with `--accept-older-image`. The catalog's record of a promoted group has one more field, which older records may lack.
+
+**What remains.** Until the restore, a former survivor serves old data. `former_survivor_serves_before_the_restore` shows it. No fix is possible, because every running process sees the same in these two histories:
+1. Site b is down. The survivor restarts, and the witness and the manager start on empty folders. The group [must serve](../../docs/promises.md#what-costs-availability), and the manager may not be on the path of recovery.
+2. The same, but site b was promoted, and went down again, while the survivor was off.
+
+In the three exceptions a former survivor goes on until the operator acts on the refusal. There is no refusal if the promoted copy has moved to a node that is off, and that neither the backup nor the manager's settings list, or that only the backup lists, as removed.
+`restore_misses_a_promotion_on_an_unlisted_node` shows it. The manager then hears just what it does if the promoted site was destroyed, and in that history a restore must not stop a healthy group.
+
+A backup with an abandoned promotion still stops the group until the operator promotes, if the manager has heard nothing of the rebuilding. That looks like any restore while the nodes are down. `restore_revives_an_abandoned_promotion` shows it.
+If the present members have moved since, they cannot be promoted. The rebuilding also goes unnoticed while no copy serves if the backup's manager did not see the promotion happen, or a later promotion followed.
+
+If the promoted copy has moved to a node that the backup has as removed, and no process that is heard knows of its return, the restore stops the former survivor and removes that node again. The group waits until `node add` is repeated.
+One group's refusal holds up the whole restore. A witness that the manager does not hear is told only once it is heard. The restore fails for that only if a former survivor is heard to serve.
 
 **Review.** An independent tester made 1,692 restores into running clusters under faults, with no stale read. It found that the first version, `022a77cc`, stopped a healthy group if the backup had a promotion that had been abandoned since.
 `a_restored_promotion_is_ignored_if_its_copy_is_heard_without_it` tests that. It also found the case of the unheard witness, and that [a standby was not told before a promotion](new-standby-promotes-an-older-image.md).
@@ -24,4 +38,6 @@ A second tester found that `8de5afa9`, which told the two cases apart by the cou
 It and a third found that `515bf901` asked only the backup's members, told no witness of a promotion that a node had reported, and could bring back an abandoned one under which the present members could not be promoted.
 `a_restored_promotion_is_not_ignored_while_a_node_that_may_have_been_given_it_is_silent` tests the first of those.
 A fourth found that `f95f9650` refused a restore because a waiting copy named a member that had left since, and waited for a node that the backup had removed.
-`a_promotion_is_restored_although_a_waiting_copy_names_a_member_that_has_left_since` tests the first. Nobody else has tried to break those two corrections.
+`a_promotion_is_restored_although_a_waiting_copy_names_a_member_that_has_left_since` tests the first.
+A fifth found a regression in each of those two corrections, `a484854f`. A node that had been added again since the backup was not waited for, so a live promotion was left out. That correction has been undone.
+And a promotion was brought back over members that only the witness had reported, and that could then not be promoted. Each shard must now have a member that the backup knows.

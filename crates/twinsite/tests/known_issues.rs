@@ -98,6 +98,7 @@ expected_to_fail! {
     promotion_beside_a_hidden_survivor: ByTiming,
     older_image_is_not_named: ByTiming,
     restore_revives_an_abandoned_promotion: ByTiming,
+    former_survivor_serves_before_the_restore: ByTiming,
     restore_misses_a_promotion_on_an_unlisted_node: ByTiming,
     overload_gives_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,

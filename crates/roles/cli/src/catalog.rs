@@ -88,8 +88,16 @@ pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn describe(verb: &str, Restored { groups, volumes }: &Restored) -> String {
-    format!("{verb} {} and {}.", count(*groups as u64, "group"), count(*volumes as u64, "volume"))
+fn describe(verb: &str, &Restored { groups, volumes, stopped_groups }: &Restored) -> String {
+    let (groups, volumes) = (count(groups as u64, "group"), count(volumes as u64, "volume"));
+    match stopped_groups {
+        0 => format!("{verb} {groups} and {volumes}."),
+        stopped => format!(
+            "{verb} {groups} and {volumes}. Stopped {} that had missed a promotion and served old \
+             data; `twinsite status` says what to do.",
+            count(stopped as u64, "group")
+        ),
+    }
 }
 
 /// Gives the backup at `path` a second name if it lists anything that `new` neither lists nor knows

@@ -325,6 +325,12 @@ pub(crate) enum Error {
 
     #[error("nothing was restored: another {kind} is now called {name}; delete it and try again")]
     NameTaken { kind: &'static str, name: Name },
+    #[error(
+        "the backup was restored, but group {group} has gone on without a promotion that the backup \
+         knows of, and has not been heard to stop, so its hosts may be reading old data; stop \
+         {node}, and see that `twinsite status` hears a witness before you start it again"
+    )]
+    FormerSurvivorServes { group: Name, node: String },
     #[error("this manager is not the active one; give the addresses of all, with commas between")]
     Standby,
     #[error(

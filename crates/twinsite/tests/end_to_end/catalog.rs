@@ -256,6 +256,60 @@ fn an_ex_survivor_keeps_a_volume_that_the_site_promoted_after_a_restore_never_ha
     assert!(fs::read(list.with_extension("raw")).unwrap() == data);
 }
 
+/// Site b is promoted, and goes down. The witness and the catalog are lost, and the former survivor
+/// serves again until the backup is restored. Returns what it has, and what site b has.
+fn stop_a_former_survivor_by_a_restore() -> (Lab, Vec<u8>, Vec<u8>) {
+    let lab = Lab::up(IN_MANAGER.flag);
+    lab.add_volume("v", "g", "a", "1MiB");
+    lab.split(&[("g", "a")]);
+    let given_up = lab.fill("a", "v", 0, MIB);
+    for step in ["kill a", "heal"] {
+        lab.control(step).succeeds();
+    }
+    eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
+    lab.admin("group promote g --site b --accept-data-loss").succeeds();
+    let promoted = lab.fill("b", "v", 0, MIB);
+    eventually("the backup has the promotion", || {
+        lab.admin("catalog backup saved").succeeds();
+        let backup: Value = serde_json::from_slice(&fs::read(lab.path("saved")).unwrap()).unwrap();
+        backup.to_string().contains(r#""promotions":1"#)
+    });
+    for step in ["kill b", "kill witness-0", "wipe witness-0"] {
+        lab.control(step).succeeds();
+    }
+    while_stopped(&lab, IN_MANAGER, |dir| fs::remove_dir_all(dir).unwrap());
+    for step in ["start witness-0", "start a"] {
+        lab.control(step).succeeds();
+    }
+    lab.expect_contents("a", "v", &given_up);
+    // On a busy machine the command may end before it has heard the survivor stop.
+    eventually("the backup is restored", || {
+        lab.admin("catalog restore saved").output().unwrap().status.success()
+    });
+    eventually("the former survivor has stopped", || {
+        lab.connect("a", "v").read(0, 4 * KIB).is_err()
+    });
+    (lab, given_up, promoted)
+}
+
+#[test]
+fn a_former_survivor_that_a_restore_has_stopped_gets_the_promoted_sites_data() {
+    let (lab, _, promoted) = stop_a_former_survivor_by_a_restore();
+    lab.control("start b").succeeds();
+    lab.expect_mirrored("g", "v", &promoted);
+}
+
+#[test]
+fn a_former_survivor_that_a_restore_has_stopped_can_be_promoted() {
+    let (lab, given_up, _) = stop_a_former_survivor_by_a_restore();
+    for step in ["wipe b-node-0", "start b-node-0"] {
+        lab.control(step).succeeds();
+    }
+    lab.admin("group promote g --site a --accept-data-loss --accept-older-image").succeeds();
+    lab.expect_contents("a", "v", &given_up);
+    lab.wait_in_sync();
+}
+
 #[test]
 fn with_etcd_down_status_promote_and_backup_work_and_changes_are_refused() {
     let lab = Lab::up(ETCD);

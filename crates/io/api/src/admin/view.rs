@@ -95,6 +95,14 @@ pub enum CatalogState {
 pub struct Restored {
     pub groups: usize,
     pub volumes: usize,
+    /// The groups that were stopped, because their serving copies had missed a promotion. It is left
+    /// out if there are none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub stopped_groups: usize,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// The options of an adoption.

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::config::{Config, Timeline};
-use twinsite_protocol::types::ids::{NodeId, ShardIndex};
+use twinsite_protocol::types::config::{Config, ConfigId, Seal, Timeline};
+use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
 use twinsite_protocol::types::log::{Index, TailLimit};
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaStatus};
 
@@ -43,6 +43,40 @@ pub(crate) struct LastKnown {
     /// data. The configuration forgets a copy that has been replaced.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub left_out: BTreeSet<NodeId>,
+    /// Where the timeline of `config` left the one before, if a manager saw that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fork: Option<Box<Fork>>,
+}
+
+/// What a group's timeline had come to when a promotion ended it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fork {
+    /// The last configuration that was known. No copy was admitted between it and the promotion.
+    config: ConfigId,
+    admissions: Vec<(NodeId, Seal)>,
+    promoted_site: Site,
+}
+
+impl Fork {
+    fn between(last: &Config, promoted: &Config) -> Option<Fork> {
+        let promoted_site = promoted.sole_site()?;
+        let admissions = last.admissions.to_vec();
+        (last.admissions == promoted.admissions).then_some(Fork {
+            config: last.id,
+            admissions,
+            promoted_site,
+        })
+    }
+
+    /// Whether a copy at the promoted site has since been admitted to the timeline that was ended.
+    /// A former survivor cannot do that by itself, and a copy that has the promotion would refuse.
+    pub(crate) fn is_abandoned_by(&self, config: &Config) -> bool {
+        let is_admitted = |node| {
+            config.admission_of(node).is_some_and(|it| !self.admissions.contains(&(node, it)))
+        };
+        config.id > self.config
+            && config.placements().any(|it| it.site == self.promoted_site && is_admitted(it.node))
+    }
 }
 
 /// A problem that one copy has reported.
@@ -101,6 +135,7 @@ impl LastKnown {
             omitted: BTreeSet::new(),
             keep_diverged: BTreeSet::new(),
             left_out: left_out.map(|it| it.node).collect(),
+            fork: None,
         }
     }
 
@@ -111,6 +146,7 @@ impl LastKnown {
             }
             if config.id.timeline != self.config.id.timeline {
                 self.watermarks.clear();
+                self.fork = Fork::between(&self.config, config).map(Box::new);
                 self.left_out.extend(self.config.placements().map(|it| it.node));
                 self.left_out.extend(config.absent.iter().map(|it| it.node));
                 self.left_out.retain(|node| !config.has(*node));
@@ -136,8 +172,11 @@ impl LastKnown {
         self.raise_watermarks(status.config.id.timeline, &status.watermarks);
     }
 
-    /// Takes in the watermarks of a backup's record, and the tail limits that this one lacks.
+    /// Takes in the watermarks of a backup's record, and the fork and tail limits that this one lacks.
     pub(crate) fn see_positions_of(&mut self, saved: &LastKnown) {
+        if self.fork.is_none() && saved.config.id.timeline == self.config.id.timeline {
+            self.fork.clone_from(&saved.fork);
+        }
         self.raise_watermarks(saved.config.id.timeline, &saved.watermarks);
         for limit in saved.tail_limits.iter().filter(|_| saved.config.id == self.config.id) {
             if self.tail_limits.iter().all(|it| it.node != limit.node) {

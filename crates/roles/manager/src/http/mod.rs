@@ -95,6 +95,7 @@ fn status_of(error: &Error) -> StatusCode {
         GroupExists(_)
         | VolumeExists { .. }
         | NameTaken { .. }
+        | FormerSurvivorServes { .. }
         | StillBeingCreated(_)
         | BeingDeleted(_)
         | GroupNotEmpty { .. }

@@ -22,7 +22,7 @@ pub(crate) async fn adopt(manager: Manager, options: Adopt) -> Result<Restored, 
     ask_gateways(&manager).await;
     let (adopted, groups) = manager.edit(move |state| Ok(plan(state, options))).await?;
     manager.update(|state| groups.into_iter().for_each(|id| state.restore_last_known(id, None)));
-    let Restored { groups, volumes } = adopted;
+    let Restored { groups, volumes, .. } = adopted;
     record(&manager, None, format!("adopted {groups} group(s) and {volumes} volume(s)"));
     if options.give_up_names {
         let count = manager.edit(|state| Ok(give_up_names(state))).await?;

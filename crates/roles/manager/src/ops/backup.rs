@@ -5,14 +5,16 @@
 //! sizes and settings from the nodes, as [`crate::rules::revisions`] explains.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, EventKind, Restored, ResyncControl};
-use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::config::{Config, Timeline};
 use twinsite_protocol::types::fence::{Access, FencePolicy};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
+use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::ReplicaState;
 use twox_hash::XxHash3_64;
 
@@ -25,6 +27,9 @@ use crate::rules::{fences, unlisted};
 use crate::state::{REPORT_TTL, State};
 
 const FORMAT: u32 = 5;
+
+/// How long a restore waits for the witness to stop a former survivor.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Backup {
@@ -61,9 +66,19 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
         Record::LastKnown(group, it) => Some((*group, it.config.id.timeline)),
         _ => None,
     }));
-    let (restored, last_known_states) =
+    let (mut restored, last_known_states) =
         manager.edit(move |state| plan(state, records, &present)).await?;
+    let survivors = former_survivors(&manager.state(), &last_known_states);
+    restored.stopped_groups = HashSet::<_>::from_iter(survivors.iter().map(|it| it.group)).len();
     manager.update(|state| {
+        for FormerSurvivor { group_name, node, .. } in &survivors {
+            let message = format!(
+                "{} had missed a promotion that the backup knows of, and was serving old data, so \
+                 it is being stopped; start the promoted copies, or promote again if they are lost",
+                state.fleet.name(*node)
+            );
+            state.record_as(EventKind::Warning, Some(group_name), message);
+        }
         last_known_states
             .into_iter()
             .for_each(|(id, last_known)| state.restore_last_known(id, last_known));
@@ -80,11 +95,51 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
             }
         }
     });
-    let Restored { groups, volumes } = restored;
+    let Restored { groups, volumes, .. } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
     await_confirmation(&manager).await;
     manager.wait_until(REPORT_TTL, |state| state.witnesses_have_recalled().then_some(())).await;
-    Ok(restored)
+    let serving = |state: &State| survivors.iter().find(|it| it.serves(state));
+    manager.wait_until(STOP_TIMEOUT, |state| serving(state).is_none().then_some(())).await;
+    let state = manager.state();
+    serving(&state).map_or(Ok(restored), |it| {
+        let (group, node) = (it.group_name.clone(), state.fleet.name(it.node));
+        Err(Error::FormerSurvivorServes { group, node })
+    })
+}
+
+/// A copy that was heard to serve although a restored state has a later timeline.
+struct FormerSurvivor {
+    group: GroupId,
+    group_name: Name,
+    node: NodeId,
+    missed: Timeline,
+}
+
+impl FormerSurvivor {
+    /// Its latest report counts however old it is, since a node that has fallen silent may serve on.
+    fn serves(&self, state: &State) -> bool {
+        state.reports.all_copies(self.group).any(|(node, copy)| {
+            node == self.node
+                && copy.state == ReplicaState::Serving
+                && copy.config.as_ref().is_some_and(|it| it.id.timeline < self.missed)
+        })
+    }
+}
+
+fn former_survivors(state: &State, restored: &RestoredStates) -> Vec<FormerSurvivor> {
+    let mut survivors = Vec::new();
+    for (&group, saved) in restored {
+        let Some((saved, listed)) = saved.as_ref().zip(state.wanted.get(group)) else { continue };
+        let copies = state.reports.all_copies(group).map(|(node, _)| {
+            let (group_name, missed) = (listed.name.clone(), saved.config.id.timeline);
+            FormerSurvivor { group, group_name, node, missed }
+        });
+        survivors.extend(
+            copies.filter(|it| state.reports.hears(it.node, state.now) && it.serves(state)),
+        );
+    }
+    survivors
 }
 
 fn nodes_by_group(
@@ -240,7 +295,7 @@ fn plan(
                 }
             }
             Record::LastKnown(group, last_known) => {
-                if !is_abandoned_promotion(state, group, &last_known.config, &nodes)? {
+                if !is_abandoned_promotion(state, group, &last_known, &nodes)? {
                     last_known_states.insert(group, last_known);
                 }
             }
@@ -280,7 +335,7 @@ fn plan(
 fn is_abandoned_promotion(
     state: &State,
     group: GroupId,
-    saved: &Config,
+    LastKnown { config: saved, fork, .. }: &LastKnown,
     nodes: &BTreeMap<NodeId, String>,
 ) -> Result<bool, Error> {
     let known = state.config(group).into_iter().chain(state.reports.newest_config(group));
@@ -295,8 +350,16 @@ fn is_abandoned_promotion(
             || state.reports.all_copies(group).any(|(reporter, _)| reporter == node)
     };
     let mut present = newest.members.iter().filter(|it| has_a_copy(it.node));
-    // The promotion stops no host then, and the operator can still promote the present members.
-    if !serves && present.all(|it| saved.placements().any(|other| other == *it)) {
+    // If the promoted copies are lost after all, the operator can promote the present members.
+    let is_named = |member: &Placement| saved.placements().any(|other| other == *member);
+    let can_be_promoted = |shard| newest.members_of(shard).any(|it| is_named(&it));
+    let may_stand = match serves {
+        true => {
+            newest.members.iter().all(is_named) && is_former_survivor(state, group, newest, saved)
+        }
+        false => present.all(is_named) && newest.members.iter().all(|it| can_be_promoted(it.shard)),
+    };
+    if may_stand && !fork.as_ref().is_some_and(|fork| fork.is_abandoned_by(newest)) {
         return Ok(false);
     }
     match nodes.iter().find(|(node, _)| !is_heard(**node)) {
@@ -304,22 +367,33 @@ fn is_abandoned_promotion(
         Some((_, node)) => Err(refusal(format!(
             "group {group} has gone on without a promotion that the backup knows of, so its hosts \
              may be reading old data; {node} may have that promotion, so start it, on an empty \
-             folder if its disk is lost, and `node add` it if it is not listed; or, if the \
-             promotion is to stand, stop the nodes that serve the group; then restore again"
+             folder if its disk is lost, and `node add` it if it is not listed, or remove it \
+             if it is gone for good; then restore again. If the promotion is to stand, keep the \
+             group's other nodes stopped until then"
         ))),
     }
 }
 
-/// The nodes of the catalog and of the backup that have not been removed, with their names.
+/// Whether `serving` has one site, and nothing shows that the operator has given up the members of
+/// `promoted`. An empty node does not show that, since its copy may have moved to a node that no list
+/// names.
+fn is_former_survivor(state: &State, group: GroupId, serving: &Config, promoted: &Config) -> bool {
+    let is_given_up = |node| {
+        state.fleet.duty(node) == AdminState::Removed
+            || state.reports.all_copies(group).any(|(reporter, _)| reporter == node)
+    };
+    serving.sole_site().is_some() && !promoted.members.iter().all(|it| is_given_up(it.node))
+}
+
+/// The nodes of the catalog and of the backup that have not been removed, with their names. A node
+/// that the catalog lists may have been added again since the backup.
 fn present_nodes(state: &State, records: &[Record]) -> BTreeMap<NodeId, String> {
     let saved = records.iter().filter_map(|record| match record {
-        Record::Node(node) => Some(node),
+        Record::Node(node) if state.fleet.get(node.id).is_none() => Some(node),
         _ => None,
     });
-    let nodes = Vec::from_iter(state.fleet.nodes().iter().chain(saved));
-    let removed = nodes.iter().filter(|it| it.duty == AdminState::Removed);
-    let removed = HashSet::<NodeId>::from_iter(removed.map(|it| it.id));
-    nodes.iter().filter(|it| !removed.contains(&it.id)).map(|it| (it.id, it.name.clone())).collect()
+    let nodes = state.fleet.nodes().iter().chain(saved);
+    nodes.filter(|it| it.duty != AdminState::Removed).map(|it| (it.id, it.name.clone())).collect()
 }
 
 /// Returns `current` with the names in `saved`, wherever it was adopted without its own.

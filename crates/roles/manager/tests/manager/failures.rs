@@ -9,7 +9,7 @@ use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
 use twinsite_api::sync::{self, NodeOrder, NodeStatus, WitnessOrder};
 use twinsite_identity::Role;
-use twinsite_protocol::types::config::{LogPoint, RemovedReplica};
+use twinsite_protocol::types::config::{LogPoint, RemovedReplica, Seal};
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site::{self, A, B};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};
@@ -176,6 +176,104 @@ fn a_promotion_that_a_serving_copy_has_missed_is_restored_once_that_has_stopped(
     lab.await_roles();
     lab.client.restore_catalog(backup).unwrap();
     assert!(is_promotion_recalled(&mut lab));
+}
+
+/// Site b's node is silent, or is empty because its copy has moved to a node that no list names.
+#[test]
+fn a_restore_has_the_witness_stop_a_former_survivor() {
+    for is_heard_empty in [false, true] {
+        let (mut lab, backup) = with_a_forgotten_promotion();
+        if is_heard_empty {
+            lab.world().layouts.remove(&B0);
+            lab.start_node(B0);
+            lab.await_roles();
+        }
+        std::thread::scope(|scope| {
+            let restore = scope.spawn(|| lab.client.restore_catalog(backup));
+            let promotions =
+                || lab.world().recalled.first().map(|it| it.config.id.timeline.promotions);
+            eventually(Some(1), promotions);
+            lab.world().members_are_apart = true;
+            // On a busy machine the restore may stop waiting for that.
+            _ = restore.join().unwrap();
+        });
+        eventually(true, || format!("{:?}", lab.client.events(None)).contains("is being stopped"));
+    }
+}
+
+#[test]
+fn a_restore_does_not_stop_a_survivor_whose_promoted_site_has_been_removed() {
+    let (mut lab, backup) = with_a_forgotten_promotion();
+    lab.client.remove_stolen_node(&name("b-node-0")).unwrap();
+    assert_eq!(lab.client.restore_catalog(backup).unwrap().stopped_groups, 0);
+    assert!(!is_promotion_recalled(&mut lab));
+}
+
+/// Site b is promoted, backed up and destroyed with the catalog. The group is rebuilt around site a,
+/// and then goes on with `sites`. Returns the backup too.
+fn with_an_abandoned_promotion(sites: &[Site]) -> (Deployment, Vec<u8>) {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.arbitrate(&[A], Rule::Preference);
+    eventually(SingleSite, || lab.group().state);
+    let before = lab.world().only_group().config.clone();
+    lab.world().promote(B).unwrap();
+    let backup = backup_with(&lab, r#""promotions":1"#);
+    lab.world().only_group().config = before;
+    lab.world().only_group().config.admissions.push((B0, Seal(1)));
+    lab.world().arbitrate(&Site::BOTH, Rule::Admission);
+    lab.world().arbitrate(sites, Rule::Reissue);
+    lab.lose_catalog(LONG);
+    (lab, backup)
+}
+
+#[test]
+fn a_restore_does_not_revive_a_promotion_while_the_nodes_of_the_rebuilt_group_are_down() {
+    let (mut lab, backup) = with_an_abandoned_promotion(&Site::BOTH);
+    lab.nodes.clear();
+    lab.restart_manager(LONG);
+    assert_refused(lab.client.restore_catalog(backup.clone()), "may have that promotion");
+    [A0, B0].into_iter().for_each(|node| lab.start_node(node));
+    lab.await_roles();
+    lab.client.restore_catalog(backup).unwrap();
+    assert!(!is_promotion_recalled(&mut lab));
+}
+
+#[test]
+fn a_restore_does_not_stop_a_rebuilt_group_that_has_lost_the_promoted_site_again() {
+    let (mut lab, backup) = with_an_abandoned_promotion(&[A]);
+    lab.nodes.remove(&B0);
+    lab.restart_manager(LONG);
+    assert_refused(lab.client.restore_catalog(backup), "b-node-0 may have that promotion");
+}
+
+#[test]
+fn a_restore_does_not_revive_a_promotion_that_names_none_of_the_witness_s_members() {
+    let (mut lab, backup) = with_a_forgotten_promotion();
+    lab.nodes.clear();
+    lab.world().only_group().config.members[0].node = NodeId(2);
+    lab.lose_catalog(LONG);
+    assert_refused(lab.client.restore_catalog(backup), "may have that promotion");
+}
+
+#[test]
+fn a_restored_promotion_is_not_ignored_while_a_node_that_only_the_backup_has_removed_is_silent() {
+    let mut lab = Deployment::new(2);
+    lab.nodes.remove(&NodeId(3));
+    lab.client.remove_node(&name("b-node-1")).unwrap();
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    lab.arbitrate(&[A], Rule::Preference);
+    let before = lab.world().only_group().config.clone();
+    lab.world().promote(B).unwrap();
+    let backup = backup_with(&lab, r#""promotions":1"#);
+    lab.world().only_group().config = before;
+    // The node is added again, and no process that is heard remembers its removal.
+    let running = Vec::from_iter(lab.nodes.drain().map(|(id, _)| id));
+    (lab.witness, lab.gateway) = (None, None);
+    lab.lose_catalog(LONG);
+    running.into_iter().for_each(|node| lab.start_node(node));
+    lab.await_roles();
+    assert_refused(lab.client.restore_catalog(backup), "b-node-1 may have that promotion");
 }
 
 #[test]

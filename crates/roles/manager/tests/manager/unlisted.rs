@@ -80,7 +80,10 @@ fn a_forgotten_volume_of_a_listed_group_keeps_its_name_and_is_adopted() {
     assert!(lab.group().warnings[0].contains("1 volume(s) that the catalog does not list"));
     assert_refused(lab.create_volume("later", MIB), "catalog is out of date");
 
-    assert_eq!(lab.client.adopt_unlisted().unwrap(), Restored { groups: 0, volumes: 1 });
+    assert_eq!(
+        lab.client.adopt_unlisted().unwrap(),
+        Restored { groups: 0, volumes: 1, stopped_groups: 0 }
+    );
     assert_eq!(volume_names(&lab), ["later", "v"]);
     assert_refused(lab.create_volume("later", MIB), "already exists");
 }
@@ -98,7 +101,10 @@ fn with_no_backup_volumes_come_back_with_their_names_and_attachments() {
     lab.start_gateway();
     lab.await_roles();
 
-    assert_eq!(lab.client.adopt_unlisted().unwrap(), Restored { groups: 1, volumes: 1 });
+    assert_eq!(
+        lab.client.adopt_unlisted().unwrap(),
+        Restored { groups: 1, volumes: 1, stopped_groups: 0 }
+    );
     assert_eq!(lab.client.volume(&name("v")).unwrap().hosts, [name("kept")]);
     eventually(false, || lab.client.volume(&name("v")).unwrap().pending);
     lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
