@@ -6,13 +6,13 @@ In the same way it did not [hold the promoted site](new-promotion-holds-nobody.m
 
 **Cause.** A witness promoted from the last configuration that it had heard of. The order carried only the manager's newest timeline.
 
-**Fix.** The manager sends its last known state of the group ahead of each order to promote.
+**Fix.** The manager sends its last known state of the group ahead of each order to promote. It also sends that state to any witness that is behind as soon as the group is unavailable.
+Without that, `status` and the dry run named no older image until the first order, and a first try with `--accept-older-image` named it only in `events`.
 
-**Test.** `a_witness_is_told_the_last_known_configuration_before_a_promotion`.
+**Test.** `a_witness_is_told_the_last_known_configuration_before_a_promotion` and `a_witness_that_has_missed_a_change_is_told_of_it_once_the_group_is_unavailable`.
 
-**Cost.** None is known.
+**Cost.** The manager compares each witness's groups with its own up to four times a second.
 
-**What remains.** The standby is told only with an order, so until the first one `status` and the dry run name no older image. A first try with `--accept-older-image` takes it and names it only in `events`. `older_image_is_not_named` shows it.
-The manager could remind such a witness as soon as the group is unavailable. That has not been tried.
+**What remains.** As with any witness, a dry run names no image until the witness has reported the copies that it hears. The reminder adds about a second to that.
 
-**Review.** An independent tester ran 46 random histories with a standby that was cut off, each ending in a promotion. None had a silent loss or a lasting refusal. It found what remains.
+**Review.** An independent tester ran 46 random histories with a standby that was cut off, each ending in a promotion. None had a silent loss or a lasting refusal. It found that the older image went unnamed.

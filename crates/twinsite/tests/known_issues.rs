@@ -96,7 +96,6 @@ expected_to_fail! {
     split_is_forgotten_without_the_manager: ByTiming,
     both_sites_lose_their_last_writes: ByTiming,
     promotion_beside_a_hidden_survivor: ByTiming,
-    older_image_is_not_named: ByTiming,
     restore_revives_an_abandoned_promotion: ByTiming,
     former_survivor_serves_before_the_restore: ByTiming,
     restore_misses_a_promotion_on_an_unlisted_node: ByTiming,

@@ -169,6 +169,7 @@ pub enum WitnessOrder {
     Promote(GroupId, OrderId, Promotion),
     DeleteGroup(GroupId),
     /// The last known state of each group that has had a change. It is the first order that a
-    /// witness gets from a manager, and is repeated after a restore and before a promotion.
+    /// witness gets from a manager, and is repeated after a restore, before a promotion, and for
+    /// an unavailable group of which the witness has missed a change.
     Recall(Vec<Recollection>),
 }

@@ -1,6 +1,8 @@
 //! Merges the calls of nodes, gateways and witnesses into the state, and selects the orders for
 //! each.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_api::admin::{Event, EventKind};
@@ -13,11 +15,15 @@ use twinsite_api::sync::wire::{
     WitnessReport,
 };
 use twinsite_identity::group_id_of;
+use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus, Rule};
+use twinsite_protocol::types::status::{
+    Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Rule,
+};
 use twinsite_protocol::witness::Recollection;
 
 use super::State;
+use super::orders::Reminders;
 use super::report_cache::too_much;
 use super::reports::GatewayCall;
 use crate::catalog::Node;
@@ -200,6 +206,7 @@ impl Role for Witnesses {
         }
         let had_changes = report.full || !changed.is_empty() || !notices.is_empty();
         state.take_notices(call.id, call.run, notices);
+        state.remind(call.id);
         Ok(CallOutcome { wants_full: false, had_changes })
     }
 
@@ -212,7 +219,13 @@ impl Role for Witnesses {
         });
         let mine =
             feed.since(version.saturating_sub(1)).filter(|(to, _)| to.is_none_or(|to| to == id));
-        let mut orders = Vec::from_iter(recall);
+        let reminder = || {
+            let groups = state.orders.reminders.get(&id)?.groups.iter();
+            let unsent = groups.filter(|(_, (_, at))| version <= *at);
+            let unsent = Vec::from_iter(unsent.filter_map(|(group, _)| state.recollection(*group)));
+            (!unsent.is_empty()).then_some(WitnessOrder::Recall(unsent))
+        };
+        let mut orders = Vec::from_iter(recall.or_else(reminder));
         for (_, order) in mine {
             // The witness may be a standby that has missed removals, and would take an older image
             // for a current one.
@@ -229,6 +242,9 @@ impl Role for Witnesses {
 pub(crate) fn make_printable(text: &mut String) {
     *text = text.replace(char::is_control, " ");
 }
+
+/// The shortest interval at which one witness's groups are compared with the last known states.
+const REMINDER_PERIOD: Duration = Duration::from_millis(250);
 
 /// A group with at most this many copies costs little to describe.
 const SMALL_COPIES_MAX: usize = 16;
@@ -261,6 +277,38 @@ impl State {
             config: known.config.clone(),
             watermarks: known.watermarks.clone(),
             tail_limits: known.tail_limits.clone(),
+        })
+    }
+
+    /// Has the witness told of the configurations that it has missed of groups that do not serve. It
+    /// can say what a promotion would lose only once it knows them.
+    fn remind(&mut self, witness: WitnessId) {
+        let last = self.orders.reminders.entry(witness).or_default();
+        if self.now < last.due {
+            return;
+        }
+        let last = std::mem::take(&mut last.groups);
+        let Some(report) = self.reports.witnesses.get(&witness) else { return };
+        let mut next = Reminders { due: self.now + REMINDER_PERIOD, ..Reminders::default() };
+        for (group, known) in &self.last_known_states {
+            let (reported, id) = (report.groups.get(group).map(|it| it.config.id), known.config.id);
+            if reported.unwrap_or_default() < id && !self.serves_every_shard(*group, &known.config)
+            {
+                let sent = last.get(group).copied().filter(|(sent, _)| *sent == id);
+                let reminder = sent.unwrap_or_else(|| (id, self.orders.witnesses.skip_version()));
+                next.groups.insert(*group, reminder);
+            }
+        }
+        self.orders.reminders.insert(witness, next);
+    }
+
+    fn serves_every_shard(&self, group: GroupId, config: &Config) -> bool {
+        config.members.iter().all(|member| {
+            self.reports.all_copies(group).any(|(node, copy)| {
+                copy.placement.shard == member.shard
+                    && copy.state == ReplicaState::Serving
+                    && self.reports.hears(node, self.now)
+            })
         })
     }
 

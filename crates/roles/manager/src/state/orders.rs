@@ -10,9 +10,11 @@ use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
 use twinsite_api::sync::{ExportChunk, Listing, OrderId, Upload};
 use twinsite_protocol::gateway::VolumeAddress;
+use twinsite_protocol::types::config::ConfigId;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, VolumeId, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
+use super::Moment;
 use super::feed::Feed;
 use crate::catalog::{Group, Tombstone, Volume};
 
@@ -33,6 +35,7 @@ pub(crate) struct Orders {
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
     /// A witness is sent the last known states unless it has applied more than this version.
     pub(super) recall_version: u64,
+    pub(super) reminders: HashMap<WitnessId, Reminders>,
     /// The shards of which this manager has heard a copy in service.
     pub(super) seen_serving: HashMap<GroupId, BTreeSet<ShardIndex>>,
     /// The deleted groups, each with the volumes that were deleted from it.
@@ -41,6 +44,15 @@ pub(crate) struct Orders {
     promotions: HashMap<GroupId, (OrderId, Option<Result<(), PromotionRefused>>)>,
     /// The transient orders under way, each with the chunk that it has fetched, if any.
     transient_orders: HashMap<OrderId, Option<Result<ExportChunk, String>>>,
+}
+
+/// The unavailable groups of which one witness has missed a configuration.
+#[derive(Default)]
+pub(super) struct Reminders {
+    /// When the groups are next looked at.
+    pub due: Moment,
+    /// That configuration, and the version in the witnesses' feed at which it is sent.
+    pub groups: HashMap<GroupId, (ConfigId, u64)>,
 }
 
 impl Orders {

@@ -331,6 +331,17 @@ fn a_witness_is_told_the_last_known_configuration_before_a_promotion() {
 }
 
 #[test]
+fn a_witness_that_has_missed_a_change_is_told_of_it_once_the_group_is_unavailable() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let missed_since = lab.world().only_group().config.clone();
+    lab.arbitrate(&[A], Rule::Preference);
+    eventually(SingleSite, || lab.group().state);
+    let split = std::mem::replace(&mut lab.world().only_group().config, missed_since).id;
+    lab.nodes.clear();
+    eventually(Some(split), || lab.world().recalled.first().map(|it| it.config.id));
+}
+
+#[test]
 fn a_witness_that_starts_is_told_the_tail_limits_that_it_has_reported() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
