@@ -46,6 +46,8 @@ pub(crate) struct CatalogError(pub Box<dyn std::error::Error + Send + Sync>);
 pub(crate) enum Record {
     Group(Group),
     Tombstone(Tombstone),
+    /// A group that is not listed and that nothing waits for. Unlike a tombstone, it orders nothing.
+    Disregarded(GroupId, Disregard),
     #[serde(rename = "memory")]
     LastKnown(GroupId, LastKnown),
     Event(u64, Event),
@@ -55,10 +57,18 @@ pub(crate) enum Record {
     Gateways(BTreeMap<Name, Site>),
 }
 
+/// Why a group is disregarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Disregard {
+    /// The operator deleted it while no node held any of its data.
+    Deleted,
+}
+
 /// The identity of a [`Record`]. Putting a record replaces the one with the same key.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Key {
-    /// The key of a group's record, and of its tombstone once it is deleted.
+    /// The key of a group's record, and of whichever record replaces that once it is deleted.
     Group(GroupId),
     LastKnown(GroupId),
     Event(u64),
@@ -79,6 +89,7 @@ impl Record {
         match self {
             Record::Group(group) => Key::Group(group.id),
             Record::Tombstone(tombstone) => Key::Group(tombstone.id),
+            Record::Disregarded(group, _) => Key::Group(*group),
             Record::LastKnown(group, _) => Key::LastKnown(*group),
             Record::Event(number, _) => Key::Event(*number),
             Record::ResyncControl(_) => Key::ResyncControl,

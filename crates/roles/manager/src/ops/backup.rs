@@ -45,12 +45,13 @@ fn checksum(records: &mut Value) -> String {
     format!("{:016x}", XxHash3_64::oneshot(records.to_string().as_bytes()))
 }
 
-/// Returns every record except the event history. A catalog that is known to be incomplete is
+/// Returns the records that a restore takes. A catalog that is known to be incomplete is
 /// refused, because its backup would replace a better one.
 pub(crate) async fn back_up(manager: Manager) -> Result<Backup, Error> {
     unlisted::require_none(&manager.state())?;
     let mut records = manager.records().await?;
-    records.retain(|record| !matches!(record, Record::Event(..)));
+    // A disregarded group may have turned up by the time of the restore.
+    records.retain(|record| !matches!(record, Record::Event(..) | Record::Disregarded(..)));
     let mut records = serde_json::to_value(records).expect("records are plain data");
     Ok(Backup { twinsite_catalog_format: FORMAT, checksum: checksum(&mut records), records })
 }
@@ -227,6 +228,7 @@ fn check(records: &[Record]) -> Result<(), String> {
             Record::Node(node) => drop(node.name.parse::<Name>().map_err(|why| why.to_string())?),
             Record::ResyncControl(_)
             | Record::Tombstone(_)
+            | Record::Disregarded(..)
             | Record::Event(..)
             | Record::Gateways(_) => {}
         }
@@ -299,7 +301,7 @@ fn plan(
                     last_known_states.insert(group, last_known);
                 }
             }
-            Record::Event(..) => {}
+            Record::Event(..) | Record::Disregarded(..) => {}
             Record::Gateways(mut gateways) => {
                 gateways.extend(state.saved_gateways.clone());
                 edits.push(Edit::Put(Record::Gateways(gateways)));

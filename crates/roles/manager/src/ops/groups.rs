@@ -5,7 +5,7 @@ use twinsite_api::admin::{CreateGroup, GroupView};
 
 use super::group_creation::{self, NewGroup};
 use super::{await_service, inspect, record};
-use crate::catalog::{Edit, Group, Key};
+use crate::catalog::{Disregard, Edit, Group, Record};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
@@ -70,7 +70,8 @@ async fn forget_if_held_nowhere(manager: &Manager, name: &Name) -> Result<bool, 
     let name = name.clone();
     let plan = move |state: &State| {
         let group = state.wanted.founded_group(&name)?;
-        let edit = state.is_held_nowhere(group).then_some(Edit::Remove(Key::Group(group.id)));
+        let record = Record::Disregarded(group.id, Disregard::Deleted);
+        let edit = state.is_held_nowhere(group).then_some(Edit::Put(record));
         let is_forgotten = edit.is_some();
         Ok((Vec::from_iter(edit), is_forgotten))
     };

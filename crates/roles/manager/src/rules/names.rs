@@ -49,8 +49,8 @@ pub(crate) fn needed_node(state: &State) -> Option<NodeId> {
         return Some(node);
     }
     let groups = state.wanted.groups().map(|group| group.id).chain(state.reports.groups());
-    let mut groups = groups.filter(|id| !state.is_deleted(*id) && !state.wanted.is_abandoned(*id));
-    groups.find_map(|id| unheard_copy(state, id))
+    let groups = groups.filter(|id| !state.is_deleted(*id) && !state.wanted.is_abandoned(*id));
+    groups.filter(|id| !state.disregarded.contains_key(id)).find_map(|id| unheard_copy(state, id))
 }
 
 /// A node that has yet to report, if each site has one. Every group has copies at both sites, so the
@@ -72,7 +72,9 @@ pub(crate) fn may_hide_a_group(state: &State) -> Option<NodeId> {
 /// The nodes that have yet to report, and on which a gateway has a group that the catalog lacks and
 /// that no node is heard to serve. The nodes that are heard may have lost their disks.
 pub(crate) fn unheard_in_directories(state: &State) -> impl Iterator<Item = NodeId> {
-    let is_forgotten = |id| state.wanted.get(id).is_none() && !state.is_deleted(id);
+    let is_forgotten = |id| {
+        state.wanted.get(id).is_none() && !state.is_deleted(id) && !state.was_deleted_empty(id)
+    };
     let listings = state.directories.listings().filter(move |it| is_forgotten(it.address.group));
     let unserved = listings.flat_map(|it| {
         let serving = || state.reports.serving_copies(it.address.group);

@@ -17,6 +17,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
     let abandoned = state.wanted.abandoned().filter_map(|group| clean_up_abandoned(state, group));
     groups
         .chain(abandoned)
+        .chain(turned_up(state))
         .chain(removals(state))
         .chain(gateways::edit(state))
         .chain(last_known_states(state))
@@ -60,6 +61,12 @@ fn clean_up_abandoned(state: &State, group: &Group) -> Option<Edit> {
         return Some(group.tombstone().into());
     }
     (all_heard || newest > Some(group.revision)).then_some(Edit::Remove(Key::Group(group.id)))
+}
+
+/// Stops disregarding the groups of which a node has reported a volume.
+fn turned_up(state: &State) -> impl Iterator<Item = Edit> {
+    let is_held = |id: &&GroupId| state.reports.all_copies(**id).any(|it| !it.1.volumes.is_empty());
+    state.disregarded.keys().filter(is_held).map(|id| Edit::Remove(Key::Group(*id)))
 }
 
 /// Saves the node removals and re-additions that other processes know of and the catalog has lost.

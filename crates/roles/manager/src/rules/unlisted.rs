@@ -71,6 +71,7 @@ fn describe(state: &State, id: GroupId) -> Option<UnlistedGroup> {
         state.reports.diverged(&group).any(|(at, it)| is_present(state, at) && !it.sets.is_empty())
             || state.reports.unsaved(id).any(|(at, _)| is_present(state, at));
     let has_unheard_member = !state.wanted.is_abandoned(id)
+        && !state.was_deleted_empty(id)
         && config.members.iter().any(|member| has_yet_to_report(state, member.node));
     if group.volumes.is_empty() && !keeps_diverged_data && !has_unheard_member {
         return None;

@@ -40,7 +40,7 @@ use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
 
-use crate::catalog::{Edit, Group, Key, LastKnown, Record};
+use crate::catalog::{Disregard, Edit, Group, Key, LastKnown, Record};
 use crate::clock;
 use crate::rules::health::GroupHealth;
 
@@ -58,6 +58,8 @@ pub(crate) struct State {
     /// the catalog lacks.
     pub removals: Removals,
     pub wanted: wanted::Wanted,
+    /// The groups that have a [`Record::Disregarded`].
+    pub disregarded: BTreeMap<GroupId, Disregard>,
     /// The gateways in the catalog's [`Record::Gateways`].
     pub saved_gateways: BTreeMap<Name, Site>,
     pub reports: Reports,
@@ -89,6 +91,7 @@ impl State {
             fleet: Fleet::new(nodes),
             removals: Removals::default(),
             wanted: Default::default(),
+            disregarded: BTreeMap::new(),
             saved_gateways: BTreeMap::new(),
             reports: Default::default(),
             orders: Default::default(),
@@ -122,15 +125,21 @@ impl State {
     pub(crate) fn apply(&mut self, edit: Edit) {
         match edit {
             Edit::Put(Record::Group(group)) => {
+                self.disregarded.remove(&group.id);
                 self.publish(&group);
                 self.wanted.put(group);
             }
             Edit::Put(Record::Tombstone(tombstone)) => {
+                self.disregarded.remove(&tombstone.id);
                 self.orders.delete_group(&tombstone, self.reports.forget(tombstone.id));
                 self.wanted.remove(tombstone.id);
                 self.last_known_states.swap_remove(&tombstone.id);
                 self.meters.swap_remove(&tombstone.id);
                 self.reconfig_debounce.forget(tombstone.id);
+            }
+            Edit::Put(Record::Disregarded(group, why)) => {
+                self.forget(group);
+                self.disregarded.insert(group, why);
             }
             Edit::Put(Record::LastKnown(group, last_known)) => {
                 self.saved_last_known_states.insert(group, last_known);

@@ -12,7 +12,7 @@ use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::State;
 use super::orders::Subject;
-use crate::catalog::Group;
+use crate::catalog::{Disregard, Group};
 use crate::rules::fences;
 
 impl State {
@@ -25,6 +25,11 @@ impl State {
     pub(crate) fn is_deleted(&self, group: GroupId) -> bool {
         let deleted = self.orders.deleted_volumes(group);
         deleted.is_some_and(|volumes| !self.reports.has_live_volume(group, volumes))
+    }
+
+    /// Whether the group was deleted while no node held it, and none has been heard to hold it since.
+    pub(crate) fn was_deleted_empty(&self, group: GroupId) -> bool {
+        self.disregarded.get(&group) == Some(&Disregard::Deleted)
     }
 
     /// Whether every node that might have data of the group has said that it has none. That is so if
@@ -56,6 +61,7 @@ impl State {
     pub(super) fn forget(&mut self, id: GroupId) {
         self.wanted.get(id).into_iter().for_each(|group| self.orders.unpublish(group));
         self.wanted.remove(id);
+        self.disregarded.remove(&id);
         self.meters.swap_remove(&id);
         self.reconfig_debounce.forget(id);
     }

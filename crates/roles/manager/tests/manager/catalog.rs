@@ -489,20 +489,52 @@ fn a_folder_has_one_manager() {
     lab.create_volume("w", MIB).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "a deleted group is awaited")]
-fn known_issue_a_group_that_was_deleted_without_a_tombstone_is_awaited() {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
+/// Deletes group `g` while its disks are empty.
+fn with_a_group_deleted_without_a_tombstone() -> Deployment {
+    let lab = Deployment::with_volume(GroupOptions::default());
     lab.world().blank.extend([A0, B0]);
     lab.world().only_group().volumes.clear();
     eventually(true, || lab.group().warnings.iter().any(|it| it.contains("no node holds")));
     lab.client.delete_group(&name("g")).unwrap();
-    lab.world().layouts.clear();
-    lab.world().groups.clear();
+    lab
+}
+
+/// The node that a new manager waits for, while site b is down.
+fn awaited_without_b(lab: &mut Deployment) -> Option<String> {
     lab.nodes.remove(&B0);
     lab.restart_manager(SHORT);
     lab.await_roles();
     // An adoption waits for the gateways' directories.
     let _ = lab.client.adopt(Default::default());
-    assert_eq!(lab.client.status().unwrap().awaited_node, None, "a deleted group is awaited");
+    lab.client.status().unwrap().awaited_node
+}
+
+#[test]
+fn a_group_that_was_deleted_without_a_tombstone_is_not_awaited() {
+    let mut lab = with_a_group_deleted_without_a_tombstone();
+    lab.world().layouts.clear();
+    lab.world().groups.clear();
+    assert_eq!(awaited_without_b(&mut lab), None);
+}
+
+#[test]
+fn a_witness_s_record_of_a_group_that_was_deleted_without_a_tombstone_blocks_nothing() {
+    let mut lab = with_a_group_deleted_without_a_tombstone();
+    assert_eq!(awaited_without_b(&mut lab), None);
+    assert_eq!(lab.client.status().unwrap().groups, []);
+    lab.client.back_up_catalog().unwrap();
+}
+
+#[test]
+fn a_deleted_group_whose_disk_has_turned_up_is_awaited() {
+    let mut lab = with_a_group_deleted_without_a_tombstone();
+    let volume = lab.world().directory.volumes["v"].address.volume;
+    lab.world().only_group().volumes.insert(volume, MIB);
+    eventually(true, || lab.client.status().unwrap().catalog_is_incomplete);
+    // A group is founded by a pass that saves all that came before it.
+    lab.world().blank.clear();
+    lab.create_group("h", GroupOptions::default()).unwrap();
+    lab.world().layouts.clear();
+    lab.world().groups.clear();
+    assert_eq!(awaited_without_b(&mut lab).as_deref(), Some("b-node-0"));
 }
