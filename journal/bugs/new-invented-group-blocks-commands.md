@@ -12,8 +12,12 @@ A thief could also prevent its own removal, since every check of `node remove` r
 
 A volume that the thief has put into honest members' logs outlasts its removal, and must be adopted and deleted. That fails if another group claims the same id, since hosts could be sent to the wrong data.
 `catalog adopt --ignore-contested` records in the group that it stays unlisted. Nothing is ordered, so nothing can be erased. If it was genuine, a gateway that knows its name still protects that, and a later adoption or restore takes it in.
+`group delete` erases an ignored volume if the catalog has it in another group under a name that is not its id, which a false claim never gets, and no gateway has it in this one.
 
-**Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. Beside it are `a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing`, `a_volume_that_a_thief_has_put_into_a_second_group_can_be_ignored`, `a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted`, and a `known_issue_` test of what remains.
+A group that the thief has told a witness of, with members that do not exist, looks like one whose nodes the catalog has forgotten too. It blocked new volumes until that witness was emptied.
+`--ignore-contested` now marks such a group in the catalog, unless a node or a gateway has it, or one of its members is a known node that has yet to report. The mark only ends that wait. It is not in a backup, so the command must be repeated after a restore.
+
+**Test.** `a_node_can_make_up_only_so_many_large_groups` in `crates/roles/manager/tests/manager/hostile.rs`. Beside it are `a_node_that_invents_a_group_can_be_removed_and_then_blocks_nothing`, `a_volume_that_a_thief_has_put_into_a_second_group_can_be_ignored`, `a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted`, `a_group_is_deleted_with_the_planted_volume_that_was_ignored`, `a_group_is_not_deleted_with_a_genuine_volume_that_was_ignored`, `a_group_that_a_removed_thief_has_told_a_witness_of_can_be_ignored`, and a `known_issue_` test of what remains.
 
 **Cost.** A node with copies of more than 64 groups of 1,024 copies, or 16,384 groups of 64, is not heard by a manager that has lost them until a backup is restored. Neither is a witness of that many.
 `catalog adopt` and `node remove` have one more flag each. If the latter is given for the wrong node, `node add` brings that back with its disk untouched.
@@ -26,8 +30,7 @@ In the second, a new volume could take the name of one that holds data, and a ba
 with a volume that it invents in a genuine group, and can put that volume into the honest members' logs. Each volume would need a signature, renewed with each new authority, and a genuine volume whose signature had lapsed would lose its name to a new one.
 That would risk a wrong answer to end a refusal, so it has not been built. The refusal names the group, and `group show` names its nodes. I/O and failover go on.
 
-If the thief has also told a witness of its group, with members that do not exist, that looks like a group whose nodes the catalog has forgotten too. No volume is created until that witness is started on an empty folder.
-An ignored volume keeps its space, and its group cannot be deleted. Each of the two has a `known_issue_` test.
+An ignored volume keeps its space until its group is deleted. That is still refused if the rightful group is no longer listed, or has the volume only under its id, since either claim may then be the genuine one.
 
 **Review.** An independent review did the same with a witness's credential, which the bound did not cover. With one node unheard, 3,000 invented groups kept `status` from answering for 15 s.
 The bound now holds for witnesses too, and `a_witness_can_make_up_only_so_many_large_groups` tests it. Nobody else has reviewed that change.

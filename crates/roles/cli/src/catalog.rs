@@ -34,6 +34,7 @@ pub enum Command {
     Adopt {
         /// Leave unlisted the volumes that another group claims too, so that they block no command.
         /// They keep their data, and a later `restore` or `adopt` can still take them in.
+        /// Also stop waiting for the unknown nodes of a group that only a witness has.
         // It is off because an honest volume could be left unlisted. Use it after a thief's
         // removal. No gain was measured. See `journal/bugs/new-invented-group-blocks-commands.md`.
         #[arg(long)]

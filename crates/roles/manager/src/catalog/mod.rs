@@ -63,6 +63,8 @@ pub(crate) enum Record {
 pub(crate) enum Disregard {
     /// The operator deleted it while no node held any of its data.
     Deleted,
+    /// Only witnesses know of it, and the operator has said that its unknown members do not exist.
+    Invented,
 }
 
 /// The identity of a [`Record`]. Putting a record replaces the one with the same key.

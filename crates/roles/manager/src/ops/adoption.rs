@@ -11,7 +11,7 @@ use twinsite_api::admin::{Adopt, Restored};
 use twinsite_protocol::types::ids::{GroupId, ShardIndex, VolumeId};
 
 use super::{backup, record};
-use crate::catalog::{Edit, Group, Volume};
+use crate::catalog::{Disregard, Edit, Group, Record, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::{names, unlisted};
@@ -24,6 +24,16 @@ pub(crate) async fn adopt(manager: Manager, options: Adopt) -> Result<Restored, 
     manager.update(|state| groups.into_iter().for_each(|id| state.restore_last_known(id, None)));
     let Restored { groups, volumes, .. } = adopted;
     record(&manager, None, format!("adopted {groups} group(s) and {volumes} volume(s)"));
+    if options.ignore_contested {
+        let count = manager.edit(|state| Ok(disregard_invented_groups(state))).await?;
+        if count > 0 {
+            record(
+                &manager,
+                None,
+                format!("ignored {count} group(s) that only a witness knows of"),
+            );
+        }
+    }
     if options.give_up_names {
         let count = manager.edit(|state| Ok(give_up_names(state))).await?;
         record(&manager, None, format!("gave up the former names of {count} volume(s)"));
@@ -33,6 +43,12 @@ pub(crate) async fn adopt(manager: Manager, options: Adopt) -> Result<Restored, 
         Err(Error::UnlistedVolumes(group)) => Err(Error::NotAdopted { groups, volumes, group }),
         _ => Ok(adopted),
     }
+}
+
+fn disregard_invented_groups(state: &State) -> (Vec<Edit>, usize) {
+    let groups = names::known_only_to_witnesses(state);
+    let disregard = |id: &GroupId| Edit::Put(Record::Disregarded(*id, Disregard::Invented));
+    (groups.iter().map(disregard).collect(), groups.len())
 }
 
 /// Names are not part of the layout, so this needs no new revision.

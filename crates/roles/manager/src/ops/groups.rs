@@ -2,6 +2,7 @@
 
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateGroup, GroupView};
+use twinsite_protocol::types::ids::VolumeId;
 
 use super::group_creation::{self, NewGroup};
 use super::{await_service, inspect, record};
@@ -10,7 +11,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
 use crate::rules::placement::shape::VolumeTotals;
-use crate::rules::revisions;
+use crate::rules::{revisions, unlisted};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateGroup) -> Result<GroupView, Error> {
@@ -52,7 +53,9 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
         if !health.serves() {
             return Err(Error::Unavailable { group: planned, reason: health.reason() });
         }
-        let tombstone = group.tombstone();
+        let mut tombstone = group.tombstone();
+        let planted = group.ignored.iter().filter(|id| belongs_elsewhere(state, &group, **id));
+        tombstone.deleted_volumes.extend(planted.map(|id| (*id, unlisted::volume_name(*id))));
         if state.reports.has_live_volume(group.id, &tombstone.volume_ids()) {
             return Err(Error::UnlistedVolumes(planned));
         }
@@ -61,6 +64,18 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     manager.edit(plan).await?;
     record(&manager, Some(&name), "deleted".to_owned());
     Ok(())
+}
+
+/// Whether hosts know the volume as another group's, so that what `group` holds under its id was
+/// planted. A false claim can be adopted, but it gets no name other than its id.
+fn belongs_elsewhere(state: &State, group: &Group, id: VolumeId) -> bool {
+    let has_named = |other: &Group| {
+        let listed = other.volumes.iter().map(|volume| (volume.spec.id, &volume.name));
+        let mut all = listed.chain(other.deleted_volumes.iter().map(|(id, name)| (*id, name)));
+        all.any(|(other, name)| other == id && *name != unlisted::volume_name(id))
+    };
+    state.wanted.groups().any(|other| other.id != group.id && has_named(other))
+        && state.directories.by_volume().groups(id).all(|owner| owner != group.id)
 }
 
 /// Drops the record of a group of which no node holds data, and returns whether it did. No

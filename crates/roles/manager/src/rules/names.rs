@@ -6,6 +6,7 @@
 //! directories add the names that the reports cannot show.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
 use twinsite_api::Name;
 use twinsite_api::admin::AdminState;
@@ -51,6 +52,24 @@ pub(crate) fn needed_node(state: &State) -> Option<NodeId> {
     let groups = state.wanted.groups().map(|group| group.id).chain(state.reports.groups());
     let groups = groups.filter(|id| !state.is_deleted(*id) && !state.wanted.is_abandoned(*id));
     groups.filter(|id| !state.disregarded.contains_key(id)).find_map(|id| unheard_copy(state, id))
+}
+
+/// The groups that no gateway and no node has, and for which [`needed_node`] waits only because a
+/// witness names members that are not known to exist. A thief can leave such a record.
+pub(crate) fn known_only_to_witnesses(state: &State) -> BTreeSet<GroupId> {
+    let mut groups = BTreeSet::from_iter(state.reports.groups());
+    state.directories.listings().for_each(|it| _ = groups.remove(&it.address.group));
+    unlisted::groups(state).iter().for_each(|it| _ = groups.remove(&it.group.id));
+    groups.retain(|id| {
+        let has_record = state.wanted.get(*id).is_some()
+            || state.wanted.is_abandoned(*id)
+            || state.orders.deleted_volumes(*id).is_some()
+            || state.disregarded.contains_key(id);
+        !has_record
+            && state.reports.all_copies(*id).next().is_none()
+            && unheard_copy(state, *id).is_some()
+    });
+    groups
 }
 
 /// A node that has yet to report, if each site has one. Every group has copies at both sites, so the

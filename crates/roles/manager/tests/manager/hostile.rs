@@ -639,19 +639,47 @@ fn a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted() {
     assert_eq!(lab.client.volume(&name("v")).unwrap().group, group);
 }
 
-/// See `journal/bugs/new-invented-group-blocks-commands.md`.
 #[test]
-#[should_panic(expected = "the group cannot be deleted")]
-fn known_issue_a_planted_volume_that_was_ignored_keeps_its_group_from_being_deleted() {
+fn a_group_is_deleted_with_the_planted_volume_that_was_ignored() {
     let lab = with_planted_volume();
+    let genuine = lab.world().directory.volumes[&name("v")].address;
+    assert_refused(lab.client.delete_group(&name("h")), "catalog is out of date");
     lab.client.adopt_uncontested().unwrap();
-    assert!(lab.client.delete_group(&name("h")).is_ok(), "the group cannot be deleted");
+    lab.client.delete_group(&name("h")).unwrap();
+    eventually((2, 1), || {
+        let world = lab.world();
+        (world.copies(), world.directory.deleted.len())
+    });
+    assert_eq!(lab.world().directory.volumes[&name("v")].address, genuine);
+    lab.create_volume("w", MIB).unwrap();
 }
 
-/// See `journal/bugs/new-invented-group-blocks-commands.md`.
 #[test]
-#[should_panic(expected = "the witness's record keeps a volume from being created")]
-fn known_issue_a_group_that_a_removed_thief_has_told_a_witness_of_blocks_new_volumes() {
+fn a_group_is_not_deleted_with_a_genuine_volume_that_was_ignored() {
+    let mut lab = with_planted_volume();
+    let genuine = lab.world().directory.volumes[&name("v")].address.group;
+    (lab.gateway, lab.manager) = (None, None);
+    let (group, layouts) = {
+        let world = &mut *lab.world();
+        let layouts = world.layouts.clone();
+        world.layouts.values_mut().for_each(|it| drop(it.remove(&genuine)));
+        (world.groups.remove(&genuine).unwrap(), layouts)
+    };
+    lab.lose_catalog(SHORT);
+    assert_eq!(lab.client.adopt_unlisted().unwrap().volumes, 1);
+
+    lab.world().groups.insert(genuine, group);
+    lab.world().layouts = layouts;
+    eventually(true, || lab.client.status().unwrap().catalog_is_incomplete);
+    assert_eq!(lab.client.adopt_uncontested().unwrap().groups, 1);
+    let group = name(&format!("group-{genuine}"));
+    eventually(true, || {
+        format!("{:?}", lab.client.delete_group(&group).unwrap_err()).contains("does not list")
+    });
+}
+
+#[test]
+fn a_group_that_a_removed_thief_has_told_a_witness_of_can_be_ignored() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.witness = None;
     lab.restart_manager(SHORT);
@@ -664,8 +692,11 @@ fn known_issue_a_group_that_a_removed_thief_has_told_a_witness_of_blocks_new_vol
 
     let body = WitnessReport { groups: Changes { changed, gone: Vec::new() }, notices: Vec::new() };
     assert_eq!(post(&lab, WITNESS, &report(&lab, WITNESS, WitnessId(7), body)).0, 200);
-    let created = lab.create_volume("x", MIB);
-    assert!(created.is_ok(), "the witness's record keeps a volume from being created");
+    // The group may be a genuine one, whose nodes the catalog has forgotten.
+    lab.client.adopt_unlisted().unwrap();
+    assert_refused(lab.create_volume("x", MIB), "has not reported");
+    lab.client.adopt_uncontested().unwrap();
+    lab.create_volume("x", MIB).unwrap();
 }
 
 /// The planted volume is adopted while neither its rightful group nor a gateway is heard. Returns its
