@@ -59,7 +59,7 @@ impl Client {
     /// Compares the group's copies. It takes as long as reading the whole group, and has no
     /// timeout.
     pub fn verify(&self, group: &Name) -> Result<Verification, Error> {
-        self.post(&format!("groups/{group}/verify"), &(), None)
+        self.post_empty(&format!("groups/{group}/verify"), None)
     }
 
     pub fn verified_so_far(&self, group: &Name) -> Result<Verification, Error> {
@@ -80,11 +80,11 @@ impl Client {
 
     /// Starts to drain a node. It returns before the copies have moved.
     pub fn drain_node(&self, node: &Name) -> Result<Nodes, Error> {
-        self.post(&format!("nodes/{node}/drain"), &(), Some(CHANGE_TIMEOUT))
+        self.post_empty(&format!("nodes/{node}/drain"), Some(CHANGE_TIMEOUT))
     }
 
     pub fn undrain_node(&self, node: &Name) -> Result<Nodes, Error> {
-        self.post(&format!("nodes/{node}/undrain"), &(), Some(CHANGE_TIMEOUT))
+        self.post_empty(&format!("nodes/{node}/undrain"), Some(CHANGE_TIMEOUT))
     }
 
     pub fn remove_node(&self, node: &Name) -> Result<Nodes, Error> {
@@ -103,12 +103,12 @@ impl Client {
 
     /// Succeeds once the node has stopped, and no data depends on its disk.
     pub fn check_node(&self, node: &Name) -> Result<(), Error> {
-        self.post(&format!("nodes/{node}/check"), &(), Some(CHANGE_TIMEOUT))
+        self.post_empty(&format!("nodes/{node}/check"), Some(CHANGE_TIMEOUT))
     }
 
     /// Starts to rebalance the nodes. It returns before the copies have moved.
     pub fn rebalance(&self) -> Result<Nodes, Error> {
-        self.post("rebalance", &(), Some(CHANGE_TIMEOUT))
+        self.post_empty("rebalance", Some(CHANGE_TIMEOUT))
     }
 
     pub fn resyncs(&self) -> Result<Resyncs, Error> {
@@ -163,12 +163,12 @@ impl Client {
     }
 
     pub fn unfence(&self, volume: &Name) -> Result<VolumeView, Error> {
-        self.post(&format!("volumes/{volume}/unfence"), &(), Some(CHANGE_TIMEOUT))
+        self.post_empty(&format!("volumes/{volume}/unfence"), Some(CHANGE_TIMEOUT))
     }
 
     /// `host` is the name of a gateway, or the name in an NBD client's certificate.
     pub fn attach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
-        self.post(&format!("volumes/{volume}/hosts/{host}"), &(), Some(CHANGE_TIMEOUT))
+        self.post_empty(&format!("volumes/{volume}/hosts/{host}"), Some(CHANGE_TIMEOUT))
     }
 
     pub fn detach(&self, volume: &Name, host: &Name) -> Result<VolumeView, Error> {
@@ -221,7 +221,7 @@ impl Client {
     pub fn adopt(&self, options: Adopt) -> Result<Restored, Error> {
         let Adopt { ignore_contested, give_up_names } = options;
         let query = format!("ignore_contested={ignore_contested}&give_up_names={give_up_names}");
-        self.post(&format!("catalog/adopt?{query}"), &(), Some(CHANGE_TIMEOUT))
+        self.post_empty(&format!("catalog/adopt?{query}"), Some(CHANGE_TIMEOUT))
     }
 
     /// Stops missing a gateway that has been retired.

@@ -129,6 +129,16 @@ impl Client {
         self.call(Method::POST, path, body, timeout)
     }
 
+    /// Sends no body, because the manager would not read it. A connection that is closed with unread
+    /// bytes is reset, which can cut the reply short.
+    fn post_empty<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        timeout: Option<Duration>,
+    ) -> Result<T, Error> {
+        self.call(Method::POST, path, Vec::<u8>::new(), timeout)
+    }
+
     fn call<T: DeserializeOwned>(
         &self,
         method: Method,
@@ -185,5 +195,28 @@ impl Client {
             return Err(Error::Refused { status: status.as_u16(), message });
         }
         Ok(body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_command_without_arguments_sends_no_body() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let client = Client::new(&address, Access::Token("token".to_owned()));
+        std::thread::scope(|scope| {
+            scope.spawn(|| client.rebalance());
+            let (mut stream, _) = listener.accept().unwrap();
+            let lines = BufReader::new(&stream).lines().map(|line| line.unwrap().to_lowercase());
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            stream.write_all(b"HTTP/1.1 409 Conflict\r\ncontent-length: 0\r\n\r\n").unwrap();
+            assert!(head.iter().any(|line| line == "content-length: 0"), "{head:?}");
+        });
     }
 }
