@@ -227,6 +227,13 @@ impl ProposerClient {
         self.announcement.take_if(|announcement| announcement.term.witness == witness);
     }
 
+    /// Takes back this copy's reports, which would otherwise stand for as long as the connections do.
+    pub(super) fn withdraw(&mut self, cx: &mut Cx) {
+        for witness in std::mem::take(&mut self.reported).keys() {
+            cx.shared.connections.send(Peer::Witness(witness), cx.group, GroupMessage::Withdraw);
+        }
+    }
+
     /// Sends `report` to each witness that should have it and has not had it yet.
     pub(super) fn report(&mut self, cx: &mut Cx, report: &Report) {
         let own = report.promised.map(|promised| promised.witness).or(cx

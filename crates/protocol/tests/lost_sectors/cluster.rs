@@ -466,6 +466,12 @@ impl Cluster {
         Recollection { group, key: self.layout.key, config, watermarks, tail_limits }
     }
 
+    pub(crate) fn offers_image_on(&self, node: NodeId) -> bool {
+        let mut images =
+            self.witness.status().into_iter().flat_map(|it| it.promoted_images).flatten();
+        images.any(|image| image.placement.node == node)
+    }
+
     pub(crate) fn witness_config(&self) -> Option<Config> {
         Some(self.witness.status().into_iter().find(|it| it.group == self.layout.group)?.config)
     }

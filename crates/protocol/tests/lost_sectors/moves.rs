@@ -35,6 +35,22 @@ fn known_issue_a_block_that_only_a_replaced_copy_has_is_saved_and_not_served() {
     assert_eq!(cluster.outcome(read), Some(true), "the block is not served");
 }
 
+#[test]
+fn a_copy_that_has_been_dropped_is_not_offered_for_a_promotion() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.await_members(&[A, SPARE_B]);
+    cluster.restart(B);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
+    cluster.stop(A);
+    cluster.stop(SPARE_B);
+    cluster.run_for(5000);
+    assert!(!cluster.offers_image_on(B));
+}
+
 /// Node a is away from a site that has a second copy, and only it can read sectors 8 to 16. No member has read them.
 fn rotten_but_for_an_absent_sibling() -> Cluster {
     let mut cluster = Cluster::in_sync();

@@ -411,12 +411,14 @@ impl Replica {
         })
     }
 
-    /// Closes the copy's view, resyncs, connections and routes, just before it is dropped.
+    /// Closes the copy's view, resyncs, connections and routes, and withdraws its reports, just before
+    /// it is dropped.
     pub(super) fn dissolve(&mut self, cx: &mut Cx) {
         self.leave_view(cx);
         self.sources.stop(cx);
         self.other_shards.connect(cx, false);
         self.peers.part_with(cx, |_| true);
+        self.proposer_client.withdraw(cx);
         cx.shared.announce_routes(cx.group, None, |_| (Route::Closed, None));
     }
 
