@@ -48,7 +48,9 @@ impl State {
                 || self.fleet.duty(node) == AdminState::Removed
                 || group.holders().any(|placement| placement.node == node)
         };
+        // The witness may have forgotten such a move too, so any node could have the last image.
         group.founded
+            && self.has_heard_all_nodes()
             && placed.all(|placement| is_known(placement.node))
             && group
                 .holders()

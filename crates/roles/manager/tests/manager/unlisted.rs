@@ -416,6 +416,24 @@ fn the_last_image_is_kept_after_the_restore_of_a_backup_from_before_its_move() {
 }
 
 #[test]
+fn a_group_is_not_held_nowhere_while_a_node_that_it_may_have_moved_to_is_unheard() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    let moved_to = NodeId(lab.world().only_group().config.members[1].node.0 ^ 2);
+    lab.nodes.remove(&moved_to);
+    lab.manager = None;
+    // The catalog and the witness are from before the move, and the other disks are lost.
+    lab.world().blank.extend((0..4).map(NodeId));
+    lab.world().only_group().volumes.clear();
+    lab.restart_manager(SHORT);
+    assert_refused(lab.client.delete_group(&name("g")), "still has 1 volume");
+
+    lab.start_node(moved_to);
+    eventually(true, || lab.client.delete_group(&name("g")).is_ok());
+}
+
+#[test]
 fn an_unheard_node_is_kept_while_no_witness_has_been_heard() {
     let (mut lab, [survivor, emptied]) = with_a_rebuilt_third_site();
     let sibling = NodeId(survivor.0 ^ 2);
