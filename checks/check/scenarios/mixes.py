@@ -33,6 +33,7 @@ class Mix:
         """Each of `operators` is a list of commands, of which a few are given in turn. Returns a future of the last ones' ends."""
         faults = [self.kill, self.kill_on_log_line, self.pause, self.cut, self.flap, self.disk, self.disk_errors]
         faults = self.rng.sample(faults, self.rng.randint(2, 4)) + [self.forget] * bool(self._forgetful) + [self.suspend] * 2 * self._stops_clocks
+        faults += [self.power_in_call, self.power_in_call, self.blackout] * bool(self.lab.volatile)
         operators = [self.rng.sample(commands, min(len(commands), self.rng.randint(1, 3))) for commands in operators]
         deadline = self.s.recorder.now() + seconds
 
@@ -102,6 +103,23 @@ class Mix:
                         break
             await self.lab.crash(*self._running(names))
             await self.rng.choice([self.lab.kill, self.lab.power_loss])(*names)
+            await self._restart(names)
+
+    async def power_in_call(self):
+        """The power fails in a write or a sync, and perhaps again in the recovery from that."""
+        with self._choose(self.lab.names() + self.lab.names(role="node") * 4) as names:
+            for name in self._running(names):
+                files = ["", "journal", "last-durable", "data", "index", "checkpoint", "map", "node"] if "node" in name else [""]
+                await self.lab.lose_power_in_call(name, self.rng.choice(files), self.rng.randint(1, 6), patience=3)
+                if self.rng.random() < 0.3:
+                    await self.lab.lose_power_in_call(name, "", self.rng.randint(1, 30), patience=1)
+                await self._restart([name])
+
+    async def blackout(self):
+        """Every process loses power in the same instant."""
+        with self._choose([None]) as names:
+            await self.lab.crash(*self._running(names))
+            await self.lab.power_loss(*names)
             await self._restart(names)
 
     async def forget(self):
