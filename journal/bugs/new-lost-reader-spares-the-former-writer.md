@@ -17,3 +17,5 @@ That client is not a replaced writer, and its first write is a takeover like any
 
 **The simulator's check.** An independent tester agreed that the old check rejected a correct fence, but found that its first replacement missed the planted bug `RenewLostRank` at `lost-takeovers` seed 2931.
 It wrote the present one, which excuses a refusal only if that gateway may have been the writer when the taker's write landed. That catches the seed, and passes 18,000 seeds without a planted bug.
+Another independent tester found that it still missed that planted bug at seed 301, which the old check had caught: the refused connection had written before the taker did, and so had fenced it.
+That is no longer excused. Of the first 3,000 seeds, the check now fails with the planted bug in the same two as the old one, apart from the seed that the old one failed without it. It passes 15,000 seeds of `lost-takeovers` and 4,000 of `mixed`.

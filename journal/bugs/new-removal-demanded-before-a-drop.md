@@ -15,3 +15,4 @@
 **Review.** None yet.
 
 An independent review agreed that the old check was wrong, but found that the first replacement, which allowed the later of the two times, was only looser. It wrote the present one, which both seeds and 3,000 others pass.
+An independent tester then compared all three over 1,000 seeds. In each of the 98 with a dropped packet and this demand, it came earlier than the old one. With the planted bug `IgnoreDeficit` it objected in 173 seeds, and the other two in 160.

@@ -184,6 +184,9 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
         let promoted = !evidence.membership(write.address.group).timeline_began().is_zero();
         let is_fresh =
             is_fresh(connections, index) && connections.exclusive_since < connection.requested;
+        // A connection that has written has fenced all that rank below it.
+        let had_written_before =
+            |tag: Tag| connection.became_writer < evidence.history.requests[tag.0 as usize].issued;
         let may_fence = |(tag, rival): (&Tag, &usize)| {
             let other = &connections.all[*rival];
             // Even with the rank of a lost session, a takeover fences the former writer's older
@@ -194,6 +197,7 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
             let may_replace = || {
                 other.has_session()
                     && other.opened >= connection.requested
+                    && !had_written_before(*tag)
                     && (may_take_over_from(evidence, *tag, write)
                         || connections.siblings(*rival).any(was_lost_before)
                             && !was_writer_already(evidence, *tag))
