@@ -10,6 +10,11 @@
 
 **Cost.** None.
 
-**What remains.** Different unreadable blocks can still fall into different reads of one freeze, which then times out and is tried again. With writes to 32 such blocks, eight staged histories ended within 150 s.
+**Several blocks.** That was not enough. An independent tester of the core gave a former survivor one unreadable block in each of three volumes, on real processes, and had hosts write each ten times a second.
+The copy was not admitted in five minutes. Every freeze needed three reads of 2 s and timed out, so writes stalled for 3.2 s about every 8 s, and `status` often called the group unavailable. No request failed.
+The copy read those blocks again although it was [keeping](L4-passing-read-error.md) them. An export of diverged blocks now leaves out what is kept, which is tried on its own schedule.
+The tests are `a_joiner_is_admitted_while_hosts_keep_writing_several_blocks_that_it_keeps`, and `former_survivor_unreadable_hot_blocks` in the promise check.
 
-**Review.** It was found and fixed by an independent review of the repeats. A second review saw the test fail without the fix, and read that a chunk whose blocks are all queued is still acknowledged only after they are saved. It has not run on real processes.
+**What remains.** An unreadable block still takes 2 s until it is kept, so a freeze can time out when hosts write one for the first time.
+
+**Review.** It was found and fixed by an independent review of the repeats. A second review saw the test fail without the fix, and read that a chunk whose blocks are all queued is still acknowledged only after they are saved.

@@ -1,10 +1,12 @@
 """Disks that put whole pages in the wrong place, drop them, or cannot read a stretch of a file for minutes."""
 
 import shutil
-from asyncio import sleep
+from asyncio import create_task, sleep
 
+from recorder.sectors import MIB, SECTOR
 from recorder.stage import other
 
+from . import scenario
 from .mishaps import rounds
 from .mixes import LAYOUTS, register, set_up
 from .volatile import add_wide_volume
@@ -86,6 +88,39 @@ async def former_survivor_unreadable(s, options):
     s.observe("the diverged data is complete a minute after the disk has been mended", is_complete, True)
     await s.export_diverged()
     await s.command("group", "diverged", "g", "--discard")
+
+
+@scenario(group=None, load="later", shim=True)
+async def former_survivor_unreadable_hot_blocks(s):
+    """A former survivor cannot read one block of each of three volumes, and hosts keep writing those. It must still be admitted."""
+    await s.create_group("g", "a", volumes=0)
+    volumes = [await s.create_volume(f"v{number}", "g", size=MIB) for number in range(3)]
+    await s.command("wait", "in-sync")
+    await s.lab.power_loss("a")
+    for volume in volumes:
+        await s.write_patiently(s.host("writer", "b", volume), 0, PAGE // SECTOR)
+    await sleep(2)  # An idle journal saves that they are committed, and the next start moves them to the data file.
+    await s.lab.kill("b-node-0")
+    await s.lab.start("b-node-0")
+    await sleep(2)
+    await s.lab.power_loss("b")
+    await s.lab.start("a")
+    await sleep(6)
+    await s.promote("a")
+
+    async def keep_writing(host):
+        while True:
+            await host.request("write", 0, PAGE // SECTOR)
+            await sleep(0.1)
+
+    (path,) = s.lab.files("b-node-0", "data.*")
+    writers = [create_task(keep_writing(s.host("guest", "a", volume))) for volume in volumes]
+    async with s.lab.failing("b-node-0", "read", path.name, times=1 << 40, at=0, length=len(volumes) * PAGE):
+        await s.lab.start("b")
+        outcome = await s.lab.twinsite("wait", "in-sync", "--timeout", "240s", timeout=250)
+        s.observe("the former survivor is admitted within four minutes", outcome.code == 0, True)
+    for writer in writers:
+        writer.cancel()
 
 
 for layout in ("one_copy", "two_copies_standby"):

@@ -414,6 +414,20 @@ fn a_joiner_is_admitted_while_hosts_keep_writing_a_block_that_it_cannot_read_to_
     assert_eq!(cluster.diverged(A), Vec::from_iter((0..16).map(saved)));
 }
 
+/// Zeros are sent first, so the two blocks fall into different reads, which together outlast a freeze.
+#[test]
+fn a_joiner_is_admitted_while_hosts_keep_writing_several_blocks_that_it_keeps() {
+    let mut cluster = with_unreadable_diverged_blocks(4);
+    cluster.witness_period = 20;
+    for _ in 0..2400 {
+        cluster.submit(Site::B, 0..8, 3);
+        cluster.submit(Site::B, 16..24, 0);
+        cluster.run_for(50);
+    }
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+    assert_eq!(cluster.kept_sectors(A), 16);
+}
+
 /// Node b has been admitted without a block that it could not read to save it.
 fn with_a_kept_block() -> (Cluster, Range<u64>) {
     let (mut cluster, block) = with_a_block_to_save();

@@ -299,9 +299,17 @@ impl DivergedExport {
 
     /// Queues what a chunk replaces, unless that is queued for an earlier chunk, which is saved first.
     /// Otherwise each write to a block that is slow to read would add a read of it.
-    pub(super) fn add(&mut self, id: ChunkId, volume: VolumeId, pieces: &[Piece]) {
+    ///
+    /// Nor does it queue what is kept. The chunk's record follows the one that keeps it. A salvage
+    /// reads it all the same, because it also saves what the log's tail has of those sectors.
+    pub(super) fn add(&mut self, cx: &Cx, id: ChunkId, volume: VolumeId, pieces: &[Piece]) {
+        let mut wanted = ExtentSet::default();
         let replaced = pieces.iter().filter(|piece| piece.is_lost() || !self.salvages);
-        let extents = Vec::from_iter(replaced.flat_map(|it| self.queued.gaps(volume, it.extent())));
+        replaced.for_each(|piece| wanted.insert(volume, piece.extent()));
+        if !self.salvages {
+            kept::remove_kept(cx, volume, None, &mut wanted);
+        }
+        let extents = Vec::from_iter(wanted.iter().flat_map(|it| self.queued.gaps(volume, it.1)));
         extents.iter().for_each(|extent| self.queued.insert(volume, *extent));
         let start = extents.first().map(|extent| extent.offset);
         let begun = usize::from(self.pending > 0);

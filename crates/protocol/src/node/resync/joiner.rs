@@ -438,7 +438,7 @@ impl CurrentAttempt {
             let Chunk { id, volume, pieces, needs, .. } =
                 self.unstaged.pop_front().expect("it was just seen");
             let (source, at) = (self.source, ResumePoint { attempt: self.attempt, chunk: id });
-            self.diverged_export.add(id, volume, &pieces);
+            self.diverged_export.add(cx, id, volume, &pieces);
             cx.shared.space.staging.reserve(cx.now, source, needs);
             let room = cx.shared.space.staging.available_to(cx.now, source);
             let step = Step::Staging(StagingStep::Chunk { source, at, volume, pieces });

@@ -137,6 +137,21 @@ impl Kept {
     }
 }
 
+/// Takes out of `wanted` what is kept of this image already. A staged layer changes under one name,
+/// so nothing is taken out for that.
+pub(super) fn remove_kept(
+    cx: &Cx,
+    volume: VolumeId,
+    salvaged_at: Option<Index>,
+    wanted: &mut ExtentSet,
+) {
+    let name = (cx.durable.timeline, salvaged_at, volume);
+    let same = cx.durable.kept.sets.values().filter(|set| {
+        (set.timeline, set.salvaged_at, set.volume) == name && !is_staged(salvaged_at)
+    });
+    same.flat_map(|set| &set.unsaved).for_each(|extent| wanted.remove(volume, *extent));
+}
+
 /// Has the store keep the lost ones of `pieces`. Returns the record that must be durable before they
 /// are replaced, or `None` if the copy may keep no more.
 pub(super) fn keep(
@@ -151,12 +166,7 @@ pub(super) fn keep(
     if let Some(&size) = cx.durable.log.volumes().get(&volume).filter(|_| !is_staged(salvaged_at)) {
         wanted.remove(volume, Extent { offset: size, len: VOLUME_SIZE_MAX.saturating_sub(size) });
     }
-    // Each attempt reads the same image again. A staged layer changes under one name.
-    let name = (cx.durable.timeline, salvaged_at, volume);
-    let same = cx.durable.kept.sets.values().filter(|set| {
-        (set.timeline, set.salvaged_at, set.volume) == name && !is_staged(salvaged_at)
-    });
-    same.flat_map(|set| &set.unsaved).for_each(|extent| wanted.remove(volume, *extent));
+    remove_kept(cx, volume, salvaged_at, &mut wanted);
     let extents = Vec::from_iter(wanted.iter().map(|(_, extent)| extent));
     if extents.is_empty() {
         // The record that has kept them may not be durable yet.
