@@ -50,7 +50,8 @@ pub trait Backend {
     fn connected(&self, _: &Self::Volume, _: ClientProbe) {}
 
     /// Called when the connection ends in a way that may make the client reconnect and send a write
-    /// again: it failed or was reset, a request was unanswered, or the last write got an error.
+    /// again: it failed or was reset, a request was unanswered or its reply had not arrived, or the
+    /// last write got an error.
     fn lost(&self, _: &Self::Volume) {}
 
     /// Called when the connection ends in any other way, provided that the client has sent a request

@@ -142,6 +142,13 @@ impl ClientSocket {
         unacknowledged(&self.socket).map_or(0, |bytes| self.sent().saturating_sub(bytes))
     }
 
+    /// Whether some reply may not have reached a client that has hung up. Over TCP, a close acknowledges
+    /// all that has. A Unix socket counts what is unread until a close discards it and sets an error.
+    pub(crate) fn has_unacknowledged(&self) -> bool {
+        !unacknowledged(&self.socket).is_ok_and(|bytes| bytes == 0)
+            || self.state().contains(PollFlags::ERR)
+    }
+
     pub(crate) fn peer(&self) -> PeerState {
         peer_state(&self.socket).unwrap_or_default()
     }

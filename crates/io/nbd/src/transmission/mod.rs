@@ -63,7 +63,7 @@ pub(crate) async fn run<B: Backend>(
     let has_disconnected = ended.is_ok();
     let is_orderly = matches!(ended, Err(ConnectionError::Gone))
         && receiver.is_idle()
-        && !socket.is_some_and(|socket| socket.has_failed());
+        && !socket.is_some_and(|socket| socket.has_failed() || socket.has_unacknowledged());
     if !(has_disconnected || is_orderly) || outbox.has_last_write_failed() {
         backend.lost(receiver.volume());
     } else if receiver.has_received() {

@@ -26,6 +26,8 @@ struct Recorder {
     writes: RefCell<Vec<u8>>,
     held: RefCell<Vec<Reply>>,
     abandoned: Cell<bool>,
+    /// Whether the connection that ended last was lost.
+    was_lost: Cell<Option<bool>>,
     has_given_permit: Cell<bool>,
     /// For the newest connection.
     probe: Cell<Option<ClientProbe>>,
@@ -45,6 +47,14 @@ impl Backend for Recorder {
 
     fn connected(&self, (): &(), probe: ClientProbe) {
         self.probe.set(Some(probe));
+    }
+
+    fn lost(&self, (): &()) {
+        self.was_lost.set(Some(true));
+    }
+
+    fn closed(&self, (): &(), _: bool) {
+        self.was_lost.set(Some(false));
     }
 
     async fn permit(&self, _: &(), _: RequestInfo) {
@@ -552,5 +562,45 @@ fn drop_all_that_arrives(client: &TcpStream, is_cut: bool) {
     match is_cut {
         true => socket.attach_filter(&[socket2::SockFilter::new(0x06, 0, 0, 0)]).unwrap(),
         false => socket.detach_filter().unwrap(),
+    }
+}
+
+/// The close arrives, and the reset that the reply would cause does not.
+#[test]
+fn a_connection_is_lost_if_its_client_closes_before_a_reply_has_reached_it() {
+    for is_cut in [true, false] {
+        with_server(async |recorder, address| {
+            let mut client = connect(address).await;
+            client.write_all(&request(WRITE, OLD)).await.unwrap();
+            recorder.until(|writes| writes == [OLD]).await;
+            if is_cut {
+                drop_all_that_arrives(&client, true);
+            }
+            recorder.answer_until(|_| true).await;
+            settle().await;
+            if !is_cut {
+                client.read_exact(&mut [0; 16]).await.unwrap();
+            }
+            client.shutdown().await.unwrap();
+            recorder.until(|_| recorder.was_lost.get().is_some()).await;
+            assert_eq!(recorder.was_lost.get(), Some(is_cut));
+        });
+    }
+}
+
+#[test]
+fn so_is_one_whose_local_client_shuts_it_down_with_a_reply_unread() {
+    for is_unread in [true, false] {
+        with_local_client(async |recorder, mut client| {
+            client.write_all(&request(WRITE, OLD)).await.unwrap();
+            recorder.answer_until(|writes| writes == [OLD]).await;
+            settle().await;
+            if !is_unread {
+                client.read_exact(&mut [0; 16]).await.unwrap();
+            }
+            client.shutdown().await.unwrap();
+            recorder.until(|_| recorder.was_lost.get().is_some()).await;
+            assert_eq!(recorder.was_lost.get(), Some(is_unread));
+        });
     }
 }
