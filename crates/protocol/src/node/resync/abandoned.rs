@@ -110,9 +110,6 @@ impl LayerSearch {
         }
         // No repair from another member is longer.
         for pieces in good.chunks((PART_MAX / BLOCK) as usize) {
-            let mut sectors = ExtentSet::default();
-            pieces.iter().for_each(|piece| sectors.insert(volume, piece.extent()));
-            cx.shared.queries.note_repaired(cx.group, &sectors);
             cx.record_and_wait(Step::Repair(volume, pieces.to_vec()));
         }
     }
