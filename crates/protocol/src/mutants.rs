@@ -142,6 +142,8 @@ pub enum Mutant {
     SetAsideSecond,
     /// The members set aside an admission while its joiner is still sealed.
     SetAsideSealed,
+    /// The members set aside an admission on the word of a joiner that has restarted since it was proposed.
+    SetAsideForgotten,
     /// Members that have set a proposal aside confirm the configuration of one that has restarted.
     ConfirmBesideProposal,
     /// A member that has set a proposal aside comes under it without waiting out the leases that it gave since.

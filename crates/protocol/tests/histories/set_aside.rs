@@ -244,6 +244,40 @@ fn a_joiner_whose_disk_is_empty_is_still_waited_for() {
     assert!(!goes_on_after_the_witness_forgets(true));
 }
 
+/// Only the joiner hears that it was admitted. It goes on alone, and restarts on a disk from before that.
+/// It then reaches the old members, and none of them reaches the witness.
+#[test]
+fn a_joiner_that_has_restarted_cannot_tell_the_members_that_it_was_never_admitted() {
+    let serve_old_data = || {
+        let (first, next) = moved();
+        let mut cluster = founded(&first, 4);
+        tell_all(&mut cluster, &Layout { revision: 2, founded: true, ..next });
+        let is_under_one = |step: &_| matches!(step, AcceptorStep::Active(_));
+        cluster.run_until("the joiner is there", |it| it.has_pledged(peer(3), is_under_one));
+        let old_disk = cluster.disk(peer(3));
+        let is_admission =
+            |step: &_| matches!(step, AcceptorStep::Accept(it) if it.members.len() == 3);
+        cluster.run_until("it is accepted", |it| it.has_pledged(peer(0), is_admission));
+        let members = [peer(0), peer(1)];
+        members.into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
+        cluster.run_until("it is active", |it| it.newest_config().members.len() == 3);
+        cluster.cut(&members, &[peer(3), WITNESS]);
+        cluster.run_until("the joiner goes on alone", |it| all_serve(it, &[place(0, 3)]));
+        cluster.stop(WITNESS);
+        cluster.restart(peer(3), old_disk);
+        cluster.heal(&members, &[peer(3)]);
+        cluster.run_for(10_000);
+        !cluster.serving_nodes().is_empty()
+    };
+    assert!(!serve_old_data());
+    #[cfg(debug_assertions)]
+    {
+        use twinsite_protocol::mutants::{Mutant, plant};
+        plant(Some(Mutant::SetAsideForgotten));
+        assert!(serve_old_data(), "the history does not show the planted bug");
+    }
+}
+
 /// Site b returns after a split, and the witness fails as it is admitted.
 #[test]
 #[should_panic = "the survivor serves"]

@@ -238,6 +238,11 @@ impl Node {
         self.acceptor().accepted.as_ref().filter(|_| self.run.may_set_aside && self.is_trusted())
     }
 
+    /// Whether `proposal` was made to this run of the node.
+    pub(crate) fn was_asked_for(&self, proposal: &Config) -> bool {
+        proposal.proposed_to.contains(&(self.id(), self.run.incarnation))
+    }
+
     pub(crate) fn has_set_aside(&self) -> bool {
         self.acceptor().accepted.as_ref().is_some_and(|it| Some(it.id) == self.run.set_aside)
     }

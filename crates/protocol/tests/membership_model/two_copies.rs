@@ -349,6 +349,18 @@ mod counterexamples {
         });
     }
 
+    /// The joiner alone hears that it was admitted, goes on by itself, and forgets it all.
+    #[test]
+    fn a_joiner_with_an_old_disk_gives_up_a_seal_that_it_has_used() {
+        is_safe_but_for(Mutant::SetAsideForgotten, 1, |it| {
+            it.go_on_with(WITNESS, &[0, 2]).disconnect(WITNESS, &[3]);
+            it.talk(WITNESS, &[0, 1, 2]).back_up(1);
+            it.rule(WITNESS, &[0], Sequel::Seal(NodeId(1))).report(WITNESS, &[0], 0);
+            it.accept(WITNESS, &[0, 1, 2]).talk(WITNESS, &[1]).go_on_with(WITNESS, &[1]).write();
+            it.restart(&[1], NodeDisk::Old).set_aside(&[0, 2]).meet(&[0, 2]);
+        });
+    }
+
     /// Node 0 alone hears that the proposal is active, goes on by itself, and forgets it all.
     #[test]
     fn members_that_have_set_a_proposal_aside_confirm_an_old_disk() {

@@ -314,6 +314,8 @@ impl World {
         let joiners = proposal.members.iter().filter(|it| !config.has(it.node));
         for joiner in joiners.filter(|_| !node.has(Flaw::Planted(Mutant::SetAsideSealed))) {
             require(self.node(joiner.node).is_out_of(config))?;
+            let is_trusting = node.has(Flaw::Planted(Mutant::SetAsideForgotten));
+            require(self.node(joiner.node).was_asked_for(proposal) || is_trusting)?;
             self.tell(joiner.node, Input::Unseal);
         }
         self.tell(id, Input::SetAside);

@@ -8,6 +8,7 @@
 //! - The view has every old member, so those that the proposal keeps lack nothing. None of them can
 //!   go on under the proposal until it has left that view, and has waited out its leases again.
 //! - Each joiner first gives up its seal. If the proposal is active, the joiner is a member that is out.
+//!   It must not have restarted, since it might have been admitted, gone on alone, and forgotten that.
 //! - Every shard has both sites before and after the change. So each site's image keeps the order of
 //!   writes, and a member whose disk goes back is still checked against the other site.
 //! - The proposal keeps three of four members. A view of three then has two of those, and they omit
@@ -87,7 +88,11 @@ impl Replica {
             self.set_aside = SetAside::Asking(proposal.id);
         }
         let is_unsealed = |peer: &PeerReplica| {
-            peer.member_state(&config) == Some(MemberState::Out)
+            let run = peer.peer_status.as_ref().map(|it| it.view_nonce.incarnation);
+            let remembers = run.is_some_and(|it| proposal.is_proposed_to(peer.placement.node, it))
+                || mutants::active(Mutant::SetAsideForgotten);
+            remembers
+                && peer.member_state(&config) == Some(MemberState::Out)
                 && peer.set_aside(&config) == Some(proposal.id)
         };
         let mut joiners = proposal.members_of(shard).filter(|it| !config.has(it.node));
