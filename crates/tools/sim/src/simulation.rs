@@ -297,6 +297,7 @@ impl Simulation {
             Notice::Paused(peer) => referee.on_pause(peer),
             Notice::Resumed(peer) => referee.on_resume(world, peer),
             Notice::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
+            Notice::RottenCheckpoint => evidence.note_unreadable(world),
             Notice::Recovered { node, before, last, damaged } => {
                 referee.diverged.on_recovery(world, evidence, node);
                 p9_recovery::on_recovery(node, &before, last, damaged)?

@@ -191,6 +191,9 @@ impl World {
         self.notices.extend(engine.saved.drain(..).map(|it| Notice::Saved(node, it)));
         if was_checkpointing && !engine.is_checkpointing() {
             drive.watch.on_checkpoint_finished();
+            if std::mem::take(&mut engine.has_rotted_in_checkpoint) {
+                self.notices.push_back(Notice::RottenCheckpoint);
+            }
         }
         engine.out_of_space[worker as usize] = matches!(result, Err(DiskError::Full));
         match result {
@@ -373,6 +376,10 @@ impl World {
     pub(crate) fn rot(&mut self, node: NodeId, kind: FileKind) {
         self.drives[node.0 as usize].watch.on_rot(kind);
         self.has_harmed_a_disk = true;
+        if let Some(engine) = &mut self.drives[node.0 as usize].engine {
+            let is_store = matches!(kind, FileKind::Data | FileKind::Index);
+            engine.has_rotted_in_checkpoint |= is_store && engine.is_checkpointing();
+        }
         let unreadable = kind != FileKind::Journal && self.rng.chance(0.3);
         let (disk, rng) = (&mut self.drives[node.0 as usize].disk, &mut self.rng);
         let random = |bound| rng.below(bound);

@@ -38,6 +38,8 @@ pub(super) struct Engine {
     pub(super) busy_since: [Option<Time>; WORKERS.len()],
     pub(super) out_of_space: [bool; WORKERS.len()],
     pub(super) stalled: bool,
+    /// Whether the store's files have rotted since the present checkpoint began.
+    pub(super) has_rotted_in_checkpoint: bool,
     /// Whether an export's read has failed in the last step.
     pub(super) has_failed_export: bool,
     pub(super) last_record: Time,
@@ -58,6 +60,7 @@ impl Engine {
             busy_since: [None; WORKERS.len()],
             out_of_space: [false; WORKERS.len()],
             stalled: false,
+            has_rotted_in_checkpoint: false,
             has_failed_export: false,
             last_record: Time::ZERO,
             replies: Vec::from_iter(report_of(losses)),

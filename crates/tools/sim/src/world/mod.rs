@@ -71,6 +71,9 @@ pub(crate) enum Notice {
     Resumed(Peer),
     /// A node stopped itself, or could not start, because of its disk.
     Aborted(NodeId),
+    /// A checkpoint has ended, and what it wrote may have rotted before that. The memory and the journal
+    /// hid such rot until now.
+    RottenCheckpoint,
     /// A node's recovery ended at record `last`. `before` is what its journal should have held.
     Recovered {
         node: NodeId,
