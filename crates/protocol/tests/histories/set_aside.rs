@@ -278,6 +278,21 @@ fn a_joiner_that_has_restarted_cannot_tell_the_members_that_it_was_never_admitte
     }
 }
 
+/// Node 0 cannot reach node 1. The witness has only its report from before that, and before its removal.
+#[test]
+fn a_copy_is_not_admitted_again_on_a_report_from_before_its_removal() {
+    let mut cluster = founded(&with(&[place(0, 0), place(0, 2), place(0, 1)]), 3);
+    cluster.hold_notes(peer(0), WITNESS);
+    cluster.cut(&[peer(0)], &[peer(1)]);
+    cluster.run_until("it is removed", |it| it.newest_config().members.len() == 2);
+    cluster.run_for(3000);
+    let is_admission = |step: &_| matches!(step, AcceptorStep::Accept(it) if it.members.len() == 3);
+    assert!(!cluster.has_pledged(peer(2), is_admission));
+    cluster.release_notes(peer(0), WITNESS);
+    cluster.heal(&[peer(0)], &[peer(1)]);
+    cluster.run_until("it is admitted", |it| it.newest_config().members.len() == 3);
+}
+
 /// Site b returns after a split, and the witness fails as it is admitted.
 #[test]
 #[should_panic = "the survivor serves"]

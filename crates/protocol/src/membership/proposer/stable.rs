@@ -96,8 +96,9 @@ impl Proposer {
         }
         let offers = self.members_present().flat_map(|(source, report)| {
             report.joiners.iter().filter_map(move |(joiner, seal)| {
-                let placement =
-                    self.present(*joiner).filter(|it| it.is_fully_connected())?.placement;
+                // A report from before its removal does not say whom a joiner cannot work with.
+                let is_fit = |it: &&Report| current(&(*joiner, it)) && it.is_fully_connected();
+                let placement = self.present(*joiner).filter(is_fit)?.placement;
                 let fed = !active_config.has(*joiner)
                     && active_config.source_of(placement) == Some(source);
                 fed.then_some((placement, *seal))
