@@ -77,6 +77,18 @@ A gateway that has seen the close does not send it again. One that has not, and 
 
 **Cost.** A write that is overtaken after 0.1 s may wait for a probe. That happens only until it has had two checks, so that a slow, large write keeps the rest for changes of the stamp.
 
+## Writes that wait for their turn
+An overloaded gateway can keep a write for 8 s before it sends any of it. A close that was lost meanwhile did not stop it.
+
+**Fix.** A write that has waited for more than 0.1 s has its host checked when its first turn comes, unless it has been checked already.
+
+**Test.** `a_write_that_has_waited_in_its_gateway_is_sent_only_if_its_host_is_still_there`.
+
+**Cost.** Such a write may use one more of its connection's five checks, and take a round trip to its host longer. A connection that has just had a reply needs no probe.
+
+**The attempt at the rest.** We also built a check before every part that has waited for 0.1 s. Over a link of 100 Mb/s, a write of 32 MiB by `qemu-io` then failed three times in three, because its five checks were used up. Without that it takes 2.8 s.
+So the later turns of a write are not checked.
+
 ## The attempt at a complete fix
 What is left is a write that the gateway sends after the close, which has not reached it. A complete fix has to probe the client for every write that follows another connection's to the same block, because of these two histories.
 In both, host A acknowledges a reply, B then writes block X and is answered, and a write of X by A reaches the gateway. In the first, A issued it after B's answer, so it must land. In the second, A issued it earlier and closed, the close
@@ -94,8 +106,8 @@ writer, and issues that write at that moment. The gateway receives the same byte
 or exclusive access. A proxy that keeps its own connection open looks the same.
 
 A closed connection's write can still land on that of a connection which had written before the close, if the newer write is logged before the gateway sends the old one, and the close has not reached the gateway by then.
-The gateway may have taken it within 0.1 s of last seeing the client, which `known_issue_a_write_that_a_very_short_cut_has_held_up_is_taken` shows. Or it has waited in the gateway, with no outage, for a window or because it expired in a node's queue,
-which `known_issue_a_write_that_has_waited_in_its_gateway_is_sent_without_a_check` shows. A check before each such sending would fail every large write that takes more than about half a second, since NBD allows five checks before a reply.
+The gateway may have taken it within 0.1 s of last seeing the client, which `known_issue_a_write_that_a_very_short_cut_has_held_up_is_taken` shows. Or it has had its first turn, and waits again with no outage, for a window or because it expired in a node's queue,
+which `known_issue_the_rest_of_a_write_that_has_begun_is_sent_without_a_check` shows. A check before each such sending [fails large writes](#writes-that-wait-for-their-turn).
 Such a write is dead 10 s after the close. Once a first answer has been late, the 0.1 s are 0.25 s, or as long as a queue on the path holds the next answer while other packets keep arriving.
 
 **Review.** An independent review ran `nbdcopy`, `qemu-img` and `fio` beside a stream of new writers, and the early bytes confused none of them. It found the errors above, and that [a fenced client could cause them](new-fenced-client-changes-stamp.md).

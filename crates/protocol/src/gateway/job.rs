@@ -36,6 +36,8 @@ struct Job {
     /// When the request arrived, or the driver last checked its host.
     host_seen: Instant,
     host_checks: u8,
+    /// Whether a part has been sent.
+    has_begun: bool,
     /// When a part was last placed after other writes of its blocks.
     overtaken_at: Instant,
     /// The parts that wait for the driver to confirm the write or to check its host.
@@ -70,6 +72,7 @@ impl Jobs {
             stamp: None,
             host_seen: arrived,
             host_checks: 0,
+            has_begun: false,
             overtaken_at: arrived,
             unconfirmed: Vec::new(),
             peer_wait: Duration::ZERO,
@@ -106,6 +109,16 @@ impl Jobs {
     pub(super) fn host_unseen_for(&self, tag: Tag, rerouted: Instant) -> Duration {
         let job = self.open.get(&tag).expect("a part without a job");
         rerouted.max(job.overtaken_at).since(job.host_seen)
+    }
+
+    /// How long the write has waited, if it has been neither sent in part nor checked.
+    pub(super) fn first_wait(&self, tag: Tag, now: Instant) -> Option<Duration> {
+        let job = self.open.get(&tag).expect("a part without a job");
+        (!job.has_begun && job.host_checks == 0).then(|| now.since(job.host_seen))
+    }
+
+    pub(super) fn note_sent(&mut self, tag: Tag) {
+        self.open.entry(tag).and_modify(|job| job.has_begun = true);
     }
 
     pub(super) fn note_host_seen(&mut self, tag: Tag, now: Instant) {

@@ -11,8 +11,8 @@
 //! written the same blocks through another gateway. So it sends no write for a short time after it
 //! resumes, in which its driver finds out which hosts have disconnected. A gateway that
 //! was cut off may hold such writes too, and their hosts' closes may have been lost. So a write that
-//! has waited through an outage, or was overtaken while it was held up, is sent only once the driver
-//! has checked its host.
+//! has waited for its first turn or through an outage, or was overtaken while it was held up, is sent
+//! only once the driver has checked its host.
 
 mod acknowledged;
 mod cuts;
@@ -200,7 +200,8 @@ pub enum GatewayOutput {
     /// The log has refused a part of this write because the volume has this stamp. The write waits
     /// for [`GatewayInput::Confirmed`] or [`GatewayInput::Abandon`], or else fails in time.
     Confirm(Tag, WriterStamp),
-    /// This write has waited through an outage, or while its blocks were rewritten. It waits for
+    /// This write has waited for its first turn, through an outage, or while its blocks were
+    /// rewritten. It waits for
     /// [`GatewayInput::HostChecked`] or [`GatewayInput::Abandon`], or else fails in time.
     /// See [`Gateway::with_host_checks`].
     CheckHost(Tag),

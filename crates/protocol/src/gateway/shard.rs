@@ -48,8 +48,8 @@ const SILENCE_TIMEOUT: Duration = REQUEST_LIFE;
 /// once. And a copy can be retired in favour of one that the gateway has yet to be told of.
 const CLOSED_GRACE: Duration = Duration::from_secs(2);
 
-/// A write whose host was seen at most this long before the end of an outage, or before another
-/// write was found to have overtaken it, needs no check.
+/// A write whose host was seen at most this long before its first turn, before the end of an outage, or
+/// before another write was found to have overtaken it, needs no check.
 const UNCHECKED_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// A write that has been overtaken so often reserves its place. The first time often means only that
@@ -147,6 +147,13 @@ impl Pending {
     fn class(&self) -> Class {
         Class::of(self.payload())
     }
+}
+
+/// A write that has waited for its first turn is checked when that comes. Its later turns are not,
+/// because a client can answer only a few checks before its reply.
+fn needs_first_check(now: Instant, part: &Part, jobs: &Jobs) -> bool {
+    matches!(part.command, Command::Write(..))
+        && jobs.first_wait(part.tag, now).is_some_and(|wait| wait > UNCHECKED_WAIT_MAX)
 }
 
 /// The node's `clock` goes on when the gateway's memory goes back. The contents count too, because
@@ -519,7 +526,11 @@ impl Shard {
                 });
             } else if sent >= PART_MAX {
                 return SendOutcome::More;
+            } else if context.checks_hosts && needs_first_check(now, &pending.part, jobs) {
+                jobs.await_host_check(pending.part.tag, id);
+                self.unsent[class].remove(&id);
             } else {
+                jobs.note_sent(pending.part.tag);
                 sent += self.send(now, context, jobs, id, target);
             }
         }

@@ -578,16 +578,35 @@ fn a_write_that_was_overtaken_while_it_was_held_up_is_sent_again_only_if_its_hos
     }
 }
 
-/// See `journal/bugs/L7-closed-connection.md`. No close has reached the gateway, and the node has
-/// logged another connection's write of the block before it gave the mark.
+/// No close has reached the gateway, and the node has logged another connection's write of the block
+/// before it gave the mark.
+#[test]
+fn a_write_that_has_waited_in_its_gateway_is_sent_only_if_its_host_is_still_there() {
+    for (input, lands) in
+        [(GatewayInput::HostChecked(Tag(0)), true), (GatewayInput::Abandon(Tag(0)), false)]
+    {
+        let mut fixture = writable();
+        let piece = Piece { offset: 0, content: Content::Data(vec![1; 64 << 10].into()) };
+        fixture.request(Command::Write(piece, FencingToken::default()), Duration::from_millis(500));
+        fixture.run(IN_SYNC, 100);
+        assert!(fixture.applied.is_empty(), "its host has not been checked");
+        fixture.tell(input);
+        assert_eq!(fixture.run(IN_SYNC, 2000), Some(lands));
+        assert_eq!((fixture.host_checks, fixture.applied.len()), (1, 2 * usize::from(lands)));
+    }
+}
+
+/// See `journal/bugs/L7-closed-connection.md`. The same, for the parts that wait for a window.
 #[test]
 #[should_panic(expected = "its host has not been checked")]
-fn known_issue_a_write_that_has_waited_in_its_gateway_is_sent_without_a_check() {
+fn known_issue_the_rest_of_a_write_that_has_begun_is_sent_without_a_check() {
     let mut fixture = writable();
-    let piece = Piece { offset: 0, content: Content::Zero(512) };
-    fixture.request(Command::Write(piece, FencingToken::default()), Duration::from_millis(500));
-    fixture.run(IN_SYNC, 100);
-    assert!(fixture.applied.is_empty(), "its host has not been checked");
+    fixture.apply(Entry::Resize { volume: VolumeId(0), size: 32 << 20 });
+    fixture.write(1, 32 << 20);
+    assert_eq!(fixture.run(IN_SYNC, 125), None);
+    let sent_in_time = fixture.applied.len();
+    fixture.run(IN_SYNC, 500);
+    assert!(fixture.applied.len() == sent_in_time, "its host has not been checked");
 }
 
 /// See `journal/bugs/new-rolling-restart-uses-up-checks.md`. The write is larger than the window, so
