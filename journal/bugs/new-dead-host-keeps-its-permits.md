@@ -13,4 +13,8 @@ This also holds for the check that follows a change of the stamp. No check is sk
 
 **Cost.** A gateway can hold 128 MiB more for up to 9.2 s. Writes beyond that keep their share, but the memory budget never lends so much at one time.
 
+**A second way.** Another host's first write to the same volume still failed. Without certificates the two may be one host, so it waits for the older writes. Their checks failed after 3 s each, one after another.
+The tester showed that with a host that had left a reply unread for 14 s. One failed check now fails all the writes that were waiting for it, and that first write took 3.2 to 3.6 s.
+The test is `one_unanswered_check_fails_all_the_writes_that_waited_for_it`.
+
 **What remains.** Nothing is known.

@@ -80,7 +80,8 @@ pub(super) struct Outbox {
     pub(super) share: BufferShare,
     pub(super) sightings: Sightings,
     /// Held while the client is checked for lack of a recent sighting, so that one byte serves all.
-    pub(super) checking: Mutex<()>,
+    /// It has the time at which such a check last failed.
+    pub(super) checking: Mutex<Option<Instant>>,
     /// It leads nowhere if the stream is not a socket.
     socket: Weak<ClientSocket>,
     /// Whether the client takes structured replies.

@@ -92,13 +92,25 @@ impl ClientProbe {
     /// this waits, unless a newer connection to the export may be waiting for this one. Call it only
     /// while a request waits for its reply.
     pub async fn is_still_there(&self) -> bool {
-        let _checking = self.0.checking.lock().await;
+        self.wait_until_seen(Some(Instant::now())).await
+    }
+
+    /// It also fails if another caller's check has failed since this one was `asked` for.
+    async fn wait_until_seen(&self, asked: Option<Instant>) -> bool {
+        let mut given_up_at = self.0.checking.lock().await;
         let is_followed =
             |socket: &ClientSocket| socket.has_newer_connection_since(self.0.sightings.last());
         let mut is_first = true;
         while !self.was_seen_lately() {
             let began = Instant::now();
-            let Some(silence) = self.check(is_followed).await else { return false };
+            // The newer connection would otherwise wait for each write's check to fail in turn.
+            if given_up_at.zip(asked).is_some_and(|(at, asked)| at > asked) {
+                return false;
+            }
+            let Some(silence) = self.check(is_followed).await else {
+                *given_up_at = Some(Instant::now());
+                return false;
+            };
             let (delay, limit) = match std::mem::take(&mut is_first) {
                 true => (began.elapsed(), RECENT),
                 false => (silence, CUT_MIN),
@@ -114,7 +126,8 @@ impl ClientProbe {
     /// The same for a write that has not been submitted. It leaves the next reply's bytes to those that have.
     pub(super) async fn is_still_there_for_new_write(&self) -> bool {
         self.0.begun_reply_ended().await;
-        self.is_still_there().await
+        // A failure closes the connection, so it takes a check of its own.
+        self.wait_until_seen(None).await
     }
 
     /// Whether the client needs no check. A machine that reports a closed window has replies unread,

@@ -604,3 +604,22 @@ fn so_is_one_whose_local_client_shuts_it_down_with_a_reply_unread() {
         });
     }
 }
+
+/// The newer connection's first write may wait for all these writes to fail.
+#[test]
+fn one_unanswered_check_fails_all_the_writes_that_waited_for_it() {
+    with_server(async |recorder, address| {
+        let mut old = connect(address).await;
+        let probe = recorder.next_probe().await;
+        old.write_all(&request(WRITE, OLD)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        drop_all_that_arrives(&old, true);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let _new = connect(address).await;
+        // In turn, they would take longer than the test may.
+        let checks = [(); 20].map(|()| probe.clone());
+        for check in checks.map(|probe| spawn_local(async move { probe.is_still_there().await })) {
+            assert!(!check.await.unwrap());
+        }
+    });
+}
