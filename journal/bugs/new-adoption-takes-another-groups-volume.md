@@ -11,7 +11,7 @@ had the victim's name pointing at the invented group, so its hosts would have re
 
 **Cost.** A stolen gateway credential can make an adoption fail. A backup still restores the group.
 
-**What remains.** If the catalog is lost, and neither a gateway nor a node of the rightful group is heard, a false claim cannot be told from a true one and is adopted, under its id. Start the gateways before you adopt.
+**What remains.** If the catalog is lost, and neither a gateway nor a node of the rightful group is heard, a false claim cannot be told from a true one and is adopted, under its id. Start the gateways before you adopt. `known_issue_a_planted_volume_is_adopted_while_its_rightful_group_is_unheard` shows it.
 A gateway that knows the volume used to follow that claim and send its hosts to the thief's data. It now keeps a volume in its group: `a_gateway_follows_no_volume_into_another_group`.
 Deleting the false volume used to withdraw the genuine one, because that order named no group. The order and a gateway's list of deleted volumes now do: `the_deletion_of_an_adopted_false_claim_leaves_the_genuine_volume`.
 That changed the format of the gateways' cache, and an old cache counts as empty.

@@ -716,6 +716,14 @@ fn with_adopted_false_claim() -> (Deployment, Listing, Name) {
     (lab, genuine, adopted)
 }
 
+/// See `journal/bugs/new-adoption-takes-another-groups-volume.md`.
+#[test]
+#[should_panic(expected = "a planted volume is listed")]
+fn known_issue_a_planted_volume_is_adopted_while_its_rightful_group_is_unheard() {
+    let (lab, _, adopted) = with_adopted_false_claim();
+    assert!(lab.client.volume(&adopted).is_err(), "a planted volume is listed");
+}
+
 /// A gateway shares one open volume among the names that have its id, so it must list no second one.
 #[test]
 fn a_gateway_follows_no_volume_into_another_group() {
