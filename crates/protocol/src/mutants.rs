@@ -122,6 +122,8 @@ pub enum Mutant {
     IgnoreFormerWitness,
     /// The same, but only if those members are the joiners of a proposal that the term inherits.
     IgnoreForgetfulJoiner,
+    /// The same, but only if two copies that have restarted deny the proposal.
+    IgnoreDeniedProposal,
     /// A witness releases the members from a term in which it has already acted.
     AbandonUsedTerm,
     /// A witness tells a member what is active, and then still counts what its last run accepted.

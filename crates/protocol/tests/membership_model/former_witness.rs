@@ -66,6 +66,23 @@ fn the_joiner_of_an_inherited_admission_has_forgotten_that_it_went_on_alone() {
     });
 }
 
+/// Only site a hears that both its nodes were admitted. It goes on alone, and both forget it all.
+#[test]
+fn two_joiners_deny_an_admission_under_which_they_went_on_alone() {
+    let scenario = Scenario { sites: TWO_IN_A, ..pair(Serving, "") };
+    scenario.is_safe_but_for(Mutant::IgnoreDeniedProposal, |it| {
+        it.go_on_with(WITNESS, &[2]).talk(WITNESS, &[0, 1, 2]).back_up(0).back_up(1);
+        it.rule(WITNESS, &[2], Sequel::Seal(NodeId(0))).rule(
+            WITNESS,
+            &[2],
+            Sequel::Seal(NodeId(1)),
+        );
+        it.report(WITNESS, &[2], 0).accept(WITNESS, &[0, 1, 2]).talk(WITNESS, &[0, 1]);
+        it.go_on_with(WITNESS, &[0, 1]).write().restart(&[0, 1], NodeDisk::Old);
+        it.talk(STANDBY, &[0, 1, 2]).talk(STANDBY, &[0, 1, 2]).go_on_with(STANDBY, &[2]);
+    });
+}
+
 /// The standby has left the group to node 1, and then loses it. Node 0 knows nothing of that.
 #[test]
 fn a_member_goes_back_from_a_term_that_has_decided() {

@@ -221,8 +221,17 @@ impl Proposer {
         let is_trusted = |node| self.promise(node).is_some_and(|it| it.fitness == Fitness::Trusted);
         let has_trusted = active_config.members.iter().any(|it| is_trusted(it.node));
         let knows_best = |report: &&Report| !has_trusted || is_trusted(report.placement.node);
-        let open =
-            self.newest_open_proposal().filter(|_| !mutants::active(Mutant::IgnoreForgetfulJoiner));
+        // Denials by copies that have restarted make a proposal void only if at most one disk is old.
+        let is_refuted = |proposal: &Config| {
+            let was_asked =
+                |it: &&Report| proposal.is_proposed_to(it.placement.node, it.incarnation);
+            self.denials(proposal).iter().any(was_asked)
+                || (self.is_void(proposal) && mutants::active(Mutant::IgnoreDeniedProposal))
+        };
+        let mut proposals = self.latest_proposals();
+        proposals.retain(|it| !is_refuted(it));
+        proposals.extend(self.newest_open_proposal());
+        proposals.retain(|_| !mutants::active(Mutant::IgnoreForgetfulJoiner));
         let may_have_gone_on = |witness: &WitnessId| {
             let is_cleared = |node| {
                 self.promise(node).is_some_and(|report| match report.fitness {
@@ -235,9 +244,9 @@ impl Proposer {
                 self.promise(node).is_some_and(|it| proposal.is_proposed_to(node, it.incarnation))
             };
             active_config.could_go_on_with(|node| !is_cleared(node))
-                || open.is_some_and(|it| {
-                    it.could_go_on_with(|node| !is_cleared(node) && !remembers(it, node))
-                })
+                || proposals
+                    .iter()
+                    .any(|it| it.could_go_on_with(|node| !is_cleared(node) && !remembers(it, node)))
         };
         let reports = self.members_promises().filter(knows_best);
         reports.flat_map(|report| &report.unheard_witnesses).any(may_have_gone_on)
@@ -288,10 +297,16 @@ impl Proposer {
         (report.promised.is_some() && report.promised == self.term && counts).then_some(report)
     }
 
-    /// The newest proposal that an older term may have made active. Only members' acceptances
-    /// count, because every term is sure to hear of those.
+    /// The newest proposal that an older term may have made active.
     fn newest_open_proposal(&self) -> Option<&Config> {
-        let active_config = self.active_config.as_ref()?;
+        let open = self.latest_proposals().into_iter().filter(|it| !self.is_void(it));
+        open.max_by_key(|it| (self.accepted_in(it), it.id.term, it.id.epoch))
+    }
+
+    /// The accepted proposals that no later term has superseded. Only members' acceptances count,
+    /// because every term is sure to hear of those.
+    fn latest_proposals(&self) -> SmallVec<&Config, 8> {
+        let Some(active_config) = self.active_config.as_ref() else { return SmallVec::new() };
         let reports =
             active_config.members.iter().filter_map(|placement| self.promise(placement.node));
         let accepted: SmallVec<_, 8> = reports
@@ -305,8 +320,7 @@ impl Proposer {
                 new.id.timeline == old.id.timeline && self.accepted_in(new) > self.accepted_in(old)
             })
         };
-        let open = accepted.iter().copied().filter(|it| !is_superseded(it) && !self.is_void(it));
-        open.max_by_key(|it| (self.accepted_in(it), it.id.term, it.id.epoch))
+        accepted.iter().copied().filter(|it| !is_superseded(it)).collect()
     }
 
     /// The reports of the members of `proposal` that have promised this term without accepting it.
