@@ -124,6 +124,8 @@ pub enum Mutant {
     IgnoreForgetfulJoiner,
     /// The same, but only if two copies that have restarted deny the proposal.
     IgnoreDeniedProposal,
+    /// A witness with an empty disk drops an admission on the word of a joiner with an empty disk.
+    BelieveEmptyJoiner,
     /// A witness releases the members from a term in which it has already acted.
     AbandonUsedTerm,
     /// A witness tells a member what is active, and then still counts what its last run accepted.

@@ -439,6 +439,7 @@ impl Validate for Report {
             final_log_end,
             offered_log_end,
             sealed,
+            seal: _,
             answered: _,
             suspects,
             trusted_members,

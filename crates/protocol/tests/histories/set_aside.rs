@@ -244,28 +244,33 @@ fn a_joiner_whose_disk_is_empty_is_still_waited_for() {
     assert!(!goes_on_after_the_witness_forgets(true));
 }
 
-/// Only the joiner hears that it was admitted. It goes on alone, and restarts on a disk from before that.
-/// It then reaches the old members, and none of them reaches the witness.
+/// Only the joiner hears that it was admitted. It goes on alone, and the witness stops. Also returns the
+/// joiner's disk from before its admission.
+fn with_a_joiner_that_has_gone_on_alone() -> (Cluster, Vec<Record>) {
+    let (first, next) = moved();
+    let mut cluster = founded(&first, 4);
+    tell_all(&mut cluster, &Layout { revision: 2, founded: true, ..next });
+    let is_under_one = |step: &_| matches!(step, AcceptorStep::Active(_));
+    cluster.run_until("the joiner is there", |it| it.has_pledged(peer(3), is_under_one));
+    let old_disk = cluster.disk(peer(3));
+    let is_admission = |step: &_| matches!(step, AcceptorStep::Accept(it) if it.members.len() == 3);
+    cluster.run_until("it is accepted", |it| it.has_pledged(peer(0), is_admission));
+    let members = [peer(0), peer(1)];
+    members.into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
+    cluster.run_until("it is active", |it| it.newest_config().members.len() == 3);
+    cluster.cut(&members, &[peer(3), WITNESS]);
+    cluster.run_until("the joiner goes on alone", |it| all_serve(it, &[place(0, 3)]));
+    cluster.stop(WITNESS);
+    (cluster, old_disk)
+}
+
+/// The joiner restarts on its old disk and reaches the old members, and none of them reaches the witness.
 #[test]
 fn a_joiner_that_has_restarted_cannot_tell_the_members_that_it_was_never_admitted() {
     let serve_old_data = || {
-        let (first, next) = moved();
-        let mut cluster = founded(&first, 4);
-        tell_all(&mut cluster, &Layout { revision: 2, founded: true, ..next });
-        let is_under_one = |step: &_| matches!(step, AcceptorStep::Active(_));
-        cluster.run_until("the joiner is there", |it| it.has_pledged(peer(3), is_under_one));
-        let old_disk = cluster.disk(peer(3));
-        let is_admission =
-            |step: &_| matches!(step, AcceptorStep::Accept(it) if it.members.len() == 3);
-        cluster.run_until("it is accepted", |it| it.has_pledged(peer(0), is_admission));
-        let members = [peer(0), peer(1)];
-        members.into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
-        cluster.run_until("it is active", |it| it.newest_config().members.len() == 3);
-        cluster.cut(&members, &[peer(3), WITNESS]);
-        cluster.run_until("the joiner goes on alone", |it| all_serve(it, &[place(0, 3)]));
-        cluster.stop(WITNESS);
+        let (mut cluster, old_disk) = with_a_joiner_that_has_gone_on_alone();
         cluster.restart(peer(3), old_disk);
-        cluster.heal(&members, &[peer(3)]);
+        cluster.heal(&[peer(0), peer(1)], &[peer(3)]);
         cluster.run_for(10_000);
         !cluster.serving_nodes().is_empty()
     };
@@ -276,6 +281,48 @@ fn a_joiner_that_has_restarted_cannot_tell_the_members_that_it_was_never_admitte
         plant(Some(Mutant::SetAsideForgotten));
         assert!(serve_old_data(), "the history does not show the planted bug");
     }
+}
+
+/// The same, but the joiner and the witness both start again on empty disks.
+#[test]
+fn an_empty_witness_does_not_drop_an_admission_on_the_word_of_an_empty_joiner() {
+    let serve_old_data = || {
+        let (mut cluster, _) = with_a_joiner_that_has_gone_on_alone();
+        cluster.restart(peer(3), Vec::new());
+        tell_all(&mut cluster, &Layout { revision: 2, founded: true, ..moved().1 });
+        cluster.restart_witness(WITNESS, Default::default());
+        cluster.heal(&[peer(0), peer(1)], &[peer(3), WITNESS]);
+        [0, 1].into_iter().for_each(|node| cluster.release_notes(WITNESS, peer(node)));
+        cluster.run_for(10_000);
+        !cluster.serving_nodes().is_empty()
+    };
+    assert!(!serve_old_data());
+    #[cfg(debug_assertions)]
+    {
+        use twinsite_protocol::mutants::{Mutant, plant};
+        plant(Some(Mutant::BelieveEmptyJoiner));
+        assert!(serve_old_data(), "the history does not show the planted bug");
+    }
+}
+
+/// Every process restarts before the joiner's acceptance is durable, and only the witness loses its disk.
+#[test]
+fn an_empty_witness_drops_an_admission_that_a_sealed_joiner_never_accepted() {
+    let (first, next) = moved();
+    let mut cluster = founded(&first, 4);
+    let next = Layout { revision: 2, founded: true, ..next };
+    tell_all(&mut cluster, &next);
+    interrupt(&mut cluster, 3, false);
+    let is_acceptance = |it: &Record| match it {
+        Record::Step(_, Step::Acceptor(step)) => matches!(**step, AcceptorStep::Accept(_)),
+        _ => false,
+    };
+    let disk = cluster.disk(peer(3)).into_iter().take_while(|it| !is_acceptance(it)).collect();
+    cluster.restart(peer(3), disk);
+    [0, 1].into_iter().for_each(|node| cluster.restart(peer(node), cluster.disk(peer(node))));
+    cluster.run_for(5000);
+    cluster.restart_witness(WITNESS, Default::default());
+    cluster.run_until("the move ends", |it| all_serve(it, &next.placements));
 }
 
 /// Node 0 cannot reach node 1. The witness has only its report from before that, and before its removal.

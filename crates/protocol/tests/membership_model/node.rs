@@ -315,6 +315,7 @@ impl Node {
             final_log_end: None,
             offered_log_end: self.log_end_to_offer().filter(|_| suspects != 0),
             sealed: None,
+            seal: self.acceptor().seal,
             answered: self.run.answered,
             suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             has_sole_witness: self.run.witness_has_decided || !self.has_standby,

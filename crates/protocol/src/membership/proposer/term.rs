@@ -293,8 +293,25 @@ impl Proposer {
         let remembers = report.fitness != Fitness::Blank
             || (report.joined_blank
                 && report.active_config_id() == self.active_config.as_ref().map(|it| it.id));
-        let counts = self.has_decided || remembers || !member;
+        let counts = self.has_decided || remembers || !(member || self.may_have_joined(report));
         (report.promised.is_some() && report.promised == self.term && counts).then_some(report)
+    }
+
+    /// Whether this copy may have been admitted by a witness with this one's id, and have gone on alone.
+    /// It has not if it is the run that was asked, or still has the seal that it was to be admitted by.
+    fn may_have_joined(&self, report: &Report) -> bool {
+        let Some(base) = &self.active_config else { return false };
+        let node = report.placement.node;
+        let members = base.members.iter().filter_map(|it| self.replicas.get(it.node));
+        members.filter_map(|it| it.report.accepted.as_ref()).any(|proposal| {
+            proposal.id > base.id
+                && self.is_ours(proposal)
+                && proposal.admission_of(node).is_some_and(|seal| report.seal != Some(seal))
+                && !proposal.is_proposed_to(node, report.incarnation)
+                && report.accepted_id() != Some(proposal.id)
+                && proposal.could_go_on_with(|it| !base.has(it))
+                && !mutants::active(Mutant::BelieveEmptyJoiner)
+        })
     }
 
     /// The newest proposal that an older term may have made active.
