@@ -88,8 +88,11 @@ The same change closed three relatives.
 
 It is part of wire version 16 and folder format 12.
 
+An independent tester of that change found that four later connections of the guest's host still hid it, if all were open when the gateway died. The next run kept only a client's newest four sessions, so the survivor's QEMU took the volume back.
+It now keeps all those of an exclusive volume until it has recalled them, which may take two more log entries. The test is `nor_does_one_whose_host_has_made_other_connections_since_the_promotion`, on real processes.
+
 **Review.** An independent review refuted one case that had been listed as impossible: [a reset that reaches only the host](new-reset-at-the-host.md). By reading, it found the proxy that closes a connection to a shared volume. A second read the registration of readers,
 reran four of the cases, and moved QEMU between the sites on a volume that `nbdcopy`, `fio` and QEMU had used while it was shared. No rightful host was fenced. `fio` closes without `NBD_CMD_DISC`, so it counts as lost on an exclusive volume.
 A third read the session without a name, and found that a reader which was registered twice could stay in it after its close, and so have its gateway's clients fenced (`nor_does_a_reader_that_took_the_last_room_and_was_registered_twice`).
 That is fixed. It ran the migrations of guests and the audit's `fenced_writers`, and moved a writer to a gateway that `nbdinfo`, `nbdcopy`, `qemu-img` or `fio` had used. None was refused.
-Nobody else has reviewed the recall by id.
+The tester of the recall by id also ran random migrations, crashes and reconnections on 24 volumes, among restarts of gateways and promotions.

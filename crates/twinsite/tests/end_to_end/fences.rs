@@ -382,6 +382,26 @@ fn a_writer_that_only_the_lost_survivor_knew_does_not_take_the_volume_back() {
 }
 
 #[test]
+fn nor_does_one_whose_host_has_made_other_connections_since_the_promotion() {
+    let lab = exclusive_lab();
+    lab.wait_in_sync();
+    lab.control("kill b-node-0").succeeds();
+    lab.wait_alone_at("g", "a");
+    lab.control("kill manager-0").succeeds();
+    let _old = writer(&lab, "a", 0);
+    lab.control("kill a-node-0").succeeds();
+    lab.control("start b-node-0").succeeds();
+    lab.control("start manager-0").succeeds();
+    promote_b(&lab);
+    let mut new = writer(&lab, "b", 1);
+    let _readers = [(); 8].map(|()| connect(&lab, "a"));
+    await_saved_sessions(&lab, 9);
+    restart_gateway(&lab, "a");
+    assert_eq!(write_once_served(&mut connect(&lab, "a"), 2), REFUSED);
+    write(&mut new, 3).unwrap();
+}
+
+#[test]
 fn nor_does_a_writer_whose_loss_only_the_survivor_recorded() {
     for gateway_dies in [true, false] {
         let lab = exclusive_lab();

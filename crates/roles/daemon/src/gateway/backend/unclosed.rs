@@ -11,10 +11,14 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use twinsite_protocol::types::fence::{AccessEpoch, LostSession, RECALLS_MAX, SessionNumber};
+use twinsite_protocol::types::fence::{
+    Access, AccessEpoch, LostSession, RECALLS_MAX, SessionNumber,
+};
 use twinsite_protocol::types::ids::{Incarnation, VolumeId};
 
-/// How many of one client's sessions are taken over from an earlier run, logged and unlogged each.
+/// How many of one client's sessions from one sharing are taken over from an earlier run, logged and
+/// unlogged each. Those of an exclusive volume are all kept: each has a rank of its own, any of them may
+/// be the one that the log lacks, and the log has bounded their number.
 const INHERITED_MAX: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +46,11 @@ impl Unclosed {
         let UnclosedSessions { open, mut lost } = earlier;
         for (volume, session) in open.into_values() {
             let listed = lost.entry(volume).or_default();
-            let is_alike =
-                |it: &LostSession| it.host == session.host && it.was_logged == session.was_logged;
+            let is_alike = |it: &LostSession| {
+                (&it.host, it.since, it.was_logged)
+                    == (&session.host, session.since, session.was_logged)
+                    && it.since.access() == Access::Shared
+            };
             if listed.iter().filter(|it| is_alike(it)).count() >= INHERITED_MAX {
                 listed.remove(listed.iter().position(is_alike).expect("they have been counted"));
             }
