@@ -19,6 +19,9 @@ A destination that connected before its source lost the connection is still spar
 
 That costs one more number for each session, in wire version 16 and folder format 12. A migration fails if its source has not written since the volume became exclusive, or since another client did, had lost its connection
 before the destination connected, and then writes. The simulator's check that no host is fenced without a reason accepts this reason, unless that gateway was certainly the writer already.
+An independent tester showed with QEMU that this holds even if the source had reconnected before the destination connected, and lost that connection too. That migration had worked before this fix.
+The test is `known_issue_a_source_that_has_yet_to_write_and_had_reconnected_fences_its_destination`. No fix has been tried. To go by the last loss would let a reader that was killed later
+spare a connection whose first write is held up, and so lose data. The log would have to record each time in which a client had no connection.
 
 **A client was fenced by a writer that had left.** The first fix caused this. A client whose session the log missed while the volume was shared was fenced when it was recalled, by a writer from before that.
 A recall now carries the epoch in which its connection was made, and only a takeover in that epoch or a later one fences it. The test is `a_recalled_client_is_not_fenced_by_a_writer_from_before_the_volume_was_shared`.

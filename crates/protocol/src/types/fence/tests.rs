@@ -911,6 +911,19 @@ fn a_source_that_has_yet_to_write_spares_a_destination_that_connected_before_its
 
 /// See `journal/bugs/new-change-of-access-hides-the-writer.md`.
 #[test]
+#[should_panic(expected = "the destination has been fenced")]
+fn known_issue_a_source_that_has_yet_to_write_and_had_reconnected_fences_its_destination() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let earlier = scene.open(A);
+    scene.close(earlier, Ending::Lost);
+    let (source, destination) = (scene.open(A), scene.open(B));
+    scene.close(source, Ending::Lost);
+    scene.writer(A);
+    assert!(scene.write(destination).is_ok(), "the destination has been fenced");
+}
+
+/// See `journal/bugs/new-change-of-access-hides-the-writer.md`.
+#[test]
 #[should_panic(expected = "the older connection has been spared")]
 fn known_issue_a_new_guest_on_the_writers_host_spares_an_older_connection() {
     let mut scene = Scene::new(Access::Exclusive);
