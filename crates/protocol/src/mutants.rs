@@ -124,6 +124,8 @@ pub enum Mutant {
     IgnoreForgetfulJoiner,
     /// The same, but only if two copies that have restarted deny the proposal.
     IgnoreDeniedProposal,
+    /// A term drops an admission on a report that its joiner made before the admission was proposed.
+    VoidOnJoinersEarlyDenial,
     /// A witness with an empty disk drops an admission on the word of a joiner with an empty disk.
     BelieveEmptyJoiner,
     /// A witness releases the members from a term in which it has already acted.

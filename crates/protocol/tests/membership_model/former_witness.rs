@@ -83,6 +83,18 @@ fn two_joiners_deny_an_admission_under_which_they_went_on_alone() {
     });
 }
 
+/// Node 1 promises the standby, and forgets that. The first witness removes it and admits it again, and
+/// the standby still has its report from before.
+#[test]
+fn a_joiner_denies_an_admission_before_it_is_proposed() {
+    pair(Serving, "").is_safe_but_for(Mutant::VoidOnJoinersEarlyDenial, |it| {
+        it.back_up(1).talk(STANDBY, &[1]).ask(WITNESS, &[1]).report(STANDBY, &[1], 0);
+        it.restart(&[1], NodeDisk::Old).go_on_with(WITNESS, &[0]).talk(WITNESS, BOTH);
+        it.rule(WITNESS, &[0], Sequel::Seal(NodeId(1))).report(WITNESS, &[0], 0);
+        it.accept(WITNESS, BOTH).talk(STANDBY, &[0]).talk(STANDBY, &[0]).accept(STANDBY, &[0]);
+    });
+}
+
 /// The standby has left the group to node 1, and then loses it. Node 0 knows nothing of that.
 #[test]
 fn a_member_goes_back_from_a_term_that_has_decided() {

@@ -354,9 +354,16 @@ impl Proposer {
     /// either case no other witness must have begun to inherit the proposal.
     fn is_void(&self, proposal: &Config) -> bool {
         let is_inherited = self.is_reaccepted(proposal);
+        // Only members ask the witnesses, and only members answer the health check that makes a promise
+        // final. What a joiner was told is from before its removal, and so from before the proposal.
+        let is_cleared = |report: &Report| {
+            report.cleared_by.contains(&proposal.id.term.witness)
+                && (self.active_config.as_ref().is_some_and(|it| it.has(report.placement.node))
+                    || mutants::active(Mutant::VoidOnJoinersEarlyDenial))
+        };
         let may_have_forgotten = |report: &Report| {
             !proposal.is_proposed_to(report.placement.node, report.incarnation)
-                && !report.cleared_by.contains(&proposal.id.term.witness)
+                && !is_cleared(report)
                 && !mutants::active(Mutant::StandbyVoidsOnOneWord)
                 && !mutants::active(Mutant::VoidOnEarlyDenial)
         };
