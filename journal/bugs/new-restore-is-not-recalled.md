@@ -8,7 +8,7 @@ and its watermarks and tail limits if the group had been reported.
 
 **Fix.** A restore has every witness told again, ahead of any later order, and waits for those in reach. It takes the backup's configuration, watermarks and tail limits if no copy serves.
 If the backup knows of a promotion that nothing else does, the promotion stands, and the witness stops a former survivor that is serving. The command says so, and fails if that copy still serves after 10 s. There are three exceptions:
-- A copy at the promoted site has been admitted to the old timeline since the promotion. The catalog keeps the admissions that the promotion inherited, so it can tell.
+- A copy at the promoted site has been admitted to the old timeline since the promotion. The catalog keeps the admissions that the promotion inherited, so it can tell. If the backup lacks those, because its manager did not see the promotion or a later one followed, a serving group counts as rebuilt if its absent site has any admission that the backup does not.
 - The group serves at both sites, or serves while the node of every promoted member has been removed or reports a copy without the promotion. An empty node is not enough, since its copy may have moved.
 - The backup does not know the present members, so that they could not be promoted if the promoted copies are lost.
 
@@ -41,3 +41,5 @@ A fourth found that `f95f9650` refused a restore because a waiting copy named a 
 `a_promotion_is_restored_although_a_waiting_copy_names_a_member_that_has_left_since` tests the first.
 A fifth found a regression in each of those two corrections, `a484854f`. A node that had been added again since the backup was not waited for, so a live promotion was left out. That correction has been undone.
 And a promotion was brought back over members that only the witness had reported, and that could then not be promoted. Each shard must now have a member that the backup knows.
+A sixth found that a restore stopped a rebuilt group that was serving at one site, if the backup lacked the inherited admissions and the manager had restarted since the other site went down.
+`a_restore_does_not_stop_a_rebuilt_group_if_the_backup_lacks_the_fork_from_its_timeline` tests that. With such a backup, a former survivor is taken for a rebuilt group too, if a copy at the promoted site has been admitted again since the promotion.

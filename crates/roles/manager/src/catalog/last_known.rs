@@ -68,6 +68,15 @@ impl Fork {
         })
     }
 
+    pub(crate) fn admissions(&self) -> &[(NodeId, Seal)] {
+        &self.admissions
+    }
+
+    /// Whether this shows what `config` inherited. It does not if an earlier promotion ended that timeline.
+    pub(crate) fn can_judge(&self, config: &Config) -> bool {
+        config.id.timeline >= self.config.timeline
+    }
+
     /// Whether a copy at the promoted site has since been admitted to the timeline that was ended.
     /// A former survivor cannot do that by itself, and a copy that has the promotion would refuse.
     pub(crate) fn is_abandoned_by(&self, config: &Config) -> bool {

@@ -16,7 +16,7 @@ use std::time::Duration;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
 pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};
-pub(crate) use last_known::{Finding, LastKnown};
+pub(crate) use last_known::{Finding, Fork, LastKnown};
 pub(crate) use node::Node;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;

@@ -20,7 +20,7 @@ use twox_hash::XxHash3_64;
 
 use super::record;
 use super::resync::CAP_MIN;
-use crate::catalog::{Edit, Group, LastKnown, Node, Record, Volume};
+use crate::catalog::{Edit, Fork, Group, LastKnown, Node, Record, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::{fences, unlisted};
@@ -357,7 +357,10 @@ fn is_abandoned_promotion(
     let can_be_promoted = |shard| newest.members_of(shard).any(|it| is_named(&it));
     let may_stand = match serves {
         true => {
-            newest.members.iter().all(is_named) && is_former_survivor(state, group, newest, saved)
+            newest.members.iter().all(is_named)
+                && is_former_survivor(state, group, newest, saved)
+                && (fork.as_ref().is_some_and(|fork| fork.can_judge(newest))
+                    || !may_have_been_rebuilt(newest, saved, fork.as_deref()))
         }
         false => present.all(is_named) && newest.members.iter().all(|it| can_be_promoted(it.shard)),
     };
@@ -385,6 +388,15 @@ fn is_former_survivor(state: &State, group: GroupId, serving: &Config, promoted:
             || state.reports.all_copies(group).any(|(reporter, _)| reporter == node)
     };
     serving.sole_site().is_some() && !promoted.members.iter().all(|it| is_given_up(it.node))
+}
+
+/// Whether `serving` has an admission at its absent site that the backup lacks. That is so once the
+/// group has been rebuilt there, but also if the promoted timeline has replaced that admission.
+fn may_have_been_rebuilt(serving: &Config, promoted: &Config, fork: Option<&Fork>) -> bool {
+    let inherited = fork.map_or(&[][..], Fork::admissions);
+    let absent = serving.placements().filter(|it| Some(it.site) != serving.sole_site());
+    let mut admissions = absent.filter_map(|it| Some((it.node, serving.admission_of(it.node)?)));
+    admissions.any(|it| !promoted.admissions.contains(&it) && !inherited.contains(&it))
 }
 
 /// The nodes of the catalog and of the backup that have not been removed, with their names. A node

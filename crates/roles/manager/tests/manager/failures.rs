@@ -212,12 +212,20 @@ fn a_restore_does_not_stop_a_survivor_whose_promoted_site_has_been_removed() {
 /// Site b is promoted, backed up and destroyed with the catalog. The group is rebuilt around site a,
 /// and then goes on with `sites`. Returns the backup too.
 fn with_an_abandoned_promotion(sites: &[Site]) -> (Deployment, Vec<u8>) {
+    with_abandoned_promotions(sites, |lab| backup_with(lab, r#""promotions":1"#))
+}
+
+/// The same, with `back_up` called after the first promotion.
+fn with_abandoned_promotions(
+    sites: &[Site],
+    back_up: fn(&mut Deployment) -> Vec<u8>,
+) -> (Deployment, Vec<u8>) {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.arbitrate(&[A], Rule::Preference);
     eventually(SingleSite, || lab.group().state);
     let before = lab.world().only_group().config.clone();
     lab.world().promote(B).unwrap();
-    let backup = backup_with(&lab, r#""promotions":1"#);
+    let backup = back_up(&mut lab);
     lab.world().only_group().config = before;
     lab.world().only_group().config.admissions.push((B0, Seal(1)));
     lab.world().arbitrate(&Site::BOTH, Rule::Admission);
@@ -244,6 +252,28 @@ fn a_restore_does_not_stop_a_rebuilt_group_that_has_lost_the_promoted_site_again
     lab.nodes.remove(&B0);
     lab.restart_manager(LONG);
     assert_refused(lab.client.restore_catalog(backup), "b-node-0 may have that promotion");
+}
+
+#[test]
+fn a_restore_does_not_stop_a_rebuilt_group_if_the_backup_lacks_the_fork_from_its_timeline() {
+    let after_a_loss = |lab: &mut Deployment| {
+        lab.lose_catalog(LONG);
+        lab.await_roles();
+        lab.client.adopt_unlisted().unwrap();
+        backup_with(lab, r#""promotions":1"#)
+    };
+    let after_a_second_promotion = |lab: &mut Deployment| {
+        backup_with(lab, r#""promotions":1"#);
+        lab.world().only_group().config.id.timeline.promotions += 1;
+        backup_with(lab, r#""promotions":2"#)
+    };
+    for back_up in [after_a_loss, after_a_second_promotion] {
+        let (mut lab, backup) = with_abandoned_promotions(&[A], back_up);
+        lab.nodes.remove(&B0);
+        lab.restart_manager(LONG);
+        lab.await_roles();
+        assert_refused(lab.client.restore_catalog(backup), "b-node-0 may have that promotion");
+    }
 }
 
 #[test]
