@@ -16,5 +16,7 @@ A step of the scrub that was at the store during a repair or a write still recor
 
 A node now remembers the writes and repairs since its oldest pending query, and takes them out of what that query's answer has as lost. `repairs.rs` has a test for each way, which fails without that.
 The cost is a list of at most 65,536 writes, or 4 MiB, which is searched only when an answer has lost sectors.
+At first each such answer also sorted the whole list. An independent tester had a third of a node's blocks fail under 512 reads in flight and 10,000 writes a second, and the node's main thread took 5.5 s of CPU where it had taken under 4.
+Now only the writes between an answer's first and last lost sectors are sorted, which `only_the_writes_among_the_losses_of_an_answer_are_sorted_for_it` tests.
 
 **What remains.** If more writes than that overtake one query, a read that has found lost sectors is retried. A step of the scrub or a fetch goes by the newest 65,536, so `status` could still count a readable block as lost until the scrub next compares it.

@@ -301,9 +301,9 @@ impl Node {
             }
             NodeInput::Answer(id, answer) => {
                 if let Some((group, purpose)) = self.shared.queries.finish(id) {
-                    let written = match answer.has_lost_sectors() {
-                        true => self.shared.queries.written_since(id, group),
-                        false => Default::default(),
+                    let written = match answer.lost_span() {
+                        Some(span) => self.shared.queries.written_since(id, group, span),
+                        None => Default::default(),
                     };
                     self.touch(now, group, |replica, cx| {
                         replica.handle_answer(cx, purpose, answer, &written)

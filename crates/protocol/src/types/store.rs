@@ -177,13 +177,21 @@ pub enum Answer {
 }
 
 impl Answer {
-    pub(crate) fn has_lost_sectors(&self) -> bool {
+    /// The extent from the first lost sector to the last, if there is any.
+    pub(crate) fn lost_span(&self) -> Option<Extent> {
+        let span = |one: Extent, other: Extent| {
+            let offset = one.offset.min(other.offset);
+            Extent { offset, len: one.end().max(other.end()) - offset }
+        };
         match self {
             Answer::Read(pieces) | Answer::ReadInPart(pieces) | Answer::ReadWithSums(pieces, _) => {
-                pieces.iter().any(Piece::is_lost)
+                pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent).reduce(span)
             }
-            Answer::Digest(digests) => digests.blocks.iter().any(|(_, it)| it.is_none()),
-            Answer::Map(_) => false,
+            Answer::Digest(digests) => {
+                let lost = digests.blocks.iter().filter(|(_, it)| it.is_none());
+                lost.map(|(block, _)| Extent::of_blocks(*block..block + 1)).reduce(span)
+            }
+            Answer::Map(_) => None,
         }
     }
 }

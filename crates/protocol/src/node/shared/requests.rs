@@ -81,10 +81,16 @@ impl Queries {
     }
 
     /// What has been written or repaired in `group` since a query that is only now being answered.
-    pub(in crate::node) fn written_since(&self, id: QueryId, group: GroupId) -> Written {
+    /// It leaves out the writes that miss `span`, because sorting them all for each read takes long.
+    pub(in crate::node) fn written_since(
+        &self,
+        id: QueryId,
+        group: GroupId,
+        span: Extent,
+    ) -> Written {
         let mut sectors = ExtentSet::default();
         for (_, image, extent) in self.writes.iter().rev().take_while(|(after, ..)| *after >= id) {
-            if image.group == group {
+            if image.group == group && extent.overlaps(span) {
                 sectors.insert(image.volume, *extent);
             }
         }
@@ -134,5 +140,28 @@ impl DivergedSaves {
     pub(in crate::node) fn finish(&mut self, id: GiveUpId) -> Option<(GroupId, Attempt)> {
         let place = self.pending.iter().position(|it| it.0 == id)?;
         self.pending.remove(place).map(|(_, group, attempt)| (group, attempt))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::extent::{BLOCK, Content, Piece};
+    use crate::types::ids::VolumeId;
+    use crate::types::store::Answer;
+
+    #[test]
+    fn only_the_writes_among_the_losses_of_an_answer_are_sorted_for_it() {
+        let (mut queries, volume) =
+            (Queries::new(), ImageId { group: GroupId(1), volume: VolumeId(1) });
+        let id = queries.begin(volume.group, Purpose::Survey(Attempt(0)));
+        for block in (0..1000).step_by(2) {
+            let piece = Piece { offset: block * BLOCK, content: Content::Zero(BLOCK) };
+            queries.note_changes(&[Change::Write { volume, piece }]);
+        }
+        let lost = |block| Piece { offset: block * BLOCK, content: Content::Lost(BLOCK) };
+        let span = Answer::Read(vec![lost(10), lost(12)]).lost_span().unwrap();
+        let written = queries.written_since(id, volume.group, span).sectors;
+        assert!(written.iter().map(|(_, run)| run).eq([lost(10).extent(), lost(12).extent()]));
     }
 }
