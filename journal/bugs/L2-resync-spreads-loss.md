@@ -40,6 +40,8 @@ On real processes, the 5,001 writes below now lose nothing. With 8,192 rotten bl
 So scattered writes of 512 bytes take twice the [memory](H14-long-cut-swells-survivor.md) that they did, and unaligned writes of 4 KiB five times. Writes of whole blocks take no more.
 The map of sectors made the wire's version 16 and the folders' format 12.
 A chunk has checksums of at most as many blocks as it could have data of, and waits for two reads at the joiner. A block that is found is staged like any other, so it takes room, which the source learns of only a chunk ahead.
+At first each such chunk took up to 1 GiB of lost blocks out of the dirty map, and put nearly all of them back. With 384 MiB of rot, an independent tester saw that fill the source's main thread for about two minutes, in which a write took about 50 ms.
+A chunk that follows one with checksums now takes only as many blocks as one of data, which `a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data` tests.
 The checksum has 56 bits and is not cryptographic. A host that crafts two blocks with one checksum can get the older back once the newer has rotted, as it already could after a write that the disk had dropped. A large dirty map delays the admission of a third copy by the time that it takes to send.
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.
 Each chunk with lost sectors waits for a read of the staged layer. `Begin` lists what the source has lost.

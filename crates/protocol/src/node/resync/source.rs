@@ -456,12 +456,11 @@ impl Source {
         let blocks = cx.shared.resync.path(self.joiner).throttle.chunk_blocks(self.urgency);
         let budget = Extent::of_blocks(0..blocks).len;
         let dirty_log = self.dirty_log(cx);
+        // A read ends after as many checksums as blocks of data, and the rest must be marked again.
+        let limit = if self.summed_bytes > 0 { blocks } else { ZERO_CHUNK_BLOCKS };
         let zeros = |from| {
             let runs = blocks * ZERO_RUNS_PER_BLOCK;
-            Some((
-                BlockKind::Zeros,
-                dirty_log.dirty.of(BlockKind::Zeros).next(from, ZERO_CHUNK_BLOCKS, runs)?,
-            ))
+            Some((BlockKind::Zeros, dirty_log.dirty.of(BlockKind::Zeros).next(from, limit, runs)?))
         };
         let data = |from| {
             Some((BlockKind::Data, dirty_log.dirty.of(BlockKind::Data).next(from, blocks, blocks)?))

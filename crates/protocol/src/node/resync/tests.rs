@@ -153,6 +153,37 @@ fn a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks() {
     });
 }
 
+#[test]
+fn a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data() {
+    use crate::types::store::LostSum;
+    use crate::wire::message::PART_MAX;
+
+    as_survivor(|cx, _| {
+        let (view_nonce, all) = (cx.shared.new_view_nonce(), Extent::of_blocks(0..70_000));
+        let dirty = &mut cx.durable.dirty_logs.get_mut(&OTHER).unwrap().dirty;
+        dirty.add(blocks::BlockKind::Zeros, VOLUME, all);
+        let mut source = Source::start(cx, OTHER, view_nonce);
+        let begun = ResyncMessage::Begun {
+            reached: ChunkId(0),
+            room: u64::MAX,
+            set_aside: 0,
+            gives_up: false,
+        };
+        source.handle_message(cx, begun);
+        source.take_turn(cx);
+        let lost = Piece { offset: 0, content: Content::Lost(BLOCK) };
+        let sums = vec![LostSum { extent: lost.extent(), sum: 1 }];
+        source.handle_answer(
+            cx,
+            SourceQuery::Chunk(ChunkId(1)),
+            Answer::ReadWithSums(vec![lost], sums),
+        );
+        source.take_turn(cx);
+        let taken = all.len - BLOCK - source.dirty_log(cx).dirty.bytes();
+        assert!((BLOCK..=PART_MAX).contains(&taken), "{taken} bytes");
+    });
+}
+
 fn message_span(message: &GroupMessage) -> u64 {
     let GroupMessage::Resync(_, message) = message else { return 0 };
     let ResyncMessage::Chunk { pieces, .. } = &**message else { return 0 };
