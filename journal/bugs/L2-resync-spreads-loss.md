@@ -16,6 +16,7 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 - A chunk carries the checksums that the source's index has of its lost blocks. The joiner looks for a block with that checksum at the same address, in what it has staged or set aside, in its image, and in its image with the tail of its log.
   It stages what it finds in place of the lost sectors (`node/resync/matching_blocks.rs`). That is the test which a read at the source has to pass, so it needs no dirty map, and holds across timelines.
   A block that was stored with lost sectors gives no checksum. One that was written in part after it had rotted gives it only for its other sectors.
+- With each checksum goes what the source's disk gave for that block. The joiner tries every mix of those sectors with its own, of which there are at most 256. That mends a block which was written in part, if the rot has spared the written sectors.
 - The store can read a staged layer, which may have the last copy of a write that the joiner missed. What it has of lost sectors is saved in a set of its own: before a chunk stages them as lost,
   before a source that knows of the loss begins the layer anew, and before a replaced copy is dropped. Later chunks wait behind such a chunk, outside the journal.
 - A layer that cannot be resumed is set aside until the admission, and is read together with the new one. So what it has is also saved if the source finds the rot only when it sends the block again. It never becomes part of the image.
@@ -33,6 +34,7 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 and `a_joiner_keeps_exactly_the_sectors_that_no_host_has_written` check the map of sectors, through moves and restarts. `a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks` checks the size of a chunk.
 `a_comparison_keeps_the_joiners_blocks_that_have_the_checksums_of_rotten_ones_and_no_others` and the five tests after it cover the search by checksum.
 `a_source_is_told_the_checksums_of_rotten_blocks_for_the_sectors_that_are_as_they_were` and the property test `a_checksum_never_names_a_block_with_stale_sectors` cover the store.
+`a_comparison_mends_a_block_that_was_written_in_part_if_the_rot_has_spared_those_sectors` covers every choice of written sectors. The mixing has not been run on real processes.
 The simulator sends checksums in about a tenth of the seeds of `decay`. It catches a joiner that takes a block without comparing its checksum, and a map that counts every block as clean.
 On real processes, the 5,001 writes below now lose nothing. With 8,192 rotten blocks at a promoted site, a comparison recovered all but the one that the other site had overwritten.
 
@@ -42,6 +44,7 @@ The map of sectors made the wire's version 16 and the folders' format 12.
 A chunk has checksums of at most as many blocks as it could have data of, and waits for two reads at the joiner. A block that is found is staged like any other, so it takes room, which the source learns of only a chunk ahead.
 At first each such chunk took up to 1 GiB of lost blocks out of the dirty map, and put nearly all of them back. With 384 MiB of rot, an independent tester saw that fill the source's main thread for about two minutes, in which a write took about 50 ms.
 A chunk that follows one with checksums now takes only as many blocks as one of data, which `a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data` tests.
+A rotten block takes as much of the link as a sound one, and the joiner computes up to 256 checksums for each version that it has of it. If the source's disk has put other data in the block's place, the joiner is sent that, and stores none of it.
 The checksum has 56 bits and is not cryptographic. A host that crafts two blocks with one checksum can get the older back once the newer has rotted, as it already could after a write that the disk had dropped. A large dirty map delays the admission of a third copy by the time that it takes to send.
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.
 Each chunk with lost sectors waits for a read of the staged layer. `Begin` lists what the source has lost.
@@ -50,13 +53,13 @@ It still wants an eighth of it free, up to 1 GiB. A joiner that has less, or who
 
 **What remains.** In a resync by comparison, a current sector is kept only as diverged data if the source has no checksum that a block of the joiner can match. Hosts get errors until the operator writes it back.
 That is so if the source has lost the page of its index, or has stored the block as lost, as it does with what it was sent as lost and once a volume has 1,024 rotten blocks that were written in part.
-It is also so for the rest of a block that was written in part, and rotted afterwards. Once the checksum is gone no fix is possible, because these histories cannot be told apart:
+It is also so for the rest of a block that was written in part, if a written sector has then rotted, or the disk cannot read the block at all. Once the checksum is gone no fix is possible, because these histories cannot be told apart:
 
 1. The sites part, and the survivor then loses the index page that has block 7. The copies have no dirty map in common, so they compare.
 2. The same, but a host wrote block 7 at the survivor before the page was lost.
 
 The joiner's disk and all that the source can read are the same in both. The joiner's block is current in the first, and must not be served in the second. Likewise, the checksum of a block that was written in part
-matches nothing at the joiner, whether one of its sectors was written or all eight. If the rot has spared the written sectors, some mix of the two copies' sectors would match, and that has not been tried.
+matches nothing at the joiner, whether one of its sectors was written or all eight. To check the other sectors against it would take the bytes that have been lost.
 No fix is possible either for a sector that only a staged layer has, once the source has had to send it again and has lost its checksum.
 `known_issue_a_comparison_costs_the_joiner_a_block_whose_checksum_the_source_has_lost` shows the first history.
 A joiner whose own disk fails to read a block during the search does not search again. It saves the block as diverged data when it can.

@@ -198,10 +198,12 @@ impl Answer {
 
 /// Lost sectors of one block. They have what the same sectors have in a block whose [`block_sum`] is
 /// `sum`. The block's other sectors may have been written since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostSum {
     pub extent: Extent,
     pub sum: u64,
+    /// What the disk gave for the whole block. Some of its sectors may be intact.
+    pub rotten: Bytes,
 }
 
 /// The width of a block's checksum in bits, which is all that fits in an entry of the store's index.

@@ -151,7 +151,9 @@ impl GroupMessage {
             GroupMessage::InView(_, ViewMessage::Fetched(_, pieces))
             | GroupMessage::Reply(_, Reply::Done(Outcome::Read(pieces)), _) => sum(pieces),
             GroupMessage::Resync(_, message) => match &**message {
-                ResyncMessage::Chunk { pieces, .. } => sum(pieces),
+                ResyncMessage::Chunk { pieces, sums, .. } => {
+                    sum(pieces) + sums.iter().map(|it| it.rotten.len() as u64).sum::<u64>()
+                }
                 _ => 0,
             },
             _ => 0,

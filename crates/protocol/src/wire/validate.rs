@@ -132,7 +132,8 @@ fn pieces(all: &[Piece], bytes_max: u64) -> Validity {
 /// The joiner may stage data for each, so they are limited like a chunk's own data.
 fn lost_sums(all: &[LostSum]) -> Validity {
     at_most(all.len(), SUMS_MAX)?;
-    extents(all.iter().map(|LostSum { extent, sum: _ }| *extent), SPAN_MAX)?;
+    extents(all.iter().map(|LostSum { extent, sum: _, rotten: _ }| *extent), SPAN_MAX)?;
+    require(all.iter().all(|it| it.rotten.len() as u64 == BLOCK), "a block has the wrong length")?;
     let is_in_one_block = |it: &LostSum| it.extent.blocks().count() == 1;
     require(all.iter().all(is_in_one_block), "a checksum covers several blocks")
 }

@@ -384,7 +384,12 @@ impl Cluster {
 
     /// Loses the data of these blocks, but not their checksums.
     pub(crate) fn rot_data(&mut self, node: NodeId, blocks: Range<u64>) {
-        blocks.for_each(|block| self.hosts[node.0 as usize].store.rot_data(block));
+        blocks.for_each(|block| self.rot_sectors_of(node, block, u8::MAX));
+    }
+
+    /// The same for one block, of which only the sectors with a bit in `spoilt` change on the disk.
+    pub(crate) fn rot_sectors_of(&mut self, node: NodeId, block: u64, spoilt: u8) {
+        self.hosts[node.0 as usize].store.rot_data(block, spoilt);
     }
 
     /// Loses the sectors with their checksums, as the loss of an index page does.

@@ -350,6 +350,30 @@ fn a_comparison_keeps_the_joiners_blocks_that_have_the_checksums_of_rotten_ones_
     assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
 }
 
+/// Each block has other sectors written, and all the others rot. In the last, a written one rots too.
+#[test]
+fn a_comparison_mends_a_block_that_was_written_in_part_if_the_rot_has_spared_those_sectors() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..2048, 1);
+    cluster.run_for(100);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    let is_written = |sector: &u64| ((sector / 8) >> (sector % 8)) & 1 == 1;
+    (0..2048).filter(is_written).for_each(|it| cluster.write(Site::A, it..it + 1, 2));
+    cluster.run_for(100);
+    (0..255).for_each(|block| cluster.rot_sectors_of(A, block, !(block as u8)));
+    cluster.rot_sectors_of(A, 255, 1);
+    begin_anew(&mut cluster);
+    cluster.await_whole(&[A, B]);
+    for node in [A, B] {
+        for sector in 0..2040 {
+            assert!(cluster.holds(node, sector..sector + 1, 1 + u8::from(is_written(&sector))));
+        }
+        assert!((2040..2048).all(|sector| !cluster.holds(node, sector..sector + 1, 1)));
+        assert_eq!(cluster.status(node).unwrap().lost_blocks, 1);
+    }
+}
+
 #[test]
 fn a_rotten_block_is_found_in_a_layer_that_was_set_aside() {
     let mut cluster = staged_in_part();

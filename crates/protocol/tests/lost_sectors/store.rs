@@ -17,8 +17,9 @@ pub(crate) struct Store {
     pub(crate) staged: Vec<Piece>,
     pub(crate) set_aside: Vec<Piece>,
     pub(crate) kept: BTreeMap<KeptId, Sectors>,
-    /// The checksum of the block that each lost sector was part of, where the index still has that.
-    pub(crate) sums: BTreeMap<u64, u64>,
+    /// The checksum of the block that each lost sector was part of, where the index still has that,
+    /// and what is left of that block.
+    pub(crate) sums: BTreeMap<u64, (u64, Vec<u8>)>,
 }
 
 fn sectors(extent: Extent) -> Range<u64> {
@@ -65,20 +66,24 @@ impl Store {
         write(&mut self.image, piece);
     }
 
-    /// Loses a sound block, but not its checksum.
-    pub(crate) fn rot_data(&mut self, block: u64) {
+    /// Loses a sound block, but not its checksum. `spoilt` has a bit for each sector that changes.
+    pub(crate) fn rot_data(&mut self, block: u64, spoilt: u8) {
         let (all, mut bytes) = (sectors(Extent::of_blocks(block..block + 1)), [0; _]);
         for (sector, bytes) in all.clone().zip(bytes.chunks_mut(SECTOR as usize)) {
             bytes.fill(self.image.insert(sector, None).map_or(0, Option::unwrap));
         }
         let sum = block_sum(&bytes);
-        self.sums.extend(all.map(|sector| (sector, sum)));
+        for (sector, bytes) in bytes.chunks_mut(SECTOR as usize).enumerate() {
+            bytes[0] ^= spoilt >> sector & 1;
+        }
+        self.sums.extend(all.map(|sector| (sector, (sum, bytes.to_vec()))));
     }
 
     /// Adds the checksums to a read of the image, and ends it after a chunk's worth of them.
     pub(crate) fn with_sums(&self, mut pieces: Vec<Piece>) -> Answer {
         let mut sums = Vec::from_iter(pieces.iter().filter(|it| it.is_lost()).filter_map(|it| {
-            Some(LostSum { extent: it.extent(), sum: *self.sums.get(&(it.offset / SECTOR))? })
+            let (sum, rotten) = self.sums.get(&(it.offset / SECTOR))?.clone();
+            Some(LostSum { extent: it.extent(), sum, rotten: rotten.into() })
         }));
         if let Some(end) = sums.get(64).map(|excess| excess.extent.offset / BLOCK * BLOCK) {
             pieces.retain(|it| it.offset < end);

@@ -209,7 +209,9 @@ impl<'a> Lookup<'a> {
             {
                 let offset = start.max(entry.block * BLOCK);
                 let extent = Extent { offset, len: end.min((entry.block + 1) * BLOCK) - offset };
-                sums.push(LostSum { extent, sum: entry.sum });
+                let at = ((entry.block - entries[0].block) * BLOCK) as usize;
+                let rotten = data.slice(at..at + BLOCK as usize);
+                sums.push(LostSum { extent, sum: entry.sum, rotten });
             }
         }
         let base = entries[0].block * BLOCK;

@@ -305,6 +305,7 @@ fn a_source_is_told_the_checksums_of_rotten_blocks_for_the_sectors_that_are_as_t
     let sum = |first: u64, end: u64, byte| LostSum {
         extent: Extent { offset: first * 512, len: (end - first) * 512 },
         sum: block_sum(&[byte; 4096]),
+        rotten: vec![9; 4096].into(),
     };
     // The third block was stored with a lost sector, and the fourth has been written since.
     for _ in 0..2 {
@@ -331,7 +332,7 @@ proptest! {
                 Some(Sector::Lost) => None,
                 _ => Some(0),
             };
-            for LostSum { extent, sum } in lost_sums(&mut rig, u64::MAX).0 {
+            for LostSum { extent, sum, .. } in lost_sums(&mut rig, u64::MAX).0 {
                 let Some(block): Option<&[u8; 4096]> = blocks.get(&sum) else { continue };
                 for sector in extent.offset / 512..extent.end() / 512 {
                     prop_assert_eq!(Some(block[sector as usize % 8 * 512]), byte(sector));

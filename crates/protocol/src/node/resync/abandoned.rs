@@ -105,7 +105,7 @@ impl LayerSearch {
             return;
         };
         let mut good = Vec::new();
-        for found in sums.iter().filter_map(|wanted| matching(*wanted, self.staged.iter())) {
+        for found in sums.iter().filter_map(|wanted| matching(wanted, self.staged.iter())) {
             good.extend(unchanged.within(volume, found.extent()).filter_map(|it| found.clip(it)));
         }
         // No repair from another member is longer.

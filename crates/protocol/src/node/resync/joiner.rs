@@ -16,7 +16,7 @@ use crate::node::durable_state::DurableReplica;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
-use crate::types::extent::Piece;
+use crate::types::extent::{BLOCK, Piece};
 use crate::types::ids::{Lsn, NodeId, VolumeId};
 use crate::types::log::Index;
 use crate::types::scrub::LostSectors;
@@ -50,7 +50,7 @@ struct Chunk {
 impl Chunk {
     fn bytes(&self) -> u64 {
         let pieces = self.pieces.iter().map(|piece| piece.payload() + size_of::<Piece>() as u64);
-        cost(pieces.sum::<u64>() + size_of_val(&self.sums[..]) as u64)
+        cost(pieces.sum::<u64>() + self.sums.len() as u64 * (size_of::<LostSum>() as u64 + BLOCK))
     }
 
     fn lost(&self) -> Option<LostSectors> {

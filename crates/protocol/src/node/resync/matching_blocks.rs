@@ -5,6 +5,9 @@
 //! its image, and in its image with the tail of its log. It stages what it finds in place of the lost
 //! sectors. That is the test which the source's own read would have had to pass, so nothing depends
 //! on how old the joiner's block is, or on the timeline that it comes from.
+//!
+//! The source's block may have been written in part since. So the chunk also carries what the source's
+//! disk gave for it, and the joiner tries every mix of those sectors with its own.
 
 use bytes::Bytes;
 
@@ -12,7 +15,7 @@ use super::diverged_export::{READ_BUDGET, has_tail, unapplied_writes};
 use super::unread_extents;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
-use crate::types::extent::{BLOCK, Content, Extent, Piece};
+use crate::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use crate::types::ids::VolumeId;
 use crate::types::store::{LostSum, Query, block_sum};
 use crate::util::extent_set::ExtentSet;
@@ -36,7 +39,7 @@ fn block_of(extent: Extent) -> Extent {
     Extent::of_blocks(extent.blocks())
 }
 
-/// The bytes of `block`, if all can be read. Later pieces lie on top of earlier ones.
+/// The bytes of `block`, if any can be read. The others are zeros. Later pieces lie on top of earlier ones.
 fn contents<'a>(
     block: Extent,
     pieces: impl Iterator<Item = &'a Piece>,
@@ -51,16 +54,31 @@ fn contents<'a>(
             _ => bytes[place].fill(0),
         }
     }
-    (!is_read.contains(&false)).then_some(bytes)
+    is_read.contains(&true).then_some(bytes)
 }
 
-/// The `wanted` sectors, if `pieces` make up a block that has their checksum.
+/// Takes sectors of the rotten block into `bytes` until that has the checksum, if any choice does.
+fn mix(mut bytes: [u8; BLOCK as usize], wanted: &LostSum) -> Option<[u8; BLOCK as usize]> {
+    let mut others: [u8; BLOCK as usize] = wanted.rotten[..].try_into().ok()?;
+    let sectors = (0..BLOCK as usize).step_by(SECTOR as usize).map(|at| at..at + SECTOR as usize);
+    let differing = Vec::from_iter(sectors.filter(|it| bytes[it.clone()] != others[it.clone()]));
+    // In the order of a Gray code, each choice differs from the last in one sector.
+    let mut step = 0_u32;
+    while block_sum(&bytes) != wanted.sum {
+        step += 1;
+        let sector = differing.get(step.trailing_zeros() as usize)?;
+        bytes[sector.clone()].swap_with_slice(&mut others[sector.clone()]);
+    }
+    Some(bytes)
+}
+
+/// The `wanted` sectors, if `pieces` and the rotten block make up one that has their checksum.
 pub(super) fn matching<'a>(
-    wanted: LostSum,
+    wanted: &LostSum,
     pieces: impl Iterator<Item = &'a Piece>,
 ) -> Option<Piece> {
     let block = block_of(wanted.extent);
-    let bytes = contents(block, pieces).filter(|bytes| block_sum(bytes) == wanted.sum)?;
+    let bytes = mix(contents(block, pieces)?, wanted)?;
     let content = Content::Data(Bytes::copy_from_slice(&bytes));
     Piece { offset: block.offset, content }.clip(wanted.extent)
 }
@@ -115,7 +133,7 @@ impl BlockSearch {
 
     fn take_matches(&mut self, pieces: &[Piece], on_top: &[Piece]) {
         self.wanted.retain(|wanted| {
-            let found = matching(*wanted, pieces.iter().chain(on_top));
+            let found = matching(wanted, pieces.iter().chain(on_top));
             let is_missing = found.is_none();
             self.found.extend(found);
             is_missing

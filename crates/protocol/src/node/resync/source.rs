@@ -550,7 +550,8 @@ impl Source {
             self.record(cx, DirtyLogStep::SentLost(volume, lost));
         }
         pending.payload = pieces.iter().map(Piece::payload).sum();
-        let bytes = pending.payload + 16 * (1 + pieces.len() + sums.len()) as u64;
+        let bytes =
+            pending.payload + self.summed_bytes + 16 * (1 + pieces.len() + sums.len()) as u64;
         cx.shared.resync.charge(bytes as i64 - pending.cost as i64);
         let message = self.wrap(ResyncMessage::Chunk {
             id,
