@@ -15,6 +15,9 @@
 | The same, before the connection had written | The same. | It registers when it opens, too. The handshake does not wait for that. |
 | The same, on a volume with over 16 connections through that gateway or 64 in all | Readers had no room in the table. | They share one session without a name, listed as host `*`. If one of them is lost, every client of that gateway counts as that one. |
 | The same, for any connection beside 64 writers at that gateway | The gateway's share of the table had no room for that session either. | That session may exceed the share (`a_writer_that_its_gateway_had_no_room_for_is_fenced_if_it_is_lost`). |
+| The same, on a volume with 256 sessions | The table had no room for that session at all. | One more session stands for such connections of all gateways, listed as `* at any gateway`. A lost session that is recalled, or that the manager names after a promotion, goes to one of these two if it has no room. |
+| The same, beside 64 connections that waited for their registration | The gateway neither registered nor saved the connection. | It saves it. If it is lost, the gateway recalls a stand-in, which counts for all its clients. |
+| A gateway had lost sessions of 32 other clients of the volume since | It dropped the oldest from its list. | A stand-in with a new id takes its place. |
 | A guest was started on a survivor, which was then lost | A new session of the same writer made no takeover, so the manager saved nothing. | A session that the last takeover does not list makes another. |
 | The same, before the manager had heard of the guest | Only the survivor's log had the session. | The gateway recalls it, as described below. |
 | A reader connected to a shared volume during an outage, and its gateway died | The log never got the registration. | The same. |
@@ -32,6 +35,8 @@ It adds any other as lost, if that was never logged or the group has ever been p
 For the recall, that file has `a_writer_that_only_the_lost_survivor_knew_does_not_take_the_volume_back` and `nor_does_a_reader_whose_gateway_died_before_the_log_had_heard_of_it`.
 The protocol's tests have `a_session_that_a_promotion_has_given_up_is_recalled` and those that follow it. The simulator's gateways recall nothing.
 So `no_replaced_guest_writes_and_the_last_writer_goes_on` runs the log through 20,000 random histories of guests, readers, losses, restarts, changes of access, unfences and promotions.
+The test after it runs 500 more with a full table and with stand-ins. `so_is_one_that_a_full_table_had_no_room_for` was the known issue, and the two tests after it cover restarts, recalls and stand-ins.
+The gateway's part has `a_new_stand_in_takes_the_place_of_each_client_that_is_pushed_out` and `connections_that_have_no_room_to_register_are_saved_and_recalled_if_they_are_lost`.
 
 **Cost.** `volume unfence` is needed more often: before a guest returns to a host where it was killed, or where it got an error as a fenced writer. So it is after a volume has become exclusive, for a client that had
 lost a connection to it without writing, and for every client of a gateway that had lost a reader with no name in the table. A guest that was killed while it was idle counts as lost too. A connection to a shared volume costs two more log entries, or three if it writes.
@@ -41,6 +46,8 @@ A gateway that dies between a clean close and its save recalls that session too.
 A gateway keeps 32 lost sessions for each volume, and they make the entry that opens a session longer by some 15 bytes and a name each. The log keeps 128 ids for each gateway and volume, and 512 for a volume.
 In a group that has been promoted, the recall of a session whose id has been pushed out may cost one `volume unfence`. So may that of a session which only the lost survivor had, even if its client had reconnected there and closed cleanly,
 or if the command was given before the recall. `volume list` shows such a fence only once that gateway has restarted, or has opened or lost a session.
+If a connection is lost that a full table had no room for, the next takeover keeps out every client but the writer until `volume unfence`.
+In a group that has been promoted, each client that a gateway drops from its list may cost that gateway's other clients one `volume unfence`.
 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
 - A fenced client closes with no write failed or unanswered, or leaves its connection open and [still answers on it](new-reset-at-the-host.md), and connects again. A guest that migrates back does the same.
@@ -70,11 +77,6 @@ Only a wait for one more disk before the handshake or the first write would make
   which would close the case unless the witness is lost too. That has not been built: it needs a list of sessions for each volume in the witness's record, and a way from there to the promoted log. The test is `known_issue_a_writer_that_only_the_lost_survivor_knew_takes_the_volume_back`.
 - A connection to a shared volume that has never written has no session if its gateway dies before the log has recorded it, as during an outage. The log then sees the same entries as if that client had never connected, and now migrates to that gateway.
   The handshake would have to fail, or wait for the gateway's disk, which may be lost with it. The test is `known_issue_a_reader_that_the_log_never_heard_of_takes_the_volume_back`.
-  A gateway saves at most 64 connections to a volume that wait for their registration. The same holds for any connection beyond those, or beyond the 256 sessions of a volume, once writers have filled those.
-  The table must have a bound, and to refuse such connections would limit a shared volume to 256 hosts. One mark for the whole volume could stand for them, and would keep every host out after a takeover. That has not been built.
-  The test is `known_issue_a_client_that_a_full_table_had_no_room_for_takes_the_volume_back`.
-
-A gateway also has nothing to recall of a client if 32 other clients have lost sessions of that volume there since.
 
 An independent tester of the fixes to fencing found two holes in 05b4abc4, on real processes. In both, the survivor's QEMU took the volume back after a promotion.
 - Any lost session of the client made the log ignore a recall, even that of a reader. A first fix marked the sessions that were lost before the promotion, but one that was open then still hid a recall.

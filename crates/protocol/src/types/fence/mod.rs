@@ -26,7 +26,7 @@ pub use self::policy::{
 };
 pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{
-    Client, Ending, LostSession, RECALLS_MAX, SessionChange, SessionId, SessionNumber,
+    ANY_GATEWAY, Client, Ending, LostSession, RECALLS_MAX, SessionChange, SessionId, SessionNumber,
 };
 use self::sessions::{Rank, SessionTable};
 pub use self::stamp::{StampHold, WriterStamp};
@@ -295,17 +295,16 @@ impl Fences {
 
     /// Adds a lost session that the log has missed. It counts as older than any takeover in its own
     /// epoch or a later one. A new epoch may have no writer yet, but the last one may still be there.
-    fn add_missed(&mut self, id: SessionId, LostSession { host, since, .. }: &LostSession) {
+    fn add_missed(&mut self, id: SessionId, session: &LostSession) {
+        let LostSession { host, since, .. } = session;
         let client = Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
         let replaces = |last: &Takeover| last.writer != client && last.access >= *since;
         let is_replaced = self.policy.takeover.as_ref().is_some_and(replaces);
-        if is_replaced
-            || self.policy.access.access() == Access::Exclusive
-            || self.sessions.has_ample_room_for(id.gateway)
-        {
+        let may_crowd = is_replaced || self.policy.access.access() == Access::Exclusive;
+        if !session.is_stand_in() && (may_crowd || self.sessions.has_ample_room_for(id.gateway)) {
             self.sessions.add_missed(id, host, is_replaced);
         } else {
-            self.sessions.add_missed_unlisted(id);
+            self.sessions.add_missed_unlisted(id, is_replaced);
         }
     }
 

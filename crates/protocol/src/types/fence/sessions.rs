@@ -36,6 +36,12 @@ const HOST_NAME_MAX: usize = 255;
 const ANY_HOST: &str = "*";
 const UNLISTED: SessionNumber = SessionNumber(u64::MAX);
 
+/// Stands in the same way for the clients of all gateways, when the table has no room even for their
+/// gateway's. It is kept beyond the table's limit.
+pub const ANY_GATEWAY: GatewayId = GatewayId(u32::MAX);
+const OVERFLOW: SessionId =
+    SessionId { gateway: ANY_GATEWAY, incarnation: Incarnation(0), number: UNLISTED };
+
 /// With more such readers at once, one counts as lost.
 pub(super) const UNLISTED_MAX: usize = 1024;
 
@@ -76,6 +82,19 @@ pub struct LostSession {
     /// The epoch in which the connection was made.
     pub since: AccessEpoch,
     pub was_logged: bool,
+}
+
+impl LostSession {
+    /// Stands for this session and any others, of whatever clients, that its gateway cannot keep. It
+    /// has an id of its own, since a log that has had this session may lack the others.
+    pub fn to_stand_in(&self) -> LostSession {
+        let (number, host) = (SessionNumber(self.number.0 | 1 << 63), Some(ANY_HOST.into()));
+        LostSession { number, host, since: AccessEpoch::default(), ..*self }
+    }
+
+    pub fn is_stand_in(&self) -> bool {
+        self.host.as_deref() == Some(ANY_HOST)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,7 +198,7 @@ struct Session {
     since: Rank,
     fenced: Option<Fenced>,
     /// The connections that an [`UNLISTED`] session stands for, until it is lost.
-    unlisted: Vec<SessionNumber>,
+    unlisted: Vec<SessionId>,
 }
 
 impl Session {
@@ -214,6 +233,7 @@ impl Session {
         let is_unnamed =
             |host: &Option<String>| host.as_ref().is_none_or(|it| it.parse::<IpAddr>().is_ok());
         let may_be_same = self.id.number == UNLISTED || is_unnamed(host) && is_unnamed(&self.host);
+        let gateway = if self.id == OVERFLOW { ANY_GATEWAY } else { gateway };
         self.was_lost_by(gateway, if may_be_same { &self.host } else { host })
     }
 
@@ -304,6 +324,7 @@ impl SessionTable {
         let may_be_elsewhere = self.count_of(gateway) < GATEWAY_SESSIONS_MAX;
         let spare = self.sessions.iter().rposition(|it| {
             it.lost
+                && it.id != OVERFLOW
                 && (it.id.gateway == gateway || may_be_elsewhere)
                 && Some(it.writer()) != writer
                 && is_covered(it)
@@ -317,8 +338,12 @@ impl SessionTable {
         self.sessions.iter().filter(|it| it.id.gateway == gateway).count()
     }
 
+    fn is_full(&self) -> bool {
+        self.sessions.len() >= SESSIONS_MAX + usize::from(self.contains(OVERFLOW))
+    }
+
     fn has_room_for(&self, gateway: GatewayId) -> bool {
-        self.sessions.len() < SESSIONS_MAX && self.count_of(gateway) < GATEWAY_SESSIONS_MAX
+        !self.is_full() && self.count_of(gateway) < GATEWAY_SESSIONS_MAX
     }
 
     /// Connections that only read a shared volume leave three quarters of the room to the others.
@@ -360,7 +385,7 @@ impl SessionTable {
 
     /// Whether the log has had the session `id`. One that it has forgotten counts as missed.
     pub(super) fn has_had(&self, id: SessionId) -> bool {
-        self.contains(id) || self.ended.contains(&id)
+        self.contains(id) || self.ended.contains(&id) || self.place_of_stand_in(id).is_some()
     }
 
     pub(super) fn note_ended(&mut self, id: SessionId) {
@@ -375,8 +400,11 @@ impl SessionTable {
         self.ended.push(id);
     }
 
-    /// Adds a lost session that the log has missed. If there is no room, it stays missed.
+    /// Adds a lost session that the log has missed.
     pub(super) fn add_missed(&mut self, id: SessionId, host: &Option<String>, is_fenced: bool) {
+        if !self.has_room_for(id.gateway) {
+            return self.add_missed_unlisted(id, is_fenced);
+        }
         self.newest.0 += 1;
         let fenced = is_fenced.then_some(Fenced::Replaced);
         self.insert(Session {
@@ -384,45 +412,54 @@ impl SessionTable {
             resumed: !is_fenced,
             ..Session::new(id, host, Rank::OLDEST)
         });
-        if self.contains(id) {
-            self.close(id, Ending::Lost);
-        }
+        self.close(id, Ending::Lost);
     }
 
-    /// The same for a reader of a shared volume, without its name.
-    pub(super) fn add_missed_unlisted(&mut self, id: SessionId) {
-        let shared = SessionId { number: UNLISTED, ..id };
-        match self.contains(shared) {
-            true => self.close(shared, Ending::Lost),
-            false => self.add_missed(shared, &Some(ANY_HOST.into()), false),
-        }
+    /// The same without its name, for which there is always room.
+    pub(super) fn add_missed_unlisted(&mut self, id: SessionId, is_fenced: bool) {
+        self.newest.0 += 1;
+        let stand_in = self.stand_in_for(id);
+        stand_in.resumed = true;
+        stand_in.fenced = stand_in.fenced.or(is_fenced.then_some(Fenced::Replaced));
+        let shared = stand_in.id;
+        self.close(shared, Ending::Lost);
         self.note_ended(id);
     }
 
-    /// Registers a connection without its name, which takes less room. The session that stands for
-    /// it may exceed the gateway's share of the table.
-    pub(super) fn register_unlisted(&mut self, id: SessionId) {
-        self.note_run(id);
-        let shared = SessionId { number: UNLISTED, ..id };
-        if !self.contains(shared) && self.sessions.len() < SESSIONS_MAX {
+    /// Finds or adds the session that can stand for `id`. It may exceed the gateway's share of the table.
+    fn stand_in_for(&mut self, id: SessionId) -> &mut Session {
+        let own = SessionId { number: UNLISTED, ..id };
+        let shared = if self.is_full() && !self.contains(own) { OVERFLOW } else { own };
+        let at = self.sessions.iter().position(|it| it.id == shared).unwrap_or_else(|| {
             let session = Session::new(shared, &Some(ANY_HOST.into()), Rank::OLDEST);
             self.sessions.push(Session { since: self.newest, ..session });
+            self.sessions.len() - 1
+        });
+        &mut self.sessions[at]
+    }
+
+    fn place_of_stand_in(&self, id: SessionId) -> Option<usize> {
+        self.sessions.iter().position(|it| it.unlisted.contains(&id))
+    }
+
+    /// Registers a connection without its name, which takes less room.
+    pub(super) fn register_unlisted(&mut self, id: SessionId) {
+        self.note_run(id);
+        if self.place_of_stand_in(id).is_some() {
+            return;
         }
-        match self.sessions.iter_mut().find(|it| it.id == shared && !it.lost) {
-            Some(session) if session.unlisted.contains(&id.number) => {}
-            Some(full) if full.unlisted.len() >= UNLISTED_MAX => full.lose(self.newest),
-            Some(session) => session.unlisted.push(id.number),
-            None => {}
+        let newest = self.newest;
+        match self.stand_in_for(id) {
+            full if full.lost || full.unlisted.len() >= UNLISTED_MAX => full.lose(newest),
+            session => session.unlisted.push(id),
         }
     }
 
     fn drop_unlisted(&mut self, id: SessionId, is_lost: bool) {
-        let shared = SessionId { number: UNLISTED, ..id };
-        let stands_for_it = |it: &Session| it.id == shared && it.unlisted.contains(&id.number);
-        let Some(at) = self.sessions.iter().position(stands_for_it) else { return };
-        self.sessions[at].unlisted.retain(|it| *it != id.number);
+        let Some(at) = self.place_of_stand_in(id) else { return };
+        self.sessions[at].unlisted.retain(|it| *it != id);
         if is_lost {
-            self.close(shared, Ending::Lost);
+            self.close(self.sessions[at].id, Ending::Lost);
         } else if self.sessions[at].unlisted.is_empty() {
             self.sessions.remove(at);
         }
@@ -483,14 +520,18 @@ impl SessionTable {
     fn insert(&mut self, new: Session) {
         if self.has_room_for(new.id.gateway) {
             self.sessions.push(Session { since: self.newest, ..new });
+        } else if new.lost {
+            self.add_missed_unlisted(new.id, new.fenced.is_some());
         }
     }
 
     /// The sessions of the gateway's other runs are lost.
     pub(super) fn note_run(&mut self, id: SessionId) {
         let mut ended = Vec::new();
-        for session in self.sessions.iter_mut().filter(|it| it.id.gateway == id.gateway) {
-            if session.id.incarnation != id.incarnation && !session.lost {
+        let has_ended =
+            |it: &SessionId| it.gateway == id.gateway && it.incarnation != id.incarnation;
+        for session in self.sessions.iter_mut().filter(|it| !it.lost) {
+            if has_ended(&session.id) || session.unlisted.iter().any(has_ended) {
                 session.lose(self.newest);
                 ended.push(session.id);
             }
@@ -648,7 +689,7 @@ impl SessionTable {
 pub(crate) fn validate_hosts<'a>(
     mut hosts: impl ExactSizeIterator<Item = &'a Option<String>>,
 ) -> Validity {
-    at_most(hosts.len(), SESSIONS_MAX)?;
+    at_most(hosts.len(), SESSIONS_MAX + 1)?;
     let are_short = hosts.all(|host| host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX));
     require(are_short, "a host's name is too long")
 }

@@ -2,7 +2,7 @@
 
 mod random;
 
-use super::sessions::{GATEWAY_ENDED_MAX, GATEWAY_SESSIONS_MAX, UNLISTED_MAX};
+use super::sessions::{GATEWAY_ENDED_MAX, GATEWAY_SESSIONS_MAX, SESSIONS_MAX, UNLISTED_MAX};
 use super::*;
 use crate::types::extent::{Content, Piece};
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
@@ -1263,11 +1263,64 @@ fn a_writer_that_its_gateway_had_no_room_for_is_fenced_if_it_is_lost() {
     }
 }
 
-/// See `journal/bugs/L10-fenced-client-returns.md`.
 #[test]
-#[should_panic(expected = "it may take the volume back")]
-fn known_issue_a_client_that_a_full_table_had_no_room_for_takes_the_volume_back() {
-    assert!(lose_a_writer_beside_full(&[4, 5, 6, 7], true).is_err(), "it may take the volume back");
+fn so_is_one_that_a_full_table_had_no_room_for() {
+    for has_registered in [false, true] {
+        assert_eq!(lose_a_writer_beside_full(&[4, 5, 6, 7], has_registered), RECONNECTED);
+    }
+}
+
+/// Runs `crowded` while writers of other gateways fill the table, and then has B take over. Returns
+/// the verdict on a new connection at A.
+fn after_a_full_table(crowded: impl FnOnce(&mut Scene)) -> Result<(), Failure> {
+    let mut scene = Scene::new(Access::Shared);
+    let others = Vec::from_iter((4..8).flat_map(|it| fill_with_writers(&mut scene, it)));
+    crowded(&mut scene);
+    scene.log.fences()[&VOLUME].validate().unwrap();
+    others.into_iter().for_each(|it| scene.close(it, Ending::ByClient));
+    scene.set(Access::Exclusive);
+    let writer = scene.writer(B);
+    let verdict = scene.try_open(A, Some("vm0")).1;
+    scene.close(writer, Ending::Lost);
+    scene.writer(B);
+    scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+    scene.writer(A);
+    verdict
+}
+
+#[test]
+fn a_full_table_notices_a_restart_and_a_recall_and_holds_nothing_against_a_clean_close() {
+    let restart = |scene: &mut Scene| {
+        readers(scene, 1);
+        scene.boots[A] += 1;
+    };
+    assert_eq!(after_a_full_table(restart), RECONNECTED);
+    assert_eq!(after_a_full_table(|scene| recall_missed(scene, 0, false)), RECONNECTED);
+    let close = |scene: &mut Scene| {
+        readers(scene, 2);
+        readers(scene, 2).into_iter().for_each(|it| scene.close(it, Ending::ByClient));
+        scene.boots[A] += 1;
+    };
+    assert_eq!(after_a_full_table(close), Ok(()));
+}
+
+#[test]
+fn a_stand_in_keeps_out_a_gateways_clients_only_after_a_promotion_that_has_given_it_up() {
+    for (is_given_up, verdict) in [(false, Ok(())), (true, RECONNECTED)] {
+        let mut scene = Scene::new(Access::Exclusive);
+        let reader = scene.open(A);
+        let stand_in = scene.saved(reader).to_stand_in();
+        scene.close(reader, Ending::ByClient);
+        if !is_given_up {
+            scene.restart_and_recall(vec![stand_in.clone()]);
+        }
+        scene.promote();
+        scene.writer(B);
+        scene.restart_and_recall(vec![stand_in.clone()]);
+        assert_eq!(scene.try_open(A, Some("vm")).1, verdict);
+        scene.order(FencePolicy { unfence_requests: 1, ..scene.policy() });
+        assert_eq!(scene.open_after(&stand_in).1, Ok(()));
+    }
 }
 
 /// See `journal/bugs/L10-fenced-client-returns.md`.

@@ -10,7 +10,7 @@ use twinsite_api::admin::{
 };
 use twinsite_api::sync::Connectivity;
 use twinsite_identity::{Credential, Identity, Role};
-use twinsite_protocol::types::fence::FenceStatus;
+use twinsite_protocol::types::fence::{ANY_GATEWAY, FenceStatus};
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::time::{LEASE, with_drift};
 
@@ -218,6 +218,7 @@ fn volume_view(
     let name = |gateway| state.name_of(Peer::Gateway(gateway));
     let fenced = statuses.get(&volume.spec.id).into_iter().flat_map(|status| &status.fenced);
     let fenced = fenced.map(|client| match &client.host {
+        Some(host) if client.gateway == ANY_GATEWAY => format!("{host} at any gateway"),
         Some(host) => format!("{host} at {}", name(client.gateway)),
         None => name(client.gateway),
     });

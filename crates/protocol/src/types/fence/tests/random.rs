@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 const SEEDS: u64 = 20_000;
+const CROWDED_SEEDS: u64 = 500;
 const STEPS: usize = 40;
 
 #[derive(Clone, Default)]
@@ -35,6 +36,10 @@ struct History {
     split: Option<(usize, Log, [Option<Guest>; 3])>,
     /// The last policy that the manager has heard of.
     catalog: FencePolicy,
+    /// Whether other writers fill the table while the volume is shared, and gateways keep only their
+    /// last lost session by name.
+    is_crowded: bool,
+    crowd: Vec<Host>,
     steps: Vec<String>,
 }
 
@@ -89,6 +94,28 @@ impl History {
             self.scene.change(host, SessionChange::Recall(self.lost[gateway].clone())).unwrap();
         }
         self.scene.close(host, ending);
+        if let [.., dropped, last] = &self.lost[gateway][..]
+            && self.is_crowded
+        {
+            self.lost[gateway] = vec![dropped.to_stand_in(), last.clone()];
+        }
+    }
+
+    fn replace_crowd(&mut self) {
+        self.crowd.iter().for_each(|it| self.scene.close(*it, Ending::ByClient));
+        if !self.is_crowded || !self.is_shared() {
+            return;
+        }
+        let since = self.scene.policy().access;
+        self.crowd = Vec::from_iter((0..SESSIONS_MAX as u32).map(|number| {
+            let session = Connection::Session(SessionNumber(number.into()));
+            let host =
+                Host { gateway: GatewayId(4 + number % 4), ..Scene::default().host(A, session) };
+            _ = self
+                .scene
+                .change(host, SessionChange::Register { host: None, since, writes: true });
+            host
+        }));
     }
 
     fn restart(&mut self, gateway: usize, recalls_at_once: bool) {
@@ -145,7 +172,8 @@ impl History {
 
     fn fenced(&self) -> Vec<usize> {
         let clients = self.scene.log.fences()[&VOLUME].sessions.fenced_clients();
-        clients.iter().map(|it| it.gateway.0 as usize).collect()
+        let is_listed = |id| clients.iter().any(|it| [id, ANY_GATEWAY].contains(&it.gateway));
+        (0..3).filter(|gateway| is_listed(GatewayId(*gateway as u32))).collect()
     }
 
     /// The operator first stops the guests that are listed as fenced.
@@ -166,6 +194,7 @@ impl History {
         (self.scene.log, self.entitled) = (log, None);
         self.scene.promote();
         self.scene.order(self.catalog.clone());
+        self.replace_crowd();
         for (guest, earlier) in self.guests.iter_mut().zip(earlier) {
             let Some(guest) = guest else { continue };
             let earlier = earlier.filter(|_| guest.started <= split);
@@ -200,6 +229,7 @@ impl History {
                 if access == Access::Exclusive {
                     (0..3).for_each(|gateway| _ = self.register(gateway, false));
                 }
+                self.replace_crowd();
             }
             (16, _) => {
                 let ending = if rng.random() { Ending::Lost } else { Ending::ByClient };
@@ -237,11 +267,24 @@ impl History {
     }
 }
 
+fn run(seeds: u64, is_crowded: bool) {
+    for seed in 0..seeds {
+        let scene = Scene::new(Access::Exclusive);
+        let mut history = History { scene, is_crowded, ..History::default() };
+        let mut rng = StdRng::seed_from_u64(seed);
+        for _ in 0..STEPS {
+            history.step(&mut rng);
+            history.scene.log.fences()[&VOLUME].validate().unwrap();
+        }
+    }
+}
+
 #[test]
 fn no_replaced_guest_writes_and_the_last_writer_goes_on() {
-    for seed in 0..SEEDS {
-        let mut history = History { scene: Scene::new(Access::Exclusive), ..History::default() };
-        let mut rng = StdRng::seed_from_u64(seed);
-        (0..STEPS).for_each(|_| history.step(&mut rng));
-    }
+    run(SEEDS, false);
+}
+
+#[test]
+fn so_it_is_when_the_table_and_the_gateways_lists_are_full() {
+    run(CROWDED_SEEDS, true);
 }

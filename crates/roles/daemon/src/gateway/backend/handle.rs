@@ -38,6 +38,8 @@ pub(super) struct OpenVolume {
     pub(super) session_lock: Mutex<()>,
     /// How many new sessions wait to be registered.
     pub(super) registering: Cell<usize>,
+    /// Whether the recall of a lost connection that was never registered waits for the lock.
+    pub(super) has_waiting_stand_in: Cell<bool>,
     handles: RefCell<Vec<Weak<ExportHandle>>>,
 }
 
@@ -96,6 +98,7 @@ impl OpenVolume {
             stamp,
             session_lock,
             registering,
+            has_waiting_stand_in: Cell::new(false),
             handles,
         }
     }
@@ -169,6 +172,15 @@ impl ExportHandle {
         else {
             if self.volume.has_room_to_register() {
                 self.send_registration(false);
+            } else if let Some(since) = self.sessionless_since()
+                && self.session.borrow().is_none()
+            {
+                let host = self.fencing_name.clone();
+                self.session.replace(Some(self.volume.unregistered_session(
+                    self.number,
+                    host,
+                    since,
+                )));
             }
             return Ok(());
         };
@@ -231,6 +243,7 @@ impl ExportHandle {
     fn send_registration(&self, writes: bool) {
         let Some(since) = self.sessionless_since() else { return };
         let change = SessionChange::Register { host: self.fencing_name.clone(), since, writes };
+        self.session.borrow_mut().take_if(|it| !it.is_registered());
         match &mut *self.session.borrow_mut() {
             Some(_) => self.volume.clone().register_again(self.number, change),
             none => {
@@ -246,6 +259,10 @@ impl ExportHandle {
 
     pub(super) fn end(&self, ending: Ending) {
         if let Some(session) = self.session.take() {
+            let is_lost = matches!(ending, Ending::Lost | Ending::WithoutDisconnect);
+            if is_lost && !session.is_registered() {
+                self.volume.clone().lose_unregistered(self.number);
+            }
             session.end(ending);
         }
     }

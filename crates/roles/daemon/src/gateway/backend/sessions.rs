@@ -34,6 +34,10 @@ pub(super) struct Session {
 }
 
 impl Session {
+    pub(super) fn is_registered(&self) -> bool {
+        self.task.is_some()
+    }
+
     pub(super) fn end(mut self, ending: Ending) {
         self.ending = ending;
     }
@@ -73,7 +77,7 @@ impl OpenVolume {
             let mut lost = self.unclosed.lost(self.address.volume);
             lost.truncate(RECALLS_MAX);
             let opened = self.send(number, SessionChange::Open { host: host.clone(), lost }).await;
-            let session = || self.list_session(number, host, since, true, sender);
+            let session = || self.list_session(number, host, since, true, Some(sender));
             let result = match opened {
                 Ok(()) => Ok((session(), None)),
                 Err(fenced @ Failure::Fenced(_)) => Ok((session(), Some(fenced))),
@@ -99,7 +103,7 @@ impl OpenVolume {
         register: SessionChange,
     ) -> Session {
         let (sender, ended) = oneshot::channel();
-        let session = self.list_session(number, host, since, false, sender);
+        let session = self.list_session(number, host, since, false, Some(sender));
         self.registering.update(|count| count + 1);
         spawn_local(async move {
             let guard = self.session_lock.lock().await;
@@ -111,17 +115,42 @@ impl OpenVolume {
         session
     }
 
+    /// Only saves a connection, for which there is no room to wait for the log.
+    pub(super) fn unregistered_session(
+        &self,
+        number: SessionNumber,
+        host: Option<String>,
+        since: AccessEpoch,
+    ) -> Session {
+        self.list_session(number, host, since, false, None)
+    }
+
+    /// Tells the log that such a connection has been lost. One stand-in serves for all that are lost
+    /// while it waits for its turn.
+    pub(super) fn lose_unregistered(self: Rc<Self>, number: SessionNumber) {
+        if self.has_waiting_stand_in.replace(true) {
+            return self.unclosed.remove(number);
+        }
+        self.unclosed.make_stand_in(number);
+        spawn_local(async move {
+            let _guard = self.session_lock.lock().await;
+            self.has_waiting_stand_in.set(false);
+            self.unclosed.lose(number);
+            self.recall(number).await;
+        });
+    }
+
     fn list_session(
         &self,
         number: SessionNumber,
         host: Option<String>,
         since: AccessEpoch,
         was_logged: bool,
-        task: oneshot::Sender<Ending>,
+        task: Option<oneshot::Sender<Ending>>,
     ) -> Session {
         let (volume, unclosed) = (self.address.volume, self.unclosed.clone());
         unclosed.insert(volume, number, host, since, was_logged);
-        Session { number, unclosed, ending: Ending::Unused, task: Some(task) }
+        Session { number, unclosed, ending: Ending::Unused, task }
     }
 
     /// Tells the log of the sessions that earlier runs have lost. Later sessions follow this, since

@@ -733,3 +733,35 @@ async fn a_lost_session_is_kept_and_recalled_although_the_cached_directory_lacks
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn connections_that_have_no_room_to_register_are_saved_and_recalled_if_they_are_lost() {
+    with_backend(async |backend, _manager, _client| {
+        let volume = backend.open_volume("v", backend.volumes.current().volumes["v"].address);
+        let mut handles = Vec::new();
+        for _ in 0..200 {
+            let handle = volume.clone().handle(None, None, Default::default(), AccessEpoch(0));
+            handle.open().await.unwrap();
+            handles.push(handle);
+        }
+        let saved = backend.unclosed_sessions();
+        assert_eq!(saved.borrow().open.len(), 201);
+        handles[100].register(true);
+        handles[101..150].iter().for_each(|handle| handle.end(Ending::ByClient));
+        handles[150..].iter().for_each(|handle| handle.end(Ending::Lost));
+        assert_eq!(saved.borrow().open.len(), 103);
+        let recalled = 'recall: loop {
+            for input in take_inputs(&backend).await {
+                let GatewayInput::Request(tag, _, Command::Session(_, change), _) = input else {
+                    continue;
+                };
+                match change {
+                    SessionChange::Recall(lost) => break 'recall lost,
+                    _ => answer(&backend, tag, Ok(Outcome::Written)),
+                }
+            }
+        };
+        assert!(matches!(&recalled[..], [it] if it.is_stand_in() && !it.was_logged));
+    })
+    .await;
+}

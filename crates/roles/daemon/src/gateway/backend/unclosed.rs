@@ -87,6 +87,12 @@ impl Unclosed {
         self.sessions.send_if_modified(|all| all.open.remove(&number).is_some());
     }
 
+    pub(super) fn make_stand_in(&self, number: SessionNumber) {
+        self.sessions.send_if_modified(|all| {
+            all.open.get_mut(&number).map(|(_, it)| *it = it.to_stand_in()).is_some()
+        });
+    }
+
     /// Lists a session as lost, unless its client has closed it. Returns whether it has done so.
     pub(super) fn lose(&self, number: SessionNumber) -> bool {
         self.sessions.send_if_modified(|all| {
@@ -101,7 +107,7 @@ impl Unclosed {
     }
 
     /// The log has all the volume's lost sessions by now. If there are too many to keep, the client
-    /// that has most loses its oldest.
+    /// that has most loses its oldest. If that is its only one, a stand-in takes its place.
     pub(super) fn note_recalled(&self, volume: VolumeId) {
         self.sessions.send_if_modified(|all| {
             let Some(lost) = all.lost.get_mut(&volume) else { return false };
@@ -109,9 +115,15 @@ impl Unclosed {
             while lost.len() > RECALLS_MAX {
                 let mut counts = BTreeMap::new();
                 lost.iter().for_each(|it| *counts.entry(&it.host).or_insert(0) += 1);
-                let most = counts.values().max();
-                let oldest = lost.iter().position(|it| counts.get(&it.host) == most);
-                lost.remove(oldest.expect("some client has most"));
+                let most = counts.values().max().copied();
+                let oldest = lost.iter().position(|it| {
+                    counts.get(&it.host).copied() == most && (most > Some(1) || !it.is_stand_in())
+                });
+                let dropped = lost.remove(oldest.expect("some client has most"));
+                if most == Some(1) {
+                    lost.retain(|it| !it.is_stand_in());
+                    lost.insert(0, dropped.to_stand_in());
+                }
             }
             true
         });
@@ -145,5 +157,24 @@ mod tests {
         let lost = list.lost(volume);
         assert_eq!((lost.len(), lost[0].host.as_deref()), (RECALLS_MAX, Some("guest")));
         assert_eq!(lost[RECALLS_MAX - 1].number.0, 3 * RECALLS_MAX as u64 - 1);
+    }
+
+    #[test]
+    fn a_new_stand_in_takes_the_place_of_each_client_that_is_pushed_out() {
+        let (list, volume) = (Unclosed::default(), VolumeId(1));
+        let mut stand_ins = HashSet::new();
+        for number in 0..2 * RECALLS_MAX {
+            let id = SessionNumber(number as u64);
+            list.insert(volume, id, Some(format!("vm{number}")), AccessEpoch(1), true);
+            assert!(list.lose(id));
+            list.note_recalled(volume);
+            let lost = list.lost(volume);
+            assert_eq!(lost.len(), RECALLS_MAX.min(number + 1));
+            assert_eq!(
+                lost[0].is_stand_in() && stand_ins.insert(lost[0].number),
+                number >= RECALLS_MAX
+            );
+            assert!(!lost[1..].iter().any(LostSession::is_stand_in));
+        }
     }
 }
