@@ -327,6 +327,18 @@ impl Volume {
         self.is_being_deleted() || self.committed != Some(self.spec.size) || self.fence_pending
     }
 
+    /// A gateway hears of a sharing only once the log has it. Otherwise it could be the only one left
+    /// that knows of it, and no takeover would fence its hosts. Meanwhile it is given the first
+    /// exclusive epoch, which leaves it with the one that it has.
+    pub(crate) fn access_for_gateways(&self) -> AccessEpoch {
+        let (epoch, first) = (self.fence.access, AccessEpoch::default().with(Access::Exclusive));
+        if self.fence_pending && epoch.access() == Access::Shared {
+            epoch.min(first)
+        } else {
+            epoch
+        }
+    }
+
     /// Returns an epoch higher than any in this record. It is at least the wall-clock time in
     /// milliseconds, so that a catalog that was rolled back does not reuse an epoch.
     fn next_epoch(&self) -> AttachmentEpoch {

@@ -88,7 +88,7 @@ impl Orders {
                 placements: placements.clone(),
                 revision: group.revision,
                 hosts: volume.hosts.clone(),
-                access: volume.fence.access,
+                access: volume.access_for_gateways(),
                 revoked: volume.fence.revoked.clone(),
                 growth: volume.growth,
             };

@@ -272,6 +272,25 @@ fn an_old_catalog_does_not_make_a_volume_exclusive_that_the_nodes_share() {
     assert_eq!(committed(&lab).access.access(), Access::Shared);
 }
 
+#[test]
+fn a_gateway_hears_of_a_sharing_only_once_the_shard_has_committed_it() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    set(&lab, Access::Exclusive);
+    let exclusive = committed(&lab).access;
+    lab.restart_manager(SHORT);
+    lab.await_roles();
+    lab.world().commits_stall = true;
+    assert!(lab.client.set_volume(&name("v"), &SetVolume { access: Access::Shared }).is_err());
+    // The listing with this attachment is newer than the command.
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    eventually(true, || epoch_of(&lab, "h").is_some());
+    assert_eq!(lab.client.volume(&name("v")).unwrap().access, Access::Shared);
+    assert_eq!(lab.world().directory.volumes["v"].access, exclusive);
+
+    lab.world().commits_stall = false;
+    eventually(Access::Shared, || lab.world().directory.volumes["v"].access.access());
+}
+
 /// A time in the year 2200, in milliseconds, as a manager whose clock was wrong would have used.
 const FAR_AHEAD: u64 = 7_260_000_000_000;
 
