@@ -316,6 +316,9 @@ impl Simulation {
             }
             Notice::Served(..) => {}
             Notice::Saved(node, diverged) => referee.diverged.on_saved(node, &diverged),
+            Notice::Staged(node, volume, pieces) => {
+                referee.diverged.on_staged(node, volume, &pieces)
+            }
             Notice::Did(peer, mark) => self.mark(peer, mark),
             Notice::Copies(node, copies) => self.take_copies(node, copies)?,
             Notice::Sealed(node, group, seal) => _ = evidence.seals.insert((node, group, seal)),

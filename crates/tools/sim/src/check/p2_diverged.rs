@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Timeline};
+use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
+use twinsite_protocol::types::store::ImageId;
 
 use super::{Verdict, unless};
 use crate::agenda::NEVER;
@@ -28,6 +30,9 @@ struct Held {
 pub(crate) struct DivergedData {
     owed: BTreeSet<Held>,
     saved: BTreeSet<Held>,
+    /// Those that the node has staged again, as it does with a block that has the checksum of one
+    /// that the promoted image has lost.
+    restaged: BTreeSet<Held>,
     /// Those that a later write replaces, if the node keeps a record that it had yet to sync.
     beneath_unsynced: BTreeSet<Held>,
     /// The promoted copies that have not served yet, with what clients knew before the promotion.
@@ -43,6 +48,10 @@ impl DivergedData {
         group: GroupId,
         promoted: &Config,
     ) {
+        // What was staged again has been settled, and this promotion may give it up anew.
+        for held in self.restaged.extract_if(.., |held| held.group == group) {
+            self.owed.remove(&held);
+        }
         self.owed.retain(|held| held.group != group || !promoted.has(held.node));
         let (history, membership) = (&evidence.history, evidence.membership(group));
         let nodes = membership.newest().placements().map(|placement| placement.node);
@@ -51,7 +60,12 @@ impl DivergedData {
             let placement = evidence.placement(group, node);
             let written = Image::of(&mut world.salvage_unsynced(node), group, placement, history);
             let written = BTreeMap::from_iter(written.sectors().map(|it| ((it.0, it.1), it.2)));
-            for held in writes_in(&evidence.image(world, group, node)) {
+            let mut image = evidence.image(world, group, node);
+            // A member that has yet to hear of its admission has the current data in its staged layer.
+            if membership.newest().admission_of(node).is_some() {
+                image.add_staged_writes(&mut world.salvage(node), history);
+            }
+            for held in writes_in(&image) {
                 let write = history.request(held.write);
                 let register = &history.volume(held.volume).registers[held.sector];
                 if write.acknowledged_before(left)
@@ -117,13 +131,34 @@ impl DivergedData {
         }
     }
 
+    /// A write that is back in the staged layer is not given up, unless that sector is then staged as lost.
+    pub(crate) fn on_staged(&mut self, node: NodeId, image: ImageId, pieces: &[Piece]) {
+        let ImageId { group, volume } = image;
+        for (sector, value) in pieces.iter().filter(|_| !self.owed.is_empty()).flat_map(values) {
+            match value {
+                Value::Written(write) => self.restaged.extend(self.owed.get(&Held {
+                    node,
+                    group,
+                    volume,
+                    sector,
+                    write,
+                })),
+                Value::Lost => self
+                    .restaged
+                    .retain(|it| (it.node, it.volume, it.sector) != (node, volume, sector)),
+                Value::Zero | Value::Garbage => {}
+            }
+        }
+    }
+
     /// A disk that is harmed may lose what it had yet to save.
     pub(crate) fn after_fault(&mut self, evidence: &Evidence) {
         self.owed.retain(|held| is_sound(evidence, held.group, held.node));
     }
 
     pub(crate) fn at_end(&self, evidence: &Evidence) -> Verdict {
-        let mut unsaved = self.owed.difference(&self.saved);
+        let mut unsaved =
+            self.owed.difference(&self.saved).filter(|it| !self.restaged.contains(it));
         let held = unsaved.find(|held| !evidence.history.volume(held.volume).deleted);
         unless("P2 diverged data was not saved", held.map(|held| format!("{held:?}")))
     }

@@ -43,6 +43,17 @@ impl Image {
         Image { group, placement, volumes }
     }
 
+    /// Lays the writes in the copy's staged layer over the image.
+    pub(crate) fn add_staged_writes(&mut self, salvage: &mut Salvage, history: &History) {
+        for (id, sectors) in &mut self.volumes {
+            let volume = history.volume(*id);
+            for piece in salvage.read_staged(volume.address.image(), volume.whole()) {
+                let writes = values(&piece).filter(|(_, it)| matches!(it, Value::Written(_)));
+                writes.for_each(|(sector, value)| sectors[sector] = value);
+            }
+        }
+    }
+
     pub(crate) fn sectors(&self) -> impl Iterator<Item = (VolumeId, usize, Value)> + '_ {
         self.volumes.iter().flat_map(|(volume, values)| {
             values.iter().enumerate().map(|(sector, value)| (*volume, sector, *value))

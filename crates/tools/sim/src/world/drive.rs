@@ -153,6 +153,9 @@ impl World {
                 if let StoreOp::Change(Change::AdmitStaged { group }) = op {
                     self.notices.push_back(Notice::Admitted(node, group));
                 }
+                if let StoreOp::Change(Change::Stage { volume, pieces }) = &op {
+                    self.notices.push_back(Notice::Staged(node, *volume, pieces.clone()));
+                }
                 engine.perform(op);
             }
             NodeOutput::GroupDeleted(_) | NodeOutput::Refused(..) => return,

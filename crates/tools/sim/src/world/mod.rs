@@ -19,10 +19,12 @@ use std::time::Duration;
 use twinsite_protocol::gateway::{Failure, Outcome, Tag};
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Seal};
+use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::fence::WriterStamp;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::log::TailLimit;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
+use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::wire::message::Lane;
 use twinsite_protocol::witness::PromotionRefused;
@@ -89,6 +91,8 @@ pub(crate) enum Notice {
     Served(NodeId, GatewayId, GroupId),
     /// A node has made this diverged data durable.
     Saved(NodeId, Diverged),
+    /// A joiner has added these pieces to its staged layer.
+    Staged(NodeId, ImageId, Vec<Piece>),
     Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),

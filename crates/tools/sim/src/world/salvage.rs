@@ -69,6 +69,15 @@ impl Salvage {
         read(&self.recovered.store, &mut self.disk, volume, extent).expect("the disk is sound")
     }
 
+    /// What has not been staged reads as zeros.
+    pub(crate) fn read_staged(&mut self, volume: ImageId, extent: Extent) -> Vec<Piece> {
+        let query = Query::ReadStaged { volume, extents: vec![extent], budget: u64::MAX };
+        match self.recovered.store.read(query).answer(&mut self.disk) {
+            Ok(Answer::Read(pieces)) => pieces,
+            other => panic!("a read of a sound disk was answered with {other:?}"),
+        }
+    }
+
     pub(crate) fn has_lost_staged(&mut self, volume: ImageId, extent: Extent) -> bool {
         has_lost_staged(&self.recovered.store, &mut self.disk, volume, extent)
     }
