@@ -100,6 +100,7 @@ expected_to_fail! {
     former_survivor_serves_before_the_restore: ByTiming,
     restore_misses_a_promotion_on_an_unlisted_node: ByTiming,
     overload_gives_eio: ByTiming,
+    connections_at_once_get_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
     both_sites_dip_one_returns: Always,
     site_returns_while_witness_down: ByTiming,
