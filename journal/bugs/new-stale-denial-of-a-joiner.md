@@ -12,3 +12,7 @@ A joiner does not have to answer that check, and it asks no witness while it is 
 **Test.** `a_joiner_denies_an_admission_before_it_is_proposed` gives the fork with the planted bug `VoidOnJoinersEarlyDenial`, which is the old rule. The seed passes. The history has not been staged on real processes.
 
 **Cost.** None that is known. A joiner that has restarted since the proposal has no such word to give, so the term already waited for the other witness.
+
+**Review.** An independent tester found the same with two joiners, and showed on real processes that both sites then took writes. Their two old denials made the admission void, and the [wait for a former witness](new-standby-believes-two-old-disks.md) believed their old reports too.
+That wait now believes only members. A joiner's denial counts as one of two only if it comes from the run that was asked, or was made under the active configuration on a connection that is still open.
+`two_joiners_deny_an_admission_before_it_is_proposed` tests that.

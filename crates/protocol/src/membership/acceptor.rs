@@ -24,6 +24,9 @@ pub struct Acceptor {
     /// Whether the copy accepted `active_config`, but had given up its seal when that became active.
     /// It has no image, although its disk has lost nothing.
     pub joined_blank: bool,
+    /// Whether the copy has ever had a seal. One that has no image cannot otherwise show that its disk
+    /// has not been emptied since its admission was proposed.
+    pub was_sealed: bool,
 }
 
 /// What a copy's own records say about its image: it has none, an old one, or a member's.
@@ -67,6 +70,7 @@ impl Acceptor {
             image,
             seal: None,
             joined_blank: false,
+            was_sealed: false,
         }
     }
 
@@ -150,6 +154,10 @@ impl Acceptor {
         let new = self.accepted.as_ref() != Some(proposal);
         (self.promised == Some(announcement.term) && same_base && qualified && new)
             .then_some(proposal)
+    }
+
+    pub fn take_seal(&mut self, seal: Seal) {
+        (self.seal, self.was_sealed) = (Some(seal), true);
     }
 
     pub fn is_promotion(&self, config: &Config) -> bool {

@@ -89,8 +89,8 @@ pub struct Report {
     pub offered_log_end: Option<Position>,
     /// Where the copy's log will end if the admission that it has accepted becomes active.
     pub sealed: Option<(Seal, LogPoint)>,
-    /// The seal of the copy's staged layer, whether or not it has accepted an admission.
-    pub seal: Option<Seal>,
+    /// Whether the copy [has ever had a seal](Acceptor::was_sealed).
+    pub was_sealed: bool,
     pub answered: HealthCheck,
     /// The members of the copy's shard that it cannot work with.
     pub suspects: SmallVec<NodeId>,

@@ -440,7 +440,7 @@ impl Validate for Report {
             final_log_end,
             offered_log_end,
             sealed,
-            seal: _,
+            was_sealed: _,
             answered: _,
             suspects,
             trusted_members,

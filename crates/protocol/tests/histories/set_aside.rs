@@ -305,9 +305,19 @@ fn an_empty_witness_does_not_drop_an_admission_on_the_word_of_an_empty_joiner() 
     }
 }
 
-/// Every process restarts before the joiner's acceptance is durable, and only the witness loses its disk.
 #[test]
 fn an_empty_witness_drops_an_admission_that_a_sealed_joiner_never_accepted() {
+    moves_although_the_joiner_restarts_beside(&[0, 1]);
+}
+
+/// The members stay up, and so have the joiner give up its seal.
+#[test]
+fn and_one_whose_joiner_has_given_up_its_seal() {
+    moves_although_the_joiner_restarts_beside(&[]);
+}
+
+/// The joiner and these `members` restart before its acceptance is durable. Only the witness loses its disk.
+fn moves_although_the_joiner_restarts_beside(members: &[u32]) {
     let (first, next) = moved();
     let mut cluster = founded(&first, 4);
     let next = Layout { revision: 2, founded: true, ..next };
@@ -319,7 +329,7 @@ fn an_empty_witness_drops_an_admission_that_a_sealed_joiner_never_accepted() {
     };
     let disk = cluster.disk(peer(3)).into_iter().take_while(|it| !is_acceptance(it)).collect();
     cluster.restart(peer(3), disk);
-    [0, 1].into_iter().for_each(|node| cluster.restart(peer(node), cluster.disk(peer(node))));
+    members.iter().for_each(|node| cluster.restart(peer(*node), cluster.disk(peer(*node))));
     cluster.run_for(5000);
     cluster.restart_witness(WITNESS, Default::default());
     cluster.run_until("the move ends", |it| all_serve(it, &next.placements));

@@ -95,6 +95,41 @@ fn a_joiner_denies_an_admission_before_it_is_proposed() {
     });
 }
 
+/// The same with both nodes of site a, which then go on alone.
+#[test]
+fn two_joiners_deny_an_admission_before_it_is_proposed() {
+    let scenario = Scenario { sites: TWO_IN_A, ..pair(Serving, "") };
+    scenario.is_safe_but_for(Mutant::VoidOnJoinersEarlyDenial, |it| {
+        it.back_up(0).back_up(1).talk(STANDBY, &[0, 1]).restart(&[0, 1], NodeDisk::Old);
+        it.go_on_with(WITNESS, &[2]).talk(WITNESS, &[0, 1, 2]);
+        for joiner in [0, 1] {
+            it.rule(WITNESS, &[2], Sequel::Seal(NodeId(joiner)));
+        }
+        it.report(WITNESS, &[2], 0).accept(WITNESS, &[0, 1, 2]).talk(WITNESS, &[0, 1]);
+        it.go_on_with(WITNESS, &[0, 1]).write();
+        it.talk(STANDBY, &[2]).talk(STANDBY, &[2]).accept(STANDBY, &[2]);
+    });
+}
+
+/// Both nodes of site a are admitted, go on alone, and lose their disks, as does the first witness.
+#[test]
+fn a_standby_does_not_believe_two_empty_joiners() {
+    let scenario = Scenario { sites: TWO_IN_A, ..pair(Serving, "") };
+    scenario.is_safe_but_for(Mutant::BelieveEmptyJoiner, |it| {
+        it.go_on_with(WITNESS, &[2]).talk(WITNESS, &[0, 1, 2]);
+        for joiner in [0, 1] {
+            it.rule(WITNESS, &[2], Sequel::Seal(NodeId(joiner)));
+        }
+        it.report(WITNESS, &[2], 0).accept(WITNESS, &[0, 1, 2]).talk(WITNESS, &[0, 1]);
+        it.go_on_with(WITNESS, &[0, 1]).write().restart(&[0, 1], NodeDisk::Empty);
+        it.restart_witness(WitnessDisk::Empty).talk(STANDBY, &[0, 1, 2]);
+        for _ in 0..2 {
+            it.ask(WITNESS, &[2]).talk(STANDBY, &[0, 1, 2]);
+        }
+        it.ask(WITNESS, &[2]).report(STANDBY, &[2], 0).go_on_with(STANDBY, &[2]);
+    });
+}
+
 /// The standby has left the group to node 1, and then loses it. Node 0 knows nothing of that.
 #[test]
 fn a_member_goes_back_from_a_term_that_has_decided() {

@@ -315,7 +315,7 @@ impl Node {
             final_log_end: None,
             offered_log_end: self.log_end_to_offer().filter(|_| suspects != 0),
             sealed: None,
-            seal: self.acceptor().seal,
+            was_sealed: self.acceptor().was_sealed,
             answered: self.run.answered,
             suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             has_sole_witness: self.run.witness_has_decided || !self.has_standby,
@@ -376,7 +376,7 @@ impl Node {
             Input::Freeze(joiner, seal) => _ = self.run.seals.insert(*joiner, *seal),
             Input::Thaw => self.run.seals.clear(),
             Input::Seal(seal, complete) => {
-                self.disk.acceptor.seal = Some(*seal);
+                self.disk.acceptor.take_seal(*seal);
                 (self.disk.staged_complete, self.run.sealed) = (*complete, true);
             }
             Input::Write(included) => {

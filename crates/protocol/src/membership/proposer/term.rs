@@ -235,6 +235,7 @@ impl Proposer {
         let may_have_gone_on = |witness: &WitnessId| {
             let is_cleared = |node| {
                 self.promise(node).is_some_and(|report| match report.fitness {
+                    _ if !self.is_rechecked(report) => false,
                     Fitness::Trusted => !self.may_have_been_replaced(report),
                     _ => report.cleared_by.contains(witness),
                 })
@@ -297,19 +298,20 @@ impl Proposer {
         (report.promised.is_some() && report.promised == self.term && counts).then_some(report)
     }
 
-    /// Whether this copy may have been admitted by a witness with this one's id, and have gone on alone.
-    /// It has not if it is the run that was asked, or still has the seal that it was to be admitted by.
+    /// Whether this empty copy may have been admitted, and have gone on with the other joiners and the
+    /// members that have not promised. It has not if it is the run that was asked, or has had a seal:
+    /// no witness seals a copy again before it has settled the admission.
     fn may_have_joined(&self, report: &Report) -> bool {
-        let Some(base) = &self.active_config else { return false };
+        let Some(base) = self.active_config.as_ref().filter(|_| !report.was_sealed) else {
+            return false;
+        };
         let node = report.placement.node;
         let members = base.members.iter().filter_map(|it| self.replicas.get(it.node));
         members.filter_map(|it| it.report.accepted.as_ref()).any(|proposal| {
             proposal.id > base.id
-                && self.is_ours(proposal)
-                && proposal.admission_of(node).is_some_and(|seal| report.seal != Some(seal))
+                && proposal.admission_of(node).is_some()
                 && !proposal.is_proposed_to(node, report.incarnation)
-                && report.accepted_id() != Some(proposal.id)
-                && proposal.could_go_on_with(|it| !base.has(it))
+                && proposal.could_go_on_with(|it| !base.has(it) || self.promise(it).is_none())
                 && !mutants::active(Mutant::BelieveEmptyJoiner)
         })
     }
@@ -354,12 +356,8 @@ impl Proposer {
     /// either case no other witness must have begun to inherit the proposal.
     fn is_void(&self, proposal: &Config) -> bool {
         let is_inherited = self.is_reaccepted(proposal);
-        // Only members ask the witnesses, and only members answer the health check that makes a promise
-        // final. What a joiner was told is from before its removal, and so from before the proposal.
         let is_cleared = |report: &Report| {
-            report.cleared_by.contains(&proposal.id.term.witness)
-                && (self.active_config.as_ref().is_some_and(|it| it.has(report.placement.node))
-                    || mutants::active(Mutant::VoidOnJoinersEarlyDenial))
+            report.cleared_by.contains(&proposal.id.term.witness) && self.is_rechecked(report)
         };
         let may_have_forgotten = |report: &Report| {
             !proposal.is_proposed_to(report.placement.node, report.incarnation)
@@ -367,11 +365,24 @@ impl Proposer {
                 && !mutants::active(Mutant::StandbyVoidsOnOneWord)
                 && !mutants::active(Mutant::VoidOnEarlyDenial)
         };
-        match self.denials(proposal)[..] {
-            [] => false,
-            [only] => !is_inherited && (self.is_ours(proposal) || !may_have_forgotten(only)),
-            _ => true,
-        }
+        // A joiner's report may be from before its removal, and so from before the proposal.
+        let is_recent = |it: &&&Report| {
+            self.is_rechecked(it)
+                || proposal.is_proposed_to(it.placement.node, it.incarnation)
+                || (self.live(it.placement.node).is_some()
+                    && it.active_config_id() == self.active_config.as_ref().map(|it| it.id))
+        };
+        let denials = self.denials(proposal);
+        let suffices = |it: &&Report| self.is_ours(proposal) || !may_have_forgotten(it);
+        denials.iter().filter(is_recent).count() >= 2
+            || (!is_inherited && denials.iter().any(suffices))
+    }
+
+    /// Whether a health check renews what this copy says of its trust and of the witnesses. Only a member
+    /// has to answer one, or asks the witnesses. What a joiner says of them is from before its removal.
+    fn is_rechecked(&self, report: &Report) -> bool {
+        self.active_config.as_ref().is_some_and(|it| it.has(report.placement.node))
+            || mutants::active(Mutant::VoidOnJoinersEarlyDenial)
     }
 
     fn is_accepted_by_all(&self, config: &Config) -> bool {

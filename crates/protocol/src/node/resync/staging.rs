@@ -195,7 +195,7 @@ impl DurableReplica {
             }
             (StagingStep::Seal(seal, snapshot), Some(staging)) => {
                 staging.sealed = Some(snapshot.clone());
-                self.acceptor.seal = Some(*seal);
+                self.acceptor.take_seal(*seal);
             }
             (StagingStep::Delete(volume), Some(staging)) => {
                 staging.sealed = None;
