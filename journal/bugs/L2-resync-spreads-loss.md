@@ -45,6 +45,7 @@ A chunk has checksums of at most as many blocks as it could have data of, and wa
 At first each such chunk took up to 1 GiB of lost blocks out of the dirty map, and put nearly all of them back. With 384 MiB of rot, an independent tester saw that fill the source's main thread for about two minutes, in which a write took about 50 ms.
 A chunk that follows one with checksums now takes only as many blocks as one of data, which `a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data` tests.
 A rotten block takes as much of the link as a sound one, and the joiner computes up to 256 checksums for each version that it has of it. If the source's disk has put other data in the block's place, the joiner is sent that, and stores none of it.
+On a busy machine, a resync with 192 MiB of rotten blocks took 30.5 s with that mixing and 9.5 s without it, in one run each. A healthy group on the same nodes waited at most 37 ms for a write.
 The checksum has 56 bits and is not cryptographic. A host that crafts two blocks with one checksum can get the older back once the newer has rotted, as it already could after a write that the disk had dropped. A large dirty map delays the admission of a third copy by the time that it takes to send.
 There are two new messages, and the journal, the checkpoint and the names of diverged sets have changed.
 Each chunk with lost sectors waits for a read of the staged layer. `Begin` lists what the source has lost.

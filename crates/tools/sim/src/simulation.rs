@@ -295,7 +295,12 @@ impl Simulation {
                 referee.on_stop(world, evidence, peer)?;
             }
             Notice::Paused(peer) => referee.on_pause(peer),
-            Notice::Resumed(peer) => referee.on_resume(world, peer),
+            Notice::Resumed(peer) => {
+                if let Peer::Node(node) = peer {
+                    evidence.full.on_resume(node, world.now);
+                }
+                referee.on_resume(world, peer)
+            }
             Notice::Aborted(node) => self.nemesis.on_abort(world, Peer::Node(node)),
             Notice::RottenCheckpoint => evidence.note_unreadable(world),
             Notice::Recovered { node, before, last, damaged } => {
@@ -328,6 +333,7 @@ impl Simulation {
                 evidence.note_void_admissions(group);
             }
             Notice::Admitted(node, group) => {
+                referee.diverged.on_admitted(node, group);
                 referee.admissions.check(world, evidence, group, node)?
             }
             Notice::Groups(witness, groups) => self.take_groups(witness, groups)?,

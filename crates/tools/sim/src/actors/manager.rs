@@ -298,7 +298,7 @@ impl Manager {
             1 => NodeInput::ResyncLimit(limit(false, Some(world.rng.within(4096..=1 << 20)))),
             2 => NodeInput::FreeSpace(world.rng.within(0..=8 * BLOCK)),
             _ => {
-                evidence.full.begin(node, world.now);
+                evidence.full.begin(node, world.now, world.is_awake(Peer::Node(node)));
                 NodeInput::Full(true)
             }
         };

@@ -48,10 +48,6 @@ impl DivergedData {
         group: GroupId,
         promoted: &Config,
     ) {
-        // What was staged again has been settled, and this promotion may give it up anew.
-        for held in self.restaged.extract_if(.., |held| held.group == group) {
-            self.owed.remove(&held);
-        }
         self.owed.retain(|held| held.group != group || !promoted.has(held.node));
         let (history, membership) = (&evidence.history, evidence.membership(group));
         let nodes = membership.newest().placements().map(|placement| placement.node);
@@ -151,14 +147,20 @@ impl DivergedData {
         }
     }
 
+    /// What the node has staged again is now part of its image.
+    pub(crate) fn on_admitted(&mut self, node: NodeId, group: GroupId) {
+        for held in self.restaged.extract_if(.., |it| (it.node, it.group) == (node, group)) {
+            self.owed.remove(&held);
+        }
+    }
+
     /// A disk that is harmed may lose what it had yet to save.
     pub(crate) fn after_fault(&mut self, evidence: &Evidence) {
         self.owed.retain(|held| is_sound(evidence, held.group, held.node));
     }
 
     pub(crate) fn at_end(&self, evidence: &Evidence) -> Verdict {
-        let mut unsaved =
-            self.owed.difference(&self.saved).filter(|it| !self.restaged.contains(it));
+        let mut unsaved = self.owed.difference(&self.saved);
         let held = unsaved.find(|held| !evidence.history.volume(held.volume).deleted);
         unless("P2 diverged data was not saved", held.map(|held| format!("{held:?}")))
     }

@@ -155,7 +155,7 @@ pub(crate) fn on_data_written(evidence: &Evidence, request: &Request) -> Verdict
     let group = request.address.group;
     let membership = evidence.membership(group);
     let was_full = |placement: &Placement| {
-        let since = evidence.full.since(placement.node);
+        let since = evidence.full.known_since(placement.node);
         since.is_some_and(|since| since + 2 * LEASE < request.issued)
             && membership.since(request.issued).all(|config| config.has(placement.node))
     };

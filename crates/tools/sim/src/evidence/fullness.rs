@@ -1,6 +1,6 @@
 //! When each node's disk was full, and which changes were proposed while it was.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::types::config::{Config, Timeline};
 use twinsite_protocol::types::ids::{GroupId, NodeId};
@@ -17,13 +17,27 @@ pub(crate) struct Fullness {
     /// The start and the end of each period. One that has not ended yet ends [`NEVER`].
     periods: Vec<(NodeId, Time, Time)>,
     granted: BTreeSet<(NodeId, Departure)>,
+    /// When each node that became full during a pause woke, and so learnt of it.
+    learnt_late: BTreeMap<NodeId, Time>,
 }
 
 impl Fullness {
-    pub(crate) fn begin(&mut self, node: NodeId, now: Time) {
+    pub(crate) fn begin(&mut self, node: NodeId, now: Time, is_awake: bool) {
         if self.since(node).is_none() {
             self.periods.push((node, now, NEVER));
+            self.learnt_late.remove(&node);
+            self.learnt_late.extend((!is_awake).then_some((node, NEVER)));
         }
+    }
+
+    pub(crate) fn on_resume(&mut self, node: NodeId, now: Time) {
+        self.learnt_late.entry(node).and_modify(|learnt| *learnt = now.min(*learnt));
+    }
+
+    /// Since when the node has known that it is full, if it does now.
+    pub(crate) fn known_since(&self, node: NodeId) -> Option<Time> {
+        let since = self.since(node)?;
+        Some(*self.learnt_late.get(&node).unwrap_or(&since)).filter(|it| *it != NEVER)
     }
 
     pub(crate) fn end(&mut self, node: NodeId, now: Time) {
