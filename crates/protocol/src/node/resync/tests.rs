@@ -172,7 +172,7 @@ fn a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data
         source.handle_message(cx, begun);
         source.take_turn(cx);
         let lost = Piece { offset: 0, content: Content::Lost(BLOCK) };
-        let sums = vec![LostSum { extent: lost.extent(), sum: 1 }];
+        let sums = vec![LostSum { extent: lost.extent(), sum: 1, rotten: Default::default() }];
         source.handle_answer(
             cx,
             SourceQuery::Chunk(ChunkId(1)),
