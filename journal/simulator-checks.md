@@ -186,7 +186,7 @@ The new faults are in the mixed seeds too, apart from the aftershocks, and each 
 | `rollbacks` | A node or a survivor goes back by as little as 1 ms, or its last batch rots. A disk is replaced again during its rebuild, or with one from then. A witness's disk is harmed with a node's. A site that is no survivor is lost for good. | Both sites never lose their last second together ([L12](bugs/L12-survivor-loses-newest-writes.md)). A witness and a node are harmed together only where the manager answers, and a survivor then forgets its whole split ([L24](bugs/L24-survivor-and-witness-both-old.md)). |
 | `aftershocks` | Once all is well after a storm, eight lasting faults and repairs follow, 10 s apart. | Members that have restarted may wait for a process that could know of later writes (L12 and [S8](bugs/S8-site-returns-while-witness-is-down.md)). |
 
-`--strict` turns off the excuses of the first and the last, which is how their known issues are tested. The simulator's hosts still use no stamps.
+`--strict` turns off the excuses of the first and the last, which is how their known issues are tested. In every scenario it also counts the [fenced destination of an idle guest](bugs/new-change-of-access-hides-the-writer.md). The simulator's hosts still use no stamps.
 
 An independent review narrowed the excuse of the aftershocks. It had covered a restart while any witness was away, even a standby that was never used, and had lasted after the copy served again.
 It now takes a copy that has not served since its restart and, unless that is a survivor, a witness that it had promised. The review also let a survivor wait for a witness that it has met and then lost again.

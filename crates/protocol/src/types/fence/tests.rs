@@ -909,6 +909,18 @@ fn a_source_that_has_yet_to_write_spares_a_destination_that_connected_before_its
     assert_eq!(verdicts, [Ok(()), Ok(()), REPLACED]);
 }
 
+/// The log has the same entries as in the next test, which needs the other verdict.
+#[test]
+fn a_reader_that_was_killed_on_a_crashed_host_spares_no_older_connection() {
+    let mut scene = Scene::new(Access::Exclusive);
+    let crashed = scene.open(A);
+    scene.close(crashed, Ending::Lost);
+    let (reader, held_up) = (scene.open(A), scene.open(B));
+    scene.close(reader, Ending::Lost);
+    scene.writer(A);
+    assert_eq!(scene.write(held_up), REPLACED);
+}
+
 /// See `journal/bugs/new-change-of-access-hides-the-writer.md`.
 #[test]
 #[should_panic(expected = "the destination has been fenced")]

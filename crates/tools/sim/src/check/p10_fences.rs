@@ -191,16 +191,12 @@ pub(crate) fn on_refusal(evidence: &Evidence, write: &Request, fenced: Fenced) -
             let other = &connections.all[*rival];
             // Even with the rank of a lost session, a takeover fences the former writer's older
             // sessions, and those that were opened since that loss.
-            let was_lost_before = |it: &Connection| {
-                it.has_session() && !it.by_client && it.ended <= connection.opened
-            };
             let may_replace = || {
                 other.has_session()
                     && other.opened >= connection.requested
                     && !had_written_before(*tag)
                     && (may_take_over_from(evidence, *tag, write)
-                        || connections.siblings(*rival).any(was_lost_before)
-                            && !was_writer_already(evidence, *tag))
+                        || may_fence_since_a_loss(evidence, *tag, connection))
             };
             other.gateway != connection.gateway
                 && (!(is_fresh && ranks_below(connections, *rival, connection)) || may_replace())
@@ -234,6 +230,45 @@ fn may_take_over_from(evidence: &Evidence, tag: Tag, refused: &Request) -> bool 
                 && may_have_landed(own)
                 && !is_overtaken(own)
         })
+}
+
+/// Whether the write `tag` may have fenced `refused` for having been opened after a loss. It must be
+/// the first of its connection, make its gateway the writer, and follow a loss that still counts.
+fn may_fence_since_a_loss(evidence: &Evidence, tag: Tag, refused: &Connection) -> bool {
+    let (connections, write) = (&evidence.connections, &evidence.history.requests[tag.0 as usize]);
+    let index = connections.writes[&tag];
+    let taker = &connections.all[index];
+    let siblings = || connections.siblings(index).filter(|it| it.has_session());
+    let was_closed_unused =
+        |it: &Connection| it.opened == NEVER && it.ended < it.end_logged && it.end_logged < NEVER;
+    let lost = || siblings().filter(|it| !it.by_client && !was_closed_unused(it));
+    // A session that was fenced has either been dropped, or has fenced the taker too.
+    let was_fenced = |it: &Connection| {
+        it.fence.is_some_and(|fence| {
+            !matches!(fence.cause, Cause::Detachment(_)) && fence.since < taker.requested
+        })
+    };
+    // A connection that writes takes the place of one lost session.
+    let was_succeeded = |it: &Connection| {
+        siblings().any(|heir| {
+            it.end_logged < heir.requested
+                && heir.became_writer < write.issued
+                && lost().filter(|other| other.ended <= heir.opened).count() == 1
+        })
+    };
+    let counts =
+        |it: &Connection| it.ended <= refused.opened && !was_fenced(it) && !was_succeeded(it);
+    // The known issue of `journal/bugs/new-change-of-access-hides-the-writer.md`: the client had a
+    // connection again, so `refused` may be the destination of its migration.
+    let had_reconnected = |loss: &Connection| {
+        siblings().any(|it| {
+            loss.ended <= it.requested && it.opened < refused.requested && refused.opened < it.ended
+        })
+    };
+    write.issued <= taker.became_writer
+        && fence_before(evidence, write).is_none()
+        && lost().any(|it| counts(it) && !(evidence.is_strict && had_reconnected(it)))
+        && !was_writer_already(evidence, tag)
 }
 
 /// Whether the gateway of the write `tag` was certainly the volume's writer when that took effect.
