@@ -12,5 +12,4 @@ A group counts as held nowhere only once the nodes of its absent copies have bee
 
 **Cost.** While any group is down, a node that this manager has never heard fails `node check`, and is removed only with `--accept-data-loss`. Until it is heard or removed, a group whose disks are empty cannot be deleted.
 
-**What remains.** If the witness has forgotten the move, and the catalog the new node too, `status` still says that no node holds the group, and `group delete` takes it out of the catalog. That erases nothing, and `catalog restore` or `catalog adopt` brings it back.
-Until a node with the newer layout reports, `status` also lists the old record's node as a copy that is not reporting.
+**What remains.** If the witness has forgotten the move, and the catalog the new node too, the manager cannot tell the group from one that no node holds. `status` [names both possibilities](new-advice-after-a-restore.md), and `group delete` takes it out of the catalog. That erases nothing, and `catalog restore` or `catalog adopt` brings it back.

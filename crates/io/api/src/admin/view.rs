@@ -258,6 +258,9 @@ pub struct CopyView {
     /// Whether the group's witness hears the copy as a member, regardless of whether the manager
     /// hears it.
     pub heard_by_witness: bool,
+    /// Whether only a backup places the copy here: its node reports, and no node reports the group.
+    #[serde(default)]
+    pub missing: bool,
     /// Whether its disk or a path is too slow for the copy to be a member. A member then asks to
     /// leave, and the witness does not wait for its answers.
     #[serde(default)]

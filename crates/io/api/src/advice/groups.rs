@@ -14,6 +14,8 @@ use crate::words::{self, count, some_of};
 pub(super) enum Problem {
     /// The witness hears a copy that the manager does not, so the group may well be serving.
     Unseen,
+    /// The group comes from a backup, and those of its nodes that report have no copy of it.
+    NoCopy,
     /// The witness cannot save a decision, so it can neither arbitrate nor promote.
     WitnessDisk,
     /// The current copies are silent, and the given site has an older image.
@@ -124,8 +126,10 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
     };
     let best = group.promotions.iter().min_by_key(cost);
     let incomplete = best.filter(|plan| plan.shards_without_image().next().is_some());
-    if any(&|copy| copy.condition == Condition::Silent && copy.heard_by_witness) {
+    if any(&|copy| copy.condition == Condition::Silent && copy.heard_by_witness && !copy.missing) {
         Problem::Unseen
+    } else if any(&|copy| copy.missing) {
+        Problem::NoCopy
     } else if let Some(plan) = incomplete.filter(|_| !lacks_witness) {
         Problem::LostVolumes(plan.site)
     } else if awaits("operator") {
@@ -150,7 +154,8 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
     let (text, them) = (remedy(problem, groups), count(groups.len() as u64, "group"));
     match problem {
         Problem::Unseen => Advice::urgent(format!("The manager has lost sight of {them}"), text),
-        Problem::SurvivorLost(_)
+        Problem::NoCopy
+        | Problem::SurvivorLost(_)
         | Problem::LostVolumes(_)
         | Problem::NoCurrentCopy(_)
         | Problem::NeedsWitnessAndLacksNode
@@ -182,10 +187,11 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         1 => format!("group {name}"),
         many => count(many as u64, "group"),
     };
-    let nodes = |condition| {
+    let nodes_of = |holds: &dyn Fn(&CopyView) -> bool| {
         let copies = groups.iter().flat_map(|group| &group.copies);
-        some_of(copies.filter(|copy| copy.condition == condition).map(|copy| &*copy.node))
+        some_of(copies.filter(|copy| holds(copy)).map(|copy| &*copy.node))
     };
+    let nodes = |condition| nodes_of(&|copy| copy.condition == condition && !copy.missing);
     // The operator is told to see that these are off, so a node that is well must not be among them.
     let awaited = || {
         let missed =
@@ -197,6 +203,12 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
             "Restore the manager's path to {}. The witness still hears from there, so {them} may \
              well be serving. Do not promote.",
             nodes(Condition::Silent)
+        ),
+        Problem::NoCopy => format!(
+            "The backup places {them} on {}, but no node that reports has a copy. Start every \
+             node, and `twinsite node add` those that were added since the backup. If none has a \
+             copy, as after a deletion, `twinsite group delete {name}` takes the record out.",
+            nodes_of(&|copy| copy.missing)
         ),
         Problem::SurvivorLost(site) => format!(
             "Bring back {} for {them}, and nothing is lost. Failing that, `twinsite group promote \
@@ -240,8 +252,10 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
              Otherwise their copies are rebuilt on spare nodes, if there are any."
         ),
         Problem::NoCurrentCopy(site) => format!(
-            "No copy of {them} is current. Put the right disks back, or see what `twinsite group \
-             promote {name} --site {site}` would cost."
+            "No copy of {them} is current. Put the right disks back. If the catalog has been \
+             restored, `twinsite node add` the nodes that were added, or added again, since the \
+             backup. Failing that, see what `twinsite group promote {name} --site {site}` would \
+             cost."
         ),
         Problem::NeedsWitness => format!(
             "Get the witness, or the other site, within reach of {}: until then nobody may serve \

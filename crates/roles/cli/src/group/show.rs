@@ -103,6 +103,7 @@ fn row(copy: &CopyView) -> [String; 4] {
     let condition = match copy.condition {
         Condition::Serving => "in sync",
         Condition::Refilling => "may lack blocks; being refilled",
+        Condition::Silent if copy.missing => "runs, but has no copy",
         Condition::Silent => "not reporting",
         Condition::Stalled => "its disk does not answer",
         Condition::Waiting => "current, but waiting",

@@ -14,6 +14,7 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         in_sync: conditions[site.index()] == Serving,
         condition: conditions[site.index()],
         heard_by_witness: matches!(conditions[site.index()], Serving | Waiting),
+        missing: false,
         too_slow: false,
         leaving: false,
         repaired_bytes: 0,

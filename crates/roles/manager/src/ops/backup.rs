@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, EventKind, Restored, ResyncControl};
+use twinsite_api::{Name, words};
 use twinsite_protocol::types::config::{Config, Timeline};
 use twinsite_protocol::types::fence::{Access, FencePolicy};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
@@ -67,6 +67,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
         Record::LastKnown(group, it) => Some((*group, it.config.id.timeline)),
         _ => None,
     }));
+    let before = present_nodes(&manager.state(), &records);
     let (mut restored, last_known_states) =
         manager.edit(move |state| plan(state, records, &present)).await?;
     let survivors = former_survivors(&manager.state(), &last_known_states);
@@ -98,6 +99,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     });
     let Restored { groups, volumes, .. } = restored;
     record(&manager, None, format!("restored {groups} group(s) and {volumes} volume(s)"));
+    record_removals(&manager, before);
     await_confirmation(&manager).await;
     manager.wait_until(REPORT_TTL, |state| state.witnesses_have_recalled().then_some(())).await;
     let serving = |state: &State| survivors.iter().find(|it| it.serves(state));
@@ -107,6 +109,19 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
         let (group, node) = (it.group_name.clone(), state.fleet.name(it.node));
         Err(Error::FormerSurvivorServes { group, node })
     })
+}
+
+/// Names those of `nodes` that are now removed, since one that was added again may have a current copy.
+fn record_removals(manager: &Manager, mut nodes: BTreeMap<NodeId, String>) {
+    nodes.retain(|node, _| manager.state().fleet.duty(*node) == AdminState::Removed);
+    if !nodes.is_empty() {
+        let names = words::some_of(nodes.values().map(String::as_str));
+        let message = format!(
+            "the restore has removed {names}, as the backup says; if a node had been added again \
+             since, repeat its `twinsite node add`"
+        );
+        record(manager, None, message);
+    }
 }
 
 /// A copy that was heard to serve although a restored state has a later timeline.

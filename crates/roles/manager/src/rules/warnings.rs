@@ -63,7 +63,8 @@ pub(crate) fn keeps_unsaved(group: &Name, node: &str, bytes: u64, is_former: boo
 
 pub(crate) fn held_nowhere(group: &Name) -> String {
     format!(
-        "no node holds any of its data; unless a disk with a copy can be brought back, \
+        "no node holds any of its data, unless it has moved to one that the catalog has \
+         forgotten; if no such node can be added, and no disk with a copy brought back, \
          `twinsite group delete {group}` takes it out of the catalog"
     )
 }

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use serde_json::{Value, json};
 use twinsite_api::admin::{AddNode, AdminState, GroupOptions, GroupState, ResumeMode, SetGroup};
+use twinsite_api::advice;
 use twinsite_manager::{COMMAND_TIMEOUT, Server};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{NodeId, Site};
@@ -537,4 +538,51 @@ fn a_deleted_group_whose_disk_has_turned_up_is_awaited() {
     lab.world().layouts.clear();
     lab.world().groups.clear();
     assert_eq!(awaited_without_b(&mut lab).as_deref(), Some("b-node-0"));
+}
+
+fn advice(lab: &Deployment) -> String {
+    let status = lab.client.status().unwrap();
+    let advice = advice::of(&status, advice::ClusterContext::of(&status));
+    advice.into_iter().next().map(|it| it.text).unwrap_or_default()
+}
+
+#[test]
+fn running_nodes_that_lack_a_restored_group_are_not_called_silent() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    let backup = export(&lab);
+    lab.client.delete_volume(&name("v")).unwrap();
+    lab.client.delete_group(&name("g")).unwrap();
+    eventually(0, || lab.world().copies());
+    lab.nodes.remove(&B0);
+    lab.lose_catalog(LONG);
+    import(&lab, &backup).unwrap();
+    let reason = "a-node-0 runs, but has no copy; b-node-0 is not reporting";
+    eventually(Some(reason.to_owned()), || lab.group().reason);
+    eventually(true, || advice(&lab).starts_with("The backup places group g on a-node-0, but"));
+
+    // The manager hears the same if the group has moved to a node that was added since the backup.
+    lab.start_node(B0);
+    let is_hedged = |it: &String| it.contains("unless it has moved to one that the catalog");
+    eventually(true, || lab.group().warnings.iter().any(is_hedged));
+}
+
+#[test]
+fn the_operator_is_told_to_add_a_node_that_a_restore_has_removed_again() {
+    let mut lab = Deployment::new(2);
+    lab.nodes.remove(&NodeId(3));
+    lab.client.remove_node(&name("b-node-1")).unwrap();
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    let backup = export(&lab);
+    // The node is added again and takes the current copy. No process that is heard knows of that.
+    let running = Vec::from_iter(lab.nodes.drain().map(|(id, _)| id));
+    (lab.witness, lab.gateway) = (None, None);
+    lab.world().members_are_apart = true;
+    lab.lose_catalog(LONG);
+    running.into_iter().for_each(|node| lab.start_node(node));
+    lab.await_roles();
+    import(&lab, &backup).unwrap();
+    eventually(true, || advice(&lab).contains("`twinsite node add`"));
+    let events = || format!("{:?}", lab.client.events(None));
+    eventually(true, || events().contains("the restore has removed b-node-1"));
 }

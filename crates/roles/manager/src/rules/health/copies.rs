@@ -17,6 +17,7 @@ impl GroupHealth<'_> {
             in_sync: self.is_in_sync(placement),
             condition: self.condition(placement),
             heard_by_witness: self.is_heard_by_witness(placement.node),
+            missing: self.missing.contains(&placement.node),
             too_slow: copy.is_some_and(|copy| copy.slowness.is_some()),
             leaving: !self.group.wants(placement.node),
             repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
@@ -71,6 +72,7 @@ impl GroupHealth<'_> {
         match (self.condition(placement), self.copy(node).map(|copy| &copy.state)) {
             (Condition::Serving, _) => "serves",
             (Condition::Refilling, _) => "may lack blocks, and is being refilled",
+            (Condition::Silent, _) if self.missing.contains(&node) => "runs, but has no copy",
             (Condition::Silent, _) if self.is_heard_by_witness(node) => {
                 "is not reporting, though the witness hears it"
             }

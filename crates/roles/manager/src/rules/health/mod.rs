@@ -37,6 +37,8 @@ pub(crate) struct GroupHealth<'a> {
     copies: Vec<&'a ReplicaStatus>,
     /// The group's status according to the best-placed witness whose report is fresh.
     witness_status: Option<&'a GroupStatus>,
+    /// The nodes that report, if the group comes from a backup and no node has reported a copy.
+    missing: Vec<NodeId>,
     /// Each node's diverged extents. Old reports count too, because the extents stay on disk while
     /// a node is down.
     diverged: Vec<(NodeId, &'a DivergedStatus)>,
@@ -101,12 +103,16 @@ impl<'a> GroupHealth<'a> {
         let copies =
             copies.filter(|copy| copy.is_fresh(state.now) && copy.gathered_after >= moment);
         let witness = state.reports.witness_in_charge(group.id, state.now);
+        let is_unreported =
+            group.is_restored() && state.reports.all_copies(group.id).next().is_none();
+        let is_missing = |node: &NodeId| is_unreported && state.reports.hears(*node, state.now);
         GroupHealth {
             fleet: &state.fleet,
             group,
             last_known: state.last_known_states.get(&group.id),
             copies: copies.map(|copy| copy.status).collect(),
             witness_status: witness.and_then(|(_, witness_status)| witness_status),
+            missing: group.holders().map(|it| it.node).filter(is_missing).collect(),
             diverged: state.reports.diverged(group).collect(),
             meter: state.meters.get(&group.id),
             just_served: state.reconfig_debounce.just_served(group.id, state.now),

@@ -126,6 +126,7 @@ impl Fixture {
             last_known: Some(&self.last_known),
             copies: self.copies.iter().collect(),
             witness_status: self.witness_status.as_ref(),
+            missing: Vec::new(),
             diverged: Vec::new(),
             meter: None,
             just_served: self.just_served,
