@@ -20,7 +20,9 @@ Once a node has been removed, each call is about 700 bytes longer, and each proc
 **What remains.** A process that was off for the whole replacement of the authority ignores its list, and is given the manager's. The certificates of the old authority are void by then.
 A signature outlasts its certificate, so a stolen manager's key that has expired can still sign a list until the authority is replaced. The thief also needs a witness's credential, and a node's or a gateway's.
 That is within what the documents say, since they name the replacement of the authority, and not an expiry, as the remedy for a stolen key. To refuse such signatures would make a manager that has lost its catalog and been given a new certificate forget genuine removals.
+If the authority is replaced while the manager is off, no list is signed again. A manager that then loses its catalog can check no list, and accepts a removed node that has been given a new credential. `new_authority_and_lost_catalog_forget_a_removal` shows it.
+To believe a list of the old authority would undo the remedy for a stolen manager's key. No other fix has been tried.
 
 **Review.** An independent review found no way to remove a node with one credential. A second one added the signatures. A third read those, following each step of a
 replacement of the authority and a renewal of the manager's credential. It found no way for a removed node to return, or for a process to fail to start.
-It added `a_signature_outlasts_a_renewal_and_ends_with_its_authority`, in the identity crate. No test on real processes replaces the authority after a removal.
+It added `a_signature_outlasts_a_renewal_and_ends_with_its_authority`, in the identity crate.

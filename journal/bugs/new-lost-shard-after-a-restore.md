@@ -15,3 +15,4 @@ The same tester saw that after `catalog adopt` the preview said that the lost sh
 **Cost.** None.
 
 **What remains.** A lost volume that the catalog has forgotten is not named in the preview, and gateways keep its name. Its hosts get errors.
+`known_issue_a_preview_does_not_name_a_lost_volume_that_the_catalog_has_forgotten` shows it. Only gateways know such a name, and they also keep the names of volumes whose deletion they have missed. No fix has been tried.

@@ -29,8 +29,8 @@ In the three exceptions a former survivor goes on until the operator acts on the
 A backup with an abandoned promotion still stops the group until the operator promotes, if the manager has heard nothing of the rebuilding. That looks like any restore while the nodes are down. `restore_revives_an_abandoned_promotion` shows it.
 If the present members have moved since, they cannot be promoted. The rebuilding also goes unnoticed while no copy serves if the backup's manager did not see the promotion happen, or a later promotion followed.
 
-If the promoted copy has moved to a node that the backup has as removed, and no process that is heard knows of its return, the restore stops the former survivor and removes that node again. The group waits until `node add` is repeated.
-One group's refusal holds up the whole restore. A witness that the manager does not hear is told only once it is heard. The restore fails for that only if a former survivor is heard to serve.
+If the promoted copy has moved to a node that the backup has as removed, and no process that is heard knows of its return, the restore stops the former survivor and removes that node again. The group waits until `node add` is repeated, as [`status` and an event say](new-advice-after-a-restore.md).
+One group's refusal holds up the whole restore, as `known_issue_the_refusal_of_one_group_holds_up_the_whole_restore` shows. A witness that the manager does not hear is told only once it is heard. The restore fails for that only if a former survivor is heard to serve.
 
 **Review.** An independent tester made 1,692 restores into running clusters under faults, with no stale read. It found that the first version, `022a77cc`, stopped a healthy group if the backup had a promotion that had been abandoned since.
 `a_restored_promotion_is_ignored_if_its_copy_is_heard_without_it` tests that. It also found the case of the unheard witness, and that [a standby was not told before a promotion](new-standby-promotes-an-older-image.md).
@@ -43,3 +43,4 @@ A fifth found a regression in each of those two corrections, `a484854f`. A node 
 And a promotion was brought back over members that only the witness had reported, and that could then not be promoted. Each shard must now have a member that the backup knows.
 A sixth found that a restore stopped a rebuilt group that was serving at one site, if the backup lacked the inherited admissions and the manager had restarted since the other site went down.
 `a_restore_does_not_stop_a_rebuilt_group_if_the_backup_lacks_the_fork_from_its_timeline` tests that. With such a backup, a former survivor is taken for a rebuilt group too, if a copy at the promoted site has been admitted again since the promotion.
+`known_issue_a_backup_without_the_fork_takes_a_former_survivor_for_a_rebuilt_group` shows that.

@@ -99,6 +99,7 @@ expected_to_fail! {
     restore_revives_an_abandoned_promotion: ByTiming,
     former_survivor_serves_before_the_restore: ByTiming,
     restore_misses_a_promotion_on_an_unlisted_node: ByTiming,
+    new_authority_and_lost_catalog_forget_a_removal: ByTiming,
     overload_gives_eio: ByTiming,
     connections_at_once_get_eio: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,

@@ -23,6 +23,7 @@ use twinsite_protocol::witness::PromotionRefused;
 use twinsite_settings::NodeEntry;
 
 use crate::deployment::*;
+use crate::world::World;
 
 fn writes(writes: u64) -> Exposure {
     Exposure { writes, bytes: writes * 4096 }
@@ -276,6 +277,53 @@ fn a_restore_does_not_stop_a_rebuilt_group_if_the_backup_lacks_the_fork_from_its
     }
 }
 
+/// See `journal/bugs/new-restore-is-not-recalled.md`.
+#[test]
+#[should_panic(expected = "the former survivor is left serving")]
+fn known_issue_a_backup_without_the_fork_takes_a_former_survivor_for_a_rebuilt_group() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.world().only_group().config.admissions.push((B0, Seal(1)));
+    lab.arbitrate(&[A], Rule::Preference);
+    let before = lab.world().only_group().config.clone();
+    lab.manager = None;
+    lab.world().promote(B).unwrap();
+    lab.world().only_group().config.admissions = [(B0, Seal(2))].into_iter().collect();
+    lab.lose_catalog(LONG);
+    lab.client.adopt_unlisted().unwrap();
+    let backup = backup_with(&lab, r#""promotions":1"#);
+    lab.nodes.remove(&B0);
+    lab.manager = None;
+    lab.world().only_group().config = before;
+    lab.lose_catalog(LONG);
+    let answer = format!("{:?}", lab.client.restore_catalog(backup));
+    assert!(!answer.contains("may have that promotion"), "the former survivor is left serving");
+}
+
+/// See `journal/bugs/new-restore-is-not-recalled.md`.
+#[test]
+#[should_panic(expected = "the other group is not restored")]
+fn known_issue_the_refusal_of_one_group_holds_up_the_whole_restore() {
+    let (lab, backup) = with_abandoned_promotions(&Site::BOTH, |lab| {
+        backup_with(lab, r#""promotions":1"#);
+        lab.create_group("h", GroupOptions::default()).unwrap();
+        let backup = lab.client.back_up_catalog().unwrap();
+        // The test's world follows only one group from here on, so no order may be under way.
+        let founded = |world: &World| {
+            world.layouts.values().flat_map(|it| it.values()).filter(|it| it.founded).count()
+        };
+        eventually(4, || founded(&lab.world()));
+        lab.nodes.clear();
+        lab.manager = None;
+        let mut world = lab.world();
+        world.groups.retain(|_, it| !it.volumes.is_empty());
+        let kept = *world.groups.keys().next().unwrap();
+        world.layouts.values_mut().for_each(|it| it.retain(|id, _| *id == kept));
+        backup
+    });
+    assert_refused(lab.client.restore_catalog(backup), "may have that promotion");
+    assert!(lab.client.group(&name("h")).is_ok(), "the other group is not restored");
+}
+
 #[test]
 fn a_restore_does_not_revive_a_promotion_that_names_none_of_the_witness_s_members() {
     let (mut lab, backup) = with_a_forgotten_promotion();
@@ -480,6 +528,35 @@ fn a_lost_volume_is_given_up_after_a_restore_unless_another_shard_has_it() {
             (layout.volumes.len(), layout.given_up_volumes.len())
         });
     }
+}
+
+/// See `journal/bugs/new-lost-shard-after-a-restore.md`.
+#[test]
+#[should_panic(expected = "the lost volume is not named")]
+fn known_issue_a_preview_does_not_name_a_lost_volume_that_the_catalog_has_forgotten() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions { shards: 2, ..GroupOptions::default() }).unwrap();
+    let backup = lab.client.back_up_catalog().unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    eventually(Some(MIB), || lab.world().export("v"));
+    lab.manager = None;
+    {
+        let mut world = lab.world();
+        let members = world.only_group().config.members.clone();
+        let kept = *members.iter().find(|it| it.shard.0 == 1).unwrap();
+        world.members_are_apart = true;
+        world.emptied.extend(members.iter().map(|it| it.node));
+        world.images = vec![PromotedImage { placement: kept, age: ImageAge::Current }];
+    }
+    lab.lose_catalog(LONG);
+    lab.client.restore_catalog(backup).unwrap();
+    let mut plans = Vec::new();
+    eventually(false, || {
+        plans = lab.group().promotions;
+        plans.is_empty()
+    });
+    let lost = plans[0].shards_without_image().next().unwrap();
+    assert_eq!(lost.volumes, [name("v")], "the lost volume is not named");
 }
 
 #[test]
