@@ -85,6 +85,7 @@ An overloaded gateway can keep a write for 8 s before it sends any of it. A clos
 **Test.** `a_write_that_has_waited_in_its_gateway_is_sent_only_if_its_host_is_still_there`.
 
 **Cost.** Such a write may use one more of its connection's five checks, and take a round trip to its host longer. A connection that has just had a reply needs no probe.
+So [fewer restarts use up the checks](new-rolling-restart-uses-up-checks.md#queued-writes), and large writes that used to succeed can get `EIO`. We keep the fix, because the bug lost data: a tester's old write landed in 6 tries of 6 without it, and in none with it.
 
 **The attempt at the rest.** We also built a check before every part that has waited for 0.1 s. Over a link of 100 Mb/s, a write of 32 MiB by `qemu-io` then failed three times in three, because its five checks were used up. Without that it takes 2.8 s.
 So the later turns of a write are not checked.

@@ -17,4 +17,4 @@ This also holds for the check that follows a change of the stamp. No check is sk
 The tester showed that with a host that had left a reply unread for 14 s. One failed check now fails all the writes that were waiting for it, and that first write took 3.2 to 3.6 s.
 The test is `one_unanswered_check_fails_all_the_writes_that_waited_for_it`.
 
-**What remains.** Nothing is known.
+**What remains.** Many dead connections can still delay other hosts. Beside 64 that had written 1 MiB each, a tester saw another host stall for up to 6.7 s, with no error.

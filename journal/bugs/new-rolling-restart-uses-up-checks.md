@@ -30,3 +30,14 @@ and a small write whose connection had used three bytes would stall for 3 s in a
 **Test.** `known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer` in `crates/protocol/src/gateway/tests.rs` counts the checks. `rolling_restart_fails_a_long_write` in `checks/known-issues` stages the tester's case.
 
 **How to avoid it.** Wait 10 s between restarts, so that no write meets two, or connect over a Unix socket. A connection that gets other replies meanwhile has new bytes after each.
+
+## Queued writes
+The [check at a write's first turn](L7-closed-connection.md#writes-that-wait-for-their-turn) made this bug more likely. An independent tester of the clients restarted one node of the gateway's own site every 5 s, on a link of 100 Mb/s.
+
+| Load | Before that check | With it |
+|---|---|---|
+| Three hosts write 12 MiB at a time beside a stream of new writers, and the node is killed | 0 of 3 runs failed | 3 of 3 failed, with `EIO` for 2 or 3 of 94 large writes and for one new writer |
+| Two hosts write 32 MiB at a time, and the node is stopped cleanly | 0 of 3 runs failed | 2 of 2 failed, with `EIO` for one write |
+
+The two programs differed by other commits too, and the cause was found by reading. Whether a single restart can be enough was not tested.
+`known_issue_a_queued_write_outlasts_two_restarts_of_its_node` counts six checks: one on arrival, one at the first turn, and two for each restart.

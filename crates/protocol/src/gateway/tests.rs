@@ -619,23 +619,49 @@ fn known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer() {
     fixture.run(open, 100);
     fixture.replies = false;
     fixture.write(1, 32 << 20);
-    let run = |fixture: &mut Fixture, routes| {
-        let before = fixture.host_checks;
-        fixture.run(routes, 100);
-        if fixture.host_checks > before {
-            fixture.tell(GatewayInput::HostChecked(Tag(0)));
-        }
-        assert_eq!(fixture.run(routes, 300), None);
-    };
-    run(&mut fixture, open);
+    fixture.run_and_pass_check(open);
     for node in [0, 1, 0, 1] {
-        let mut stopped = open;
-        stopped[node] = None;
-        fixture.gateway.handle(fixture.now, Event::Disconnected(Peer::Node(NodeId(node as u32))));
-        fixture.connected[node] = false;
-        run(&mut fixture, stopped);
-        run(&mut fixture, open);
+        fixture.restart(node);
     }
     let checks = fixture.host_checks;
     assert!(checks <= 5, "it needs {checks} checks, and a host can answer only five");
+}
+
+/// The same file describes this. The server has checked the host once before it took the write.
+#[test]
+#[should_panic(expected = "it needs 6 checks")]
+fn known_issue_a_queued_write_outlasts_two_restarts_of_its_node() {
+    let open = [IN_SYNC[0]; 2];
+    let mut fixture = writable();
+    fixture.run(open, 1000);
+    fixture.replies = false;
+    let piece = Piece { offset: 0, content: Content::Data(vec![1; 32 << 20].into()) };
+    fixture.request(Command::Write(piece, FencingToken::default()), Duration::from_millis(500));
+    fixture.run_and_pass_check(open);
+    for _ in 0..2 {
+        fixture.restart(0);
+    }
+    let checks = 1 + fixture.host_checks;
+    assert!(checks <= 5, "it needs {checks} checks, and a host can answer only five");
+}
+
+impl Fixture {
+    /// Passes the check of its host that the write may need, and leaves the write unanswered.
+    fn run_and_pass_check(&mut self, routes: Routes) {
+        let before = self.host_checks;
+        self.run(routes, 100);
+        if self.host_checks > before {
+            self.tell(GatewayInput::HostChecked(Tag(0)));
+        }
+        assert_eq!(self.run(routes, 300), None);
+    }
+
+    fn restart(&mut self, node: usize) {
+        let (open, mut stopped) = (self.routes, self.routes);
+        stopped[node] = None;
+        self.gateway.handle(self.now, Event::Disconnected(Peer::Node(NodeId(node as u32))));
+        self.connected[node] = false;
+        self.run_and_pass_check(stopped);
+        self.run_and_pass_check(open);
+    }
 }
