@@ -66,7 +66,7 @@ Reviews found four more ways by reading.
 | A second answer counted however late it was, so two cuts in a row let a write through. | It counts only if the client's machine was never silent for 0.25 s meanwhile. Both limits are raised by the path's shortest round trip. | `a_client_whose_answers_are_held_up_by_two_cuts_in_a_row_is_checked_a_third_time` |
 | A promotion took the stamp back to one that the lost survivor had replaced. | The first entry after a promotion changes every stamp. | `a_promotion_does_not_bring_back_a_stamp_that_the_survivor_had_replaced` |
 
-**Cost.** A write gets `EIO` if five answers in a row are late. A host that reads no replies has its further writes wait for the kernel's next probe of its window. After a promotion each connection is checked once.
+**Cost.** A write gets `EIO` if six answers in a row are late. A host that reads no replies has its further writes wait for the kernel's next probe of its window. After a promotion each connection is checked once.
 
 ## Writes on their way to the log
 A write that the gateway had rightly taken could be overtaken between there and the log. The [marks and reservations](L13-failed-write-lands-late.md) now order every write before any that is logged after it was sent, or refuse it.
@@ -84,8 +84,8 @@ An overloaded gateway can keep a write for 8 s before it sends any of it. A clos
 
 **Test.** `a_write_that_has_waited_in_its_gateway_is_sent_only_if_its_host_is_still_there`.
 
-**Cost.** Such a write may use one more of its connection's five checks, and take a round trip to its host longer. A connection that has just had a reply needs no probe.
-So [fewer restarts use up the checks](new-rolling-restart-uses-up-checks.md#queued-writes), and large writes that used to succeed can get `EIO`. We keep the fix, because the bug lost data: a tester's old write landed in 6 tries of 6 without it, and in none with it.
+**Cost.** Such a write may use one more of its connection's few checks, and take a round trip to its host longer. A connection that has just had a reply needs no probe.
+So [fewer restarts used up the checks](new-rolling-restart-uses-up-checks.md#queued-writes), and large writes got `EIO`, until structured replies were given a sixth. We kept the fix, because the bug lost data: a tester's old write landed in 6 tries of 6 without it, and in none with it.
 
 **The attempt at the rest.** We also built a check before every part that has waited for 0.1 s. Over a link of 100 Mb/s, a write of 32 MiB by `qemu-io` then failed three times in three, because its five checks were used up. Without that it takes 2.8 s.
 So the later turns of a write are not checked.

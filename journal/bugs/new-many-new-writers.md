@@ -36,7 +36,7 @@ The log has two new kinds of session change, and the fence state two more fields
 **What remains.** Beside a stream of new writers, a large write wastes a window of data at its start and again every 4 s. Over a link of 20 Mb/s, one that took 7.2 s alone used to fail, and now takes 8.4 to 8.6 s. One that needs more than about 7.5 s alone
 still fails there. Each check can take 40 ms, so such a stream also slows the other writers.
 
-Some such limit follows from the fix of L7. A write may land after a new connection's first write only if its client has been checked since that connection began, and NBD allows five checks before a reply. So in 9 s only five batches of new writers
+Some such limit follows from the fix of L7. A write may land after a new connection's first write only if its client has been checked since that connection began, and NBD allows six checks before a reply. So in 9 s only six batches of new writers
 can begin. Either the slow write fails, or a new writer waits about 2 s and fails if its own write is that slow. Without the checks a closed connection's write lands on an acknowledged one, which is worse.
 The kernel probes a closed window ever more rarely, so a host that has read no reply for more than about 6 s can still fail a check.
 `known_issue_a_client_that_is_there_passes_any_number_of_checks` shows the limit on checks.

@@ -40,4 +40,14 @@ The [check at a write's first turn](L7-closed-connection.md#writes-that-wait-for
 | Two hosts write 32 MiB at a time, and the node is stopped cleanly | 0 of 3 runs failed | 2 of 2 failed, with `EIO` for one write |
 
 The two programs differed by other commits too, and the cause was found by reading. Whether a single restart can be enough was not tested.
-`known_issue_a_queued_write_outlasts_two_restarts_of_its_node` counts six checks: one on arrival, one at the first turn, and two for each restart.
+`a_queued_write_outlasts_two_restarts_of_its_node` counts six checks: one on arrival, one at the first turn, and two for each restart.
+
+**Fix.** A structured reply now has a sixth byte that can be sent early, which makes up for that check. It is the flag that marks a chunk as its reply's last. Only a read can have several chunks, and one that follows
+the sixth byte is sent as a single chunk, as with `NBD_CMD_FLAG_DF`. No check is skipped or moved.
+
+**Test.** `a_client_with_structured_replies_passes_six_checks_and_then_gets_one_chunk` in `crates/io/nbd/tests/server/hangups.rs`. The tester's first load failed in one run of one just before the fix, and in none of three with it.
+The second failed in none of one and none of two, so it shows nothing. The closed connection's old write still landed in none of 6 tries.
+
+**Cost.** That one read has its holes sent as zeros.
+
+**What remains.** The rolling restart above needs eight checks, and its script still gets `EIO`. Simple replies gain no byte, so a queued write has six of its seven left for other checks.

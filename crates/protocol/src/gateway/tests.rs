@@ -612,7 +612,7 @@ fn known_issue_the_rest_of_a_write_that_has_begun_is_sent_without_a_check() {
 /// See `journal/bugs/new-rolling-restart-uses-up-checks.md`. The write is larger than the window, so
 /// it has parts left to send throughout. Each node is restarted twice, which stands for four nodes.
 #[test]
-#[should_panic(expected = "a host can answer only five")]
+#[should_panic(expected = "a host can answer only six")]
 fn known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer() {
     let open = [IN_SYNC[0]; 2];
     let mut fixture = writable();
@@ -624,13 +624,12 @@ fn known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer() {
         fixture.restart(node);
     }
     let checks = fixture.host_checks;
-    assert!(checks <= 5, "it needs {checks} checks, and a host can answer only five");
+    assert!(checks <= 6, "it needs {checks} checks, and a host can answer only six");
 }
 
-/// The same file describes this. The server has checked the host once before it took the write.
+/// The server has checked the host once before it took the write.
 #[test]
-#[should_panic(expected = "it needs 6 checks")]
-fn known_issue_a_queued_write_outlasts_two_restarts_of_its_node() {
+fn a_queued_write_outlasts_two_restarts_of_its_node() {
     let open = [IN_SYNC[0]; 2];
     let mut fixture = writable();
     fixture.run(open, 1000);
@@ -641,8 +640,7 @@ fn known_issue_a_queued_write_outlasts_two_restarts_of_its_node() {
     for _ in 0..2 {
         fixture.restart(0);
     }
-    let checks = 1 + fixture.host_checks;
-    assert!(checks <= 5, "it needs {checks} checks, and a host can answer only five");
+    assert_eq!(1 + fixture.host_checks, 6, "a host can answer only six checks");
 }
 
 impl Fixture {

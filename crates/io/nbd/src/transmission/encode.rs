@@ -36,11 +36,14 @@ pub(super) fn data_len(context: &ReplyContext, answer: &Answer) -> u64 {
     }
 }
 
-/// The bytes with which [`rest_of_reply`] lets any reply begin: the magic number, and the upper
-/// bytes of the field after it.
+/// How many bytes a chunk has up to the end of its flags, which say whether it is the reply's last.
+const FLAGS_END: usize = 6;
+
+/// The bytes with which [`rest_of_reply`] lets any reply begin: the magic number, and then the flags
+/// of a reply that has one chunk, or the upper bytes of the error.
 pub(super) fn common_start(structured: bool) -> Vec<u8> {
     match structured {
-        true => [&magic::STRUCTURED_REPLY.to_be_bytes()[..], &[0]].concat(),
+        true => [&magic::STRUCTURED_REPLY.to_be_bytes()[..], &chunk::DONE.to_be_bytes()].concat(),
         false => [&magic::SIMPLE_REPLY.to_be_bytes()[..], &[0; 3]].concat(),
     }
 }
@@ -56,6 +59,12 @@ pub(super) fn rest_of_reply(
     match result {
         Ok(Answer::Written) if context.structured => {
             chunk_header(whole.header(), context, chunk::NONE, true, 0);
+        }
+        // Only a read can have several chunks, and the client has been told that this is the last.
+        result @ Ok(Answer::Read(_)) if sent >= FLAGS_END => {
+            let mut context = *context;
+            context.header.flags |= command_flag::DONT_FRAGMENT;
+            reply(&mut whole, &context, result);
         }
         result => reply(&mut whole, context, result),
     }

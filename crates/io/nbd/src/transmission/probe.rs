@@ -198,7 +198,7 @@ impl ClientProbe {
         is_cut_off
     }
 
-    /// How many checks have used up a byte of the next reply. There are five or seven such bytes, and
+    /// How many checks have used up a byte of the next reply. There are six or seven such bytes, and
     /// after those a check succeeds only if a reply is sent meanwhile.
     pub fn checks_since_reply(&self) -> usize {
         self.0.sent_ahead()

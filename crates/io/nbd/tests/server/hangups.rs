@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_nbd::wire::command::*;
-use twinsite_nbd::wire::magic;
+use twinsite_nbd::wire::{chunk, magic};
 use twinsite_nbd::{
     Answer, Backend, Chunk, ClientProbe, Command, ConnectionId, Export, Limits, Listener, Reply,
     RequestInfo, serve,
@@ -29,6 +29,7 @@ struct Recorder {
     /// Whether the connection that ended last was lost.
     was_lost: Cell<Option<bool>>,
     has_given_permit: Cell<bool>,
+    holds_reads: Cell<bool>,
     /// For the newest connection.
     probe: Cell<Option<ClientProbe>>,
 }
@@ -64,6 +65,9 @@ impl Backend for Recorder {
     fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
         let data = match command {
             Command::Write { data, .. } => data,
+            Command::Read { .. } if self.holds_reads.get() => {
+                return self.held.borrow_mut().push(reply);
+            }
             Command::Read { len, .. } => {
                 return reply.send(Ok(Answer::Read(vec![Chunk::Zero(len)])));
             }
@@ -358,7 +362,39 @@ fn a_client_that_is_there_passes_five_checks_before_its_next_reply() {
     });
 }
 
-/// See `journal/bugs/new-many-new-writers.md`. A write that outlasts the longest hold needs a sixth.
+/// A write that has waited for its first turn needs one check more. The sixth byte says that the next
+/// chunk ends its reply, so a read that follows it cannot be sent in pieces.
+#[test]
+fn a_client_with_structured_replies_passes_six_checks_and_then_gets_one_chunk() {
+    for (checks, kind, flags) in [(6, chunk::DATA, chunk::DONE), (5, chunk::HOLE, 0)] {
+        with_server(async |recorder, address| {
+            let mut client = TcpStream::connect(address).await.unwrap();
+            client.read_exact(&mut [0; 18]).await.unwrap();
+            client.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x08\0\0\0\0").await.unwrap();
+            client.write_all(b"IHAVEOPT\0\0\0\x01\0\0\0\x01v").await.unwrap();
+            client.read_exact(&mut [0; 20 + 10]).await.unwrap();
+            let (probe, mut read) = (recorder.next_probe().await, Vec::new());
+            recorder.holds_reads.set(true);
+            header(READ, 0, 1024).encode(&mut read);
+            client.write_all(&read).await.unwrap();
+            recorder.until(|_| !recorder.held.borrow().is_empty()).await;
+            while probe.checks_since_reply() < checks {
+                assert!(probe.is_present().await, "a client that is there has failed a check");
+            }
+            let chunks = vec![Chunk::Zero(512), Chunk::Data(vec![OLD; 512].into())];
+            recorder.held.take().remove(0).send(Ok(Answer::Read(chunks)));
+            assert_eq!(client.read_u32().await.unwrap(), magic::STRUCTURED_REPLY);
+            assert_eq!(client.read_u16().await.unwrap(), flags);
+            assert_eq!(client.read_u16().await.unwrap(), kind);
+            let _cookie = client.read_u64().await.unwrap();
+            let mut payload = vec![0; client.read_u32().await.unwrap() as usize];
+            client.read_exact(&mut payload).await.unwrap();
+            assert!(kind == chunk::HOLE || payload[8..] == [[0; 512], [OLD; 512]].concat());
+        });
+    }
+}
+
+/// See `journal/bugs/new-many-new-writers.md`. A write that outlasts the longest hold needs more.
 #[test]
 #[should_panic(expected = "a client that is there has failed a check")]
 fn known_issue_a_client_that_is_there_passes_any_number_of_checks() {

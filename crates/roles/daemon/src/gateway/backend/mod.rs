@@ -68,7 +68,7 @@ const HOST_PATIENCE_MIN: Duration = Duration::from_secs(2);
 /// takes so long.
 const SLOW_CHECK: Duration = Duration::from_millis(250);
 
-/// A client can answer only five checks before its next reply. After this many, the connection's writes
+/// A client can answer only six checks before its next reply. After this many, the connection's writes
 /// share each further one.
 const SEPARATE_CHECKS_MAX: usize = 2;
 
