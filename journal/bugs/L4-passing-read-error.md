@@ -18,7 +18,7 @@ checksum is ever saved as lost, once the volume has 1,024 overlays.
 
 A replaced copy is not dropped while it cannot read something that it should save. The store tells an export whether a sector failed to be read or failed its checksum. In the first case the copy saves the rest, and repeats the export
 after ten seconds, or after ten times as long as it took. What it then reads [is saved](new-diverged-sector-stays-lost.md).
-A copy that a resync is about to overwrite also saves the rest, and repeats such a read after a second, up to 20 times in all under one configuration. Its admission waits meanwhile, and the survivor's writes [do not](new-a-waiting-joiner-stalls-writes.md).
+A copy that a resync is about to overwrite also saves the rest, and repeats such a read after a second, up to 20 times [in all](new-repeats-begin-again.md). Its admission waits meanwhile, and the survivor's writes [do not](new-a-waiting-joiner-stalls-writes.md).
 A block that has been reported as lost stays so only until the scrub can read it.
 
 **Test.** `read_faults.rs` of the storage crate strikes every read of a checkpoint and of a query in turn, with a sector that fails up to nine times, an outage of three seconds, and an outage without end.

@@ -376,6 +376,17 @@ fn a_sector_that_the_joiner_can_never_read_delays_its_admission_by_less_than_hal
     assert_eq!(cluster.serving_members(), Some([A, B].into()));
 }
 
+#[test]
+fn the_admission_of_another_copy_does_not_begin_that_delay_again() {
+    let (mut cluster, block) = with_a_block_to_save();
+    cluster.fail_reads(B, block);
+    cluster.run_for(15_000);
+    cluster.place(&[A, B, SPARE_A], &[]);
+    cluster.await_members(&[A, SPARE_A]);
+    cluster.run_for(15_000);
+    assert_eq!(cluster.serving_members(), Some([A, B, SPARE_A].into()));
+}
+
 /// Node a has diverged, and cannot read every other one of its first `blocks`. It is about to return.
 fn with_unreadable_diverged_blocks(blocks: u64) -> Cluster {
     let mut cluster = split();

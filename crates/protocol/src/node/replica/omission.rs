@@ -276,7 +276,7 @@ impl Replica {
             && acceptor.accepted.is_none()
             && acceptor.active_config.as_ref().is_some_and(|config| config.has(cx.shared.id))
         {
-            self.joiner.stop();
+            self.joiner.stop(true);
             self.proposer_client.persist(cx, AcceptorStep::Readmit);
             self.proposer_client.confirm();
             self.trust = Fitness::Unvouched;

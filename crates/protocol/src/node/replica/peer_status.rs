@@ -46,7 +46,7 @@ impl Replica {
             self.trust = if complete { Fitness::Trusted } else { Fitness::Unvouched };
         }
         self.self_vouched &= config.exposure_of(cx.durable.placement.shard).is_some();
-        self.joiner.stop();
+        self.joiner.stop(config.has(cx.shared.id));
         self.recorders = Default::default();
         self.peers.turn_over(cx);
         self.proposer_client.persist(cx, step);

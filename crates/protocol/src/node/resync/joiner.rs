@@ -128,7 +128,7 @@ pub(in crate::node) struct Joiner {
     exported_timeline: Option<Timeline>,
     /// The surveys that the store has yet to answer.
     surveys: usize,
-    /// How many failed reads have been repeated under this configuration.
+    /// How many failed reads have been repeated since this copy was last a member.
     repeats: u32,
     /// The search of a layer that a promotion has abandoned. It outlasts configurations.
     search: Option<Box<LayerSearch>>,
@@ -141,9 +141,12 @@ fn send(cx: &mut Cx, to: NodeId, attempt: Attempt, message: ResyncMessage) {
 }
 
 impl Joiner {
-    pub(in crate::node) fn stop(&mut self) {
+    pub(in crate::node) fn stop(&mut self, is_admitted: bool) {
         (self.current, self.postponed, self.discarding) = (None, None, None);
-        (self.salvage, self.staged_salvage, self.repeats) = Default::default();
+        (self.salvage, self.staged_salvage) = Default::default();
+        if is_admitted {
+            self.repeats = 0;
+        }
     }
 
     pub(in crate::node) fn is_current_attempt(&self, source: NodeId, attempt: Attempt) -> bool {
