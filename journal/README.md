@@ -192,9 +192,11 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-a-wait-for-each-bad-sector.md): A range of bad sectors held up a node's writes for two seconds a block.
 - [New](bugs/new-a-waiting-joiner-stalls-writes.md): A joiner that could not save its diverged data stalled the survivor's writes again and again.
 - [New](bugs/new-abandoned-image-promoted.md): An image that a promotion had given up was offered as one from the split.
-- [New](bugs/new-abandoned-requests-fail-doctor.md): New: `doctor` failed because hosts closed connections with requests unanswered.
+- [New](bugs/new-abandoned-requests-fail-doctor.md): `doctor` failed because hosts closed connections with requests unanswered.
 - [New](bugs/new-acknowledged-after-a-promotion.md): A paused gateway acknowledged a write that a promotion had given up.
+- [New](bugs/new-admitted-on-an-old-report.md): A copy was admitted again on a report from before its removal.
 - [New](bugs/new-adoption-takes-another-groups-volume.md): An adoption could give one group the volume of another.
+- [New](bugs/new-advice-after-a-restore.md): After a restore, `status` gave advice that was wrong or harmful.
 - [New](bugs/new-allowance-outlives-its-resync.md): Writes waited for up to a second after a resync had ended.
 - [New](bugs/new-cache-lacks-a-group.md): A gateway that restarted did not tell a saved point if its cached directory lacked the group.
 - [New](bugs/new-cancelled-move-fails-requests.md): Cancelling a move gave hosts errors while the other site's copy was down.
@@ -204,9 +206,15 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-check-passes-a-former-survivor.md): `node check` passed a former survivor that had yet to save its diverged data.
 - [New](bugs/new-check-passes-a-replaced-copy.md): `node check` passed a replaced copy that had the last copy of a lost block.
 - [New](bugs/new-checker-believes-a-replaced-witness.md): The simulator took a known wait for a new outage.
+- [New](bugs/new-checker-blames-a-paused-full-node.md): The simulator blamed a node that had yet to learn that it was full.
+- [New](bugs/new-checker-counts-an-old-image.md): The simulator took a joiner's old image for a copy of a block that had rotted everywhere.
+- [New](bugs/new-checker-misses-rot-in-a-checkpoint.md): The simulator missed rot in what a checkpoint had just written.
+- [New](bugs/new-checker-wants-needless-diverged-data.md): The simulator asked for diverged data that no promotion had given up.
 - [New](bugs/new-chunk-with-too-many-pieces.md): A resync could stop at a range that had been trimmed block by block.
+- [New](bugs/new-connections-start-in-turn.md): Connections that open and write one volume at once get `EIO`.
 - [New](bugs/new-counter-spoils-backups.md): One node or gateway could make every later backup impossible to restore.
 - [New](bugs/new-cut-of-a-new-group.md): For three seconds after a group was created, `status` gave no advice about a cut.
+- [New](bugs/new-dead-host-keeps-its-permits.md): A host that died during a failover gave other hosts `EIO`.
 - [New](bugs/new-deleted-group-is-awaited.md): After the deletion of a group that no node held, `wait` fails while one of its nodes is down.
 - [New](bugs/new-discard-is-repeated.md): A discard could also erase the diverged data that a node saved after it.
 - [New](bugs/new-distant-witness-closes-the-windows.md): Large reads and writes failed at a survivor whose witness was far away.
@@ -216,10 +224,12 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-diverged-sector-stays-lost.md): Diverged data kept a sector as lost although it had been read since.
 - [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
 - [New](bugs/new-doctor-trusts-a-partial-resync.md): `doctor` said that the witness could be lost while one shard depended on it.
+- [New](bugs/new-dropped-copy-is-offered.md): The witness offered a copy that had been dropped as an image to promote.
 - [New](bugs/new-dropped-replica-forgot.md): A node that dropped its copy forgot its promise and its configuration.
+- [New](bugs/new-empty-witness-believes-an-empty-joiner.md): A witness with an empty disk dropped an admission on the word of a joiner with an empty disk.
 - [New](bugs/new-empty-witness-clears-a-node.md): `node check` cleared the only current copy after the third site had been rebuilt.
 - [New](bugs/new-empty-witness-ignores-an-emptied-member.md): A witness on an empty folder cannot start a lost shard again.
-- [New](bugs/new-epochs-rest-on-the-clock.md): New: a fence rested on the manager's clock.
+- [New](bugs/new-epochs-rest-on-the-clock.md): A fence rested on the manager's clock.
 - [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
 - [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
 - [New](bugs/new-fences-stuck-after-a-restore.md): The last image could not be promoted after the restore of a backup from before its move.
@@ -242,18 +252,19 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-kept-copy-misses-a-promotion.md): A replaced copy saved nothing if a promotion came while it was kept.
 - [New](bugs/new-kept-sectors-are-in-no-report.md): Sectors that a node keeps are in no report, and cannot be given up.
 - [New](bugs/new-last-writes-not-counted.md): The last writes of a survivor that died were never counted as at risk.
-- [New](bugs/new-late-answer-to-a-promotion.md): New: a late answer to one promotion was taken for the answer to the next.
+- [New](bugs/new-late-answer-to-a-promotion.md): A late answer to one promotion was taken for the answer to the next.
 - [New](bugs/new-late-disk-hurried-out.md): A late disk that failed no request was removed after 7 s.
 - [New](bugs/new-late-takeover.md): A lost survivor's takeover that arrives late fences the new writer.
 - [New](bugs/new-left-out-member-dropped-unsaved.md): A member that a promotion had left out saved nothing if it was replaced.
 - [New](bugs/new-limit-discards-a-committed-entry.md): A tail limit discarded a committed entry.
+- [New](bugs/new-long-reply-is-cut-short.md): A command that had taken effect reported no answer from the manager.
 - [New](bugs/new-longer-log-resynced-unsaved.md): A copy whose log was longer than the witness knew saved nothing after a promotion.
 - [New](bugs/new-lost-blocks-need-room.md): A resync asked for room for blocks that its source had lost, and stopped at `no-room`.
 - [New](bugs/new-lost-index-needs-twice-the-room.md): The repair of a lost index file fills a disk that is more than half full.
 - [New](bugs/new-lost-reader-spares-the-former-writer.md): A takeover with the rank of a lost reader spared the writer that it replaced.
 - [New](bugs/new-lost-sectors-not-asked-again.md): Sectors that no member could read were not repaired when a copy that had them returned.
 - [New](bugs/new-lost-shard-after-a-restore.md): After `catalog restore`, a group with a lost shard could never be recovered.
-- [New](bugs/new-manager-misses-changes.md): New: a manager that its nodes had left and come back to showed their old state as fresh.
+- [New](bugs/new-manager-misses-changes.md): A manager that its nodes had left and come back to showed their old state as fresh.
 - [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
 - [New](bugs/new-many-scrubs-starve-resync.md): The scrubs of many groups keep a node's resyncs from ending.
 - [New](bugs/new-move-back-is-not-counted.md): A manager built with overflow checks panicked when a copy went back to its predecessor.
@@ -264,12 +275,14 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-no-space-on-an-old-lease.md): After its clock had stood still, a removed node refused a write for lack of space.
 - [New](bugs/new-node-dies-as-a-standby-takes-over.md): A node that dies just as a standby takes over stops the group.
 - [New](bugs/new-old-backup-clears-the-last-image.md): After the restore of an old backup, `node check` cleared a group's last image.
+- [New](bugs/new-old-joiner-lets-members-go-on.md): A joiner on an old disk let removed members serve old data.
 - [New](bugs/new-old-report-clears-a-survivor.md): `node check` passed a former survivor on a report from before it had its copy.
 - [New](bugs/new-omitted-source-resumes-a-layer.md): An omitted member could resume its sibling's resync.
 - [New](bugs/new-open-session-hides-a-lost-one.md): A connection that was already open hides one that is lost, and its fenced client takes the volume back.
 - [New](bugs/new-out-of-range-on-an-old-lease.md): After its clock had stood still, a removed node refused a valid write as out of range.
 - [New](bugs/new-overflowed-record-never-clears.md): A record of lost sectors that had overflowed stayed so after every block had been written again.
 - [New](bugs/new-overtaken-promotion-judged.md): The simulator called an image old after a promotion that never served.
+- [New](bugs/new-overtaken-writes-use-up-checks.md): One cut gave `EIO` to a host that was copying a sparse image.
 - [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
 - [New](bugs/new-planted-bug-never-settles.md): A deliberate bug made a copy loop until the simulator had used all memory.
 - [New](bugs/new-points-dropped-in-silence.md): A gateway dropped saved points in silence if their file was damaged or had the older layout.
@@ -278,17 +291,20 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-promotion-holds-nobody.md): A promotion did not hold the hosts of a `--resume manual` group.
 - [New](bugs/new-queries-wait-in-turn.md): Queued queries each wait for their bad sectors in turn, and hold up the journal.
 - [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
+- [New](bugs/new-reads-outrun-repairs.md): Reads of a rotten copy failed although the other copy had every block.
 - [New](bugs/new-recorder-missing-from-an-old-layout.md): A survivor on an old disk did not wait for a recorder that was placed later.
 - [New](bugs/new-removal-demanded-before-a-drop.md): The simulator counted the time for a node's removal from before it had dropped a packet.
 - [New](bugs/new-repaired-block-is-called-lost.md): A read failed for a block that had just been repaired.
 - [New](bugs/new-repeated-export-is-slow.md): Saving a large hole a second time held up all of a node's diverged data.
+- [New](bugs/new-repeats-begin-again.md): A joiner repeated its failed reads anew after each change of members.
 - [New](bugs/new-repeats-outlast-the-convergence-check.md): The simulator's wait for convergence left no time for a joiner's repeated reads.
 - [New](bugs/new-replaced-copy-dropped-early.md): With two copies a site, a replaced copy was dropped before its replacement had read anything.
 - [New](bugs/new-replaced-copy-forgets-it-was-passed-over.md): A copy that was newer than the promoted image, and was replaced while away, saved no diverged data.
+- [New](bugs/new-reply-that-never-arrived.md): A host that gave up on a reply which it never got took its exclusive volume back.
 - [New](bugs/new-request-to-the-wrong-shard.md): A gateway with old placements sent a shard's requests to a copy of another shard.
 - [New](bugs/new-reset-at-the-host.md): A reset that reaches only the host lets a fenced client take its volume back.
 - [New](bugs/new-restarted-site-waits-for-the-others-witness.md): A site that has restarted waits until the other site reaches its last witness.
-- [New](bugs/new-restore-drops-what-the-backup-knew.md): New: a restore left out the backup's fences, and which nodes keep diverged data.
+- [New](bugs/new-restore-drops-what-the-backup-knew.md): A restore left out the backup's fences, and which nodes keep diverged data.
 - [New](bugs/new-restore-is-not-recalled.md): A restored catalog never reminded a running witness.
 - [New](bugs/new-rolling-restart-uses-up-checks.md): A rolling restart fails a long write over TCP, because the gateway runs out of checks of its host.
 - [New](bugs/new-salvage-discarded-while-members-are-down.md): The last copy of lost blocks could be discarded while the members were down.
@@ -296,7 +312,9 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-saved-points-go-unused.md): A gateway that had saved how far it had written did not always stop a group that had gone back.
 - [New](bugs/new-simulated-operator-gave-up.md): The simulated operator did not promote a group whose survivor had rotted.
 - [New](bugs/new-simulated-operator-gives-up.md): The simulated operator did not promote a group whose survivor had a rotten journal.
+- [New](bugs/new-simulated-operator-withholds-a-recorder.md): The simulated operator kept off the node that a survivor waited for.
 - [New](bugs/new-simulator-harms-the-last-image.md): The simulator emptied the only copy that its operator could promote.
+- [New](bugs/new-size-of-a-deleted-volume.md): A handshake named the size of a deleted volume.
 - [New](bugs/new-slow-disks-that-nobody-timed.md): `status` and `doctor` passed while every node's disk was slow, or an idle one had hung.
 - [New](bugs/new-slow-handshakes-during-an-outage.md): Every handshake took 0.8 s while its site was out.
 - [New](bugs/new-slow-to-read.md): A disk that was slow only to read failed its site's reads, beside a sound copy.
@@ -304,6 +322,8 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-slow-witness-withholds-an-admission.md): A witness with a slow disk never announced an admission that it had saved.
 - [New](bugs/new-source-forgets-what-it-left-out.md): A source forgot the lost sectors that it left out of a chunk, and counted as in sync without them.
 - [New](bugs/new-staged-trims-in-one-checkpoint.md): One checkpoint folds all the trims that a resync has staged.
+- [New](bugs/new-stale-denial-of-a-joiner.md): A witness dropped an active admission on a report from before it was proposed.
+- [New](bugs/new-standby-believes-two-old-disks.md): A standby dropped an active admission on the word of two copies that had restarted.
 - [New](bugs/new-standby-forgets-a-split.md): A witness that had missed a split still brought back the losing side.
 - [New](bugs/new-standby-promotes-an-older-image.md): A standby that had missed a removal promoted an older image unasked.
 - [New](bugs/new-status-ok-where-doctor-failed.md): `status` said OK for three faults for which `doctor` failed.
@@ -318,7 +338,8 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-unread-block-status.md): Block status replies that a host does not read swell the gateway.
 - [New](bugs/new-unreadable-sector-bars-a-replaced-survivor.md): One unreadable sector bars a replaced survivor from its group.
 - [New](bugs/new-unsaved-diverged-data-is-overwritten.md): Diverged data that could not be saved was overwritten once another group had saved its own.
-- [New](bugs/new-unsent-requests-escape-doctor.md): New: `doctor` missed the requests that failed before they were sent.
+- [New](bugs/new-unsealed-joiner-looks-wiped.md): A joiner that had given up its seal was taken for a node with an empty disk.
+- [New](bugs/new-unsent-requests-escape-doctor.md): `doctor` missed the requests that failed before they were sent.
 - [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.
 - [New](bugs/new-wholly-dirty-resync.md): A resync that hosts kept wholly dirty hardly moved on a full link, and its hosts were not slowed.
 - [New](bugs/new-witness-panics-on-a-flipped-bit.md): One flipped bit in a witness's records made it panic at every start.

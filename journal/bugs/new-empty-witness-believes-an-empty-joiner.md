@@ -13,7 +13,8 @@ It still counts the run to which the admission was proposed, and a joiner whose 
 
 **Cost.** If a joiner loses its disk in the middle of its admission, and no witness that has decided for the group is left, the group needs a promotion. The report and the checkpoint have a new field.
 
-**What remains.** If either disk is old and not empty, and the manager is down, the admission is still forgotten. That is [L24](L24-survivor-and-witness-both-old.md): the witness sees the same as when both have restarted just before the joiner accepted.
+**What remains.** If either disk is old and not empty, and the manager is down, the admission is still forgotten. That is [L24](L24-survivor-and-witness-both-old.md): the witness sees the same as when both have restarted just before the joiner accepted. A standby that decided for the group long ago counts as a witness with an old disk.
 
 **Review.** Another independent tester found three faults in the first version, `579b8878`, all on real processes. It took a joiner that had given up its seal and restarted for an empty one, so the group waited although no node had lost a disk.
 It missed a joiner that had gone on together with an old member. And it did not bind a standby.
+A third tester reran those cases on `d2a9f872`, tried restarts and undrains beside a replaced witness, and found no fault in it.

@@ -12,3 +12,4 @@ But two denials make a proposal void, on the assumption that at most one disk is
 **Test.** `two_joiners_deny_an_admission_under_which_they_went_on_alone` in the model gives the wrong answer with the planted bug `IgnoreDeniedProposal`, which is the old rule.
 
 **Cost.** If the witness fails in the middle of an admission, and copies that could have gone on alone under it restart or are away, a standby waits for that witness. It already did so outside an admission.
+On real processes, a site with two shards that lost power just then kept the standby waiting, where `470afde0` went on. If that site fails again before the first witness returns, the group waits for the site too, or for a promotion, as in [H5](H5-witness-dies-during-a-change.md).
