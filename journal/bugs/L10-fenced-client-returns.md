@@ -47,7 +47,7 @@ A gateway keeps 32 lost sessions for each volume, and they make the entry that o
 In a group that has been promoted, the recall of a session whose id has been pushed out may cost one `volume unfence`. So may that of a session which only the lost survivor had, even if its client had reconnected there and closed cleanly,
 or if the command was given before the recall. `volume list` shows such a fence only once that gateway has restarted, or has opened or lost a session.
 If a connection is lost that a full table had no room for, the next takeover keeps out every client but the writer until `volume unfence`.
-In a group that has been promoted, each client that a gateway drops from its list may cost that gateway's other clients one `volume unfence`.
+In a group that has been promoted, each client that a gateway drops from its list may cost that gateway's other clients a `volume unfence`. A refused client can push out another, so it may take several, and [clients that keep changing their address may never get in](new-unfence-lets-no-new-client-in.md).
 
 **What remains.** In each of these the log sees the same entries as in a history in which the write must succeed.
 - A fenced client closes with no write failed or unanswered, or leaves its connection open and [still answers on it](new-reset-at-the-host.md), and connects again. A guest that migrates back does the same.
