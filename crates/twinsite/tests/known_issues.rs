@@ -102,7 +102,6 @@ expected_to_fail! {
     new_authority_and_lost_catalog_forget_a_removal: ByTiming,
     overload_gives_eio: ByTiming,
     connections_at_once_get_eio: ByTiming,
-    many_connections_delay_handshakes: ByTiming,
     unfence_lets_no_new_client_in: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
     both_sites_dip_one_returns: Always,

@@ -687,7 +687,7 @@ impl Shard {
                 _ => self.fail(now, jobs, id, Failure::Unavailable),
             },
             // A duplicate of the change would do nothing either.
-            Reply::Failed(failure @ Failure::StampHeld(..))
+            Reply::Failed(failure @ (Failure::StampHeld(..) | Failure::TooManySessions))
                 if matches!(pending.part.command, Command::Session(..)) =>
             {
                 pending.live_until = now;

@@ -177,6 +177,7 @@ impl Fixture {
             let reply = match request {
                 Request::Write { .. } if is_full => Reply::Failed(Failure::NoSpace),
                 Request::Write { write, .. } => self.apply(Entry::Write(write)),
+                Request::Session { update, .. } => self.apply(Entry::Session(update)),
                 _ => Reply::Done(Outcome::Read(vec![Piece {
                     offset: 0,
                     content: Content::Zero(512),
@@ -662,4 +663,17 @@ impl Fixture {
         self.run_and_pass_check(stopped);
         self.run_and_pass_check(open);
     }
+}
+
+/// A volume's session changes are sent one at a time, so a late answer would delay all the others.
+#[test]
+fn a_session_that_the_table_has_no_room_for_is_answered_at_once() {
+    let mut fixture = writable();
+    for number in 0..100 {
+        let change =
+            SessionChange::Register { host: None, since: Default::default(), writes: false };
+        fixture.request(Command::Session(SessionNumber(number), change), Duration::ZERO);
+        assert!(fixture.run(IN_SYNC, 500).is_some(), "session {number} has no answer");
+    }
+    assert!(matches!(fixture.answer, Some(Err(Failure::TooManySessions))));
 }
