@@ -265,6 +265,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-lost-sectors-not-asked-again.md): Sectors that no member could read were not repaired when a copy that had them returned.
 - [New](bugs/new-lost-shard-after-a-restore.md): After `catalog restore`, a group with a lost shard could never be recovered.
 - [New](bugs/new-manager-misses-changes.md): A manager that its nodes had left and come back to showed their old state as fresh.
+- [New](bugs/new-many-connections-delay-handshakes.md): After many connections, a gateway refused the handshakes of a volume that is made exclusive.
 - [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
 - [New](bugs/new-many-scrubs-starve-resync.md): The scrubs of many groups keep a node's resyncs from ending.
 - [New](bugs/new-move-back-is-not-counted.md): A manager built with overflow checks panicked when a copy went back to its predecessor.
@@ -306,6 +307,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-restarted-site-waits-for-the-others-witness.md): A site that has restarted waits until the other site reaches its last witness.
 - [New](bugs/new-restore-drops-what-the-backup-knew.md): A restore left out the backup's fences, and which nodes keep diverged data.
 - [New](bugs/new-restore-is-not-recalled.md): A restored catalog never reminded a running witness.
+- [New](bugs/new-rolling-restart-on-a-full-link.md): A quick rolling restart on a full link makes a group unavailable for some seconds.
 - [New](bugs/new-rolling-restart-uses-up-checks.md): A rolling restart fails a long write over TCP, because the gateway runs out of checks of its host.
 - [New](bugs/new-salvage-discarded-while-members-are-down.md): The last copy of lost blocks could be discarded while the members were down.
 - [New](bugs/new-salvage-misses-the-log.md): A copy saved older data in place of an acknowledged write that it had only in its log.
@@ -335,6 +337,7 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [New](bugs/new-two-names-with-one-hash.md): Two hosts whose names had the same hash did not fence each other.
 - [New](bugs/new-unfence-before-a-promotion.md): A `volume unfence` before a promotion does not lift the fence that it was meant for.
 - [New](bugs/new-unfence-forgets-the-writer.md): `volume unfence` forgot the current writer.
+- [New](bugs/new-unfence-lets-no-new-client-in.md): `volume unfence` may never let a new client in.
 - [New](bugs/new-unread-block-status.md): Block status replies that a host does not read swell the gateway.
 - [New](bugs/new-unreadable-sector-bars-a-replaced-survivor.md): One unreadable sector bars a replaced survivor from its group.
 - [New](bugs/new-unsaved-diverged-data-is-overwritten.md): Diverged data that could not be saved was overwritten once another group had saved its own.

@@ -254,6 +254,23 @@ Then 243,000 seeds of all families ran on `721f0590`, from 100,000,000 up, and t
 
 Another 128,500 seeds of all families ran on `f61c6ec`, from 110,000,000 up, and none failed.
 
+Then 408,000 seeds ran on `470afde0`, 81,000 on `992b0d0f`, 135,000 on `579b8878` and 216,000 on `d2a9f872`. Ten failed, and an independent tester's own run found one more. None lost a write or read wrong data.
+
+| Seeds | Cause | State |
+|---|---|---|
+| `mixed` 121056881 | [A joiner that had given up its seal looked wiped](bugs/new-unsealed-joiner-looks-wiped.md). | Fixed |
+| `mixed` 133143569 | [A joiner repeated its failed reads anew](bugs/new-repeats-begin-again.md). | Fixed |
+| `slowness` 93000175 | [A copy was admitted on an old report](bugs/new-admitted-on-an-old-report.md). | Fixed |
+| `mixed` 120604691 | [The simulated operator kept a recorder off](bugs/new-simulated-operator-withholds-a-recorder.md). | Fixed in the simulator |
+| `mixed` 121201583 and 130081844 | The checker [counted an old image](bugs/new-checker-counts-an-old-image.md), and [missed rot in a checkpoint](bugs/new-checker-misses-rot-in-a-checkpoint.md). | Fixed in the simulator |
+| `mixed` 132013770 and 132036703, `lost-takeovers` 132026732 | [The checker asked for needless diverged data](bugs/new-checker-wants-needless-diverged-data.md). | Fixed in the simulator |
+| `aftershocks` 132106616 | It failed that same check, and passes since that fix. It was not traced. | |
+| `stopped-clocks` 132103589 | [The checker blamed a paused node](bugs/new-checker-blames-a-paused-full-node.md). | Fixed in the simulator |
+
+After those fixes, 81,000 seeds of all families ran on `e0ac0d05`, from 135,000,000 up, and none failed.
+
+Fresh random walks of the model of membership found two ways to a wrong answer that no seed had reached: [an old joiner](bugs/new-old-joiner-lets-members-go-on.md), and [an old denial](bugs/new-stale-denial-of-a-joiner.md).
+
 ## Tests of real processes that were looser than their promise
 | Test | Before | Now |
 |---|---|---|
