@@ -4,13 +4,16 @@
 //! [`gateway::Gateway`]. Each takes events and gives effects. The daemons and the simulator drive
 //! the very same code.
 
-pub mod connections;
+mod connections;
+pub mod dirty;
 pub mod gateway;
+pub mod log;
 pub mod machine;
 pub mod membership;
 pub mod mutants;
 pub mod node;
 mod pace;
+mod timers;
 pub mod types;
 pub mod util;
 mod window;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::connections::Rejection;
-use crate::types::ids::Peer;
+use crate::types::ids::{GroupId, Peer};
 use crate::types::time::Instant;
+use crate::types::validate::Invalid;
 use crate::wire::message::Message;
 
 /// The most groups that one poll advances.
@@ -71,4 +71,13 @@ pub enum Effect<Output> {
     Close(Peer),
     Send(Peer, Message),
     Local(Output),
+}
+
+/// An invalid message, which an honest deployment never has. See `wire/validate.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// The peer sent it, and its connection has been closed.
+    Received(GroupId, Invalid),
+    /// This process was about to send it to the peer, and has dropped it.
+    Unsent(GroupId, Invalid),
 }

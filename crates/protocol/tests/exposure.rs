@@ -5,6 +5,7 @@ mod common;
 
 use std::time::Duration;
 
+use twinsite_protocol::log::{Entry, Tail, Write};
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::node::{
     DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, Step,
@@ -14,7 +15,7 @@ use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Incarnation, Lsn, NodeId, Peer, VolumeId, WitnessId,
 };
-use twinsite_protocol::types::log::{Entry, Index, Origin, Position, RequestId, Tail, View, Write};
+use twinsite_protocol::types::position::{Index, Origin, Position, RequestId, View};
 use twinsite_protocol::types::status::Exposure;
 use twinsite_protocol::types::time::{Instant, TICK, WallTime};
 use twinsite_protocol::wire::message::{GroupMessage, Message};

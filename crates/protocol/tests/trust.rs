@@ -4,14 +4,15 @@ mod common;
 
 use std::time::Duration;
 
+use twinsite_protocol::log::Entry;
 use twinsite_protocol::node::{
     DurableState, Node, NodeInput, NodeOptions, NodeOutput, Record, StagingStep, Step,
 };
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer, VolumeId, WitnessId};
-use twinsite_protocol::types::log::{Entry, Index, View};
+use twinsite_protocol::types::position::{Index, View};
+use twinsite_protocol::types::resync::StagingId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus, Wait};
 use twinsite_protocol::types::time::{Instant, TICK};
-use twinsite_protocol::wire::message::StagingId;
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 

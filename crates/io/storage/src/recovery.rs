@@ -34,7 +34,7 @@ use twinsite_protocol::node::{DurableState, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::{Change, EncodedState, Part};
-use twinsite_protocol::wire::validate::{Invalid, Validity};
+use twinsite_protocol::types::validate::{Invalid, Validity};
 
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, DiskError, FileId};

@@ -13,7 +13,7 @@ use crate::connections::Connections;
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::ids::{GroupId, NodeId, Peer, ShardIndex};
 use crate::types::layout::Placement;
-use crate::types::log::RequestId;
+use crate::types::position::RequestId;
 use crate::types::time::Instant;
 use crate::wire::message::GroupMessage;
 

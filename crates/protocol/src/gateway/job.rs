@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Command, Failure, GatewayOutput, Outcome, ShardId, Tag};
+use super::{Command, GatewayOutput, ShardId, Tag};
 use crate::types::class::BULK_PART;
 use crate::types::config::Timeline;
 use crate::types::extent::{Content, Extent, Piece};
 use crate::types::fence::WriterStamp;
-use crate::types::log::RequestId;
+use crate::types::outcome::{Failure, Outcome};
+use crate::types::position::RequestId;
 use crate::types::time::Instant;
-use crate::wire::message::PART_MAX;
-use crate::wire::validate::SPAN_MAX;
+use crate::types::validate::{PART_MAX, SPAN_MAX};
 
 /// A piece of a host's request that is small enough for one message.
 pub(super) struct Part {

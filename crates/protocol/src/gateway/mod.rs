@@ -5,7 +5,7 @@
 //! expiry time, after which no sequencer accepts it. The gateway reports an error only after that
 //! time, so a write that failed cannot be ordered after a later one. In case a node's clock
 //! has stood still, a write also carries a mark: see `node/view/recent_writes.rs`. One that keeps
-//! being overtaken [reserves its place](crate::types::reservations) instead.
+//! being overtaken [reserves its place](crate::log::reservations) instead.
 //!
 //! A gateway whose process was paused may hold writes of hosts that gave up long ago and have since
 //! written the same blocks through another gateway. So it sends no write for a short time after it
@@ -37,23 +37,24 @@ pub use self::shard::SEND_DEADLINE;
 use self::shard::{Context, SendOutcome, Shard, WindowWait};
 use self::shards::Shards;
 use self::timeout_scan::TimeoutScan;
-use crate::connections::{Change, Connections, Heard, Rejection};
+use crate::connections::{Change, Connections, Heard};
+use crate::log::fence::SessionChange;
+use crate::machine::Rejection;
 use crate::types::class::Class;
 use crate::types::config::Timeline;
-use crate::types::extent::{Extent, Piece, Run};
-use crate::types::fence::{
-    Fenced, FencingToken, SessionChange, SessionNumber, StampHold, WriterStamp,
-};
+use crate::types::extent::{Extent, Piece};
+use crate::types::fence::{FencingToken, SessionNumber, WriterStamp};
 use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
 };
 use crate::types::layout::Placement;
+use crate::types::outcome::{Failure, Outcome};
 use crate::types::store::ImageId;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
+use crate::types::validate::{Validity, require};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::wire::message::{GroupMessage, Reply, Route};
-use crate::wire::validate::{Validity, require};
 use crate::{Effect, Event, Machine};
 
 /// How long writes are held after a pause. It is long enough for the driver to read what the kernel
@@ -111,56 +112,6 @@ impl Command {
     fn is_logged(&self) -> bool {
         matches!(self, Command::Write(..) | Command::Session(..))
     }
-}
-
-/// The result of a request that succeeded.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Outcome {
-    /// Data and zeros that cover the extent, in order.
-    Read(Vec<Piece>),
-    /// The write is durable at every member.
-    Written,
-    /// Runs that cover a prefix of the extent.
-    Map(Vec<Run>),
-    Described(Description),
-}
-
-/// A volume as its shard has committed it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Description {
-    /// In bytes.
-    pub size: u64,
-    pub stamp: WriterStamp,
-    /// Whether some client would gain by a new session that is not known to be a reconnection.
-    pub is_contested: bool,
-}
-
-/// Why a request failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Failure {
-    #[error("no current copy serves this site")]
-    Unavailable,
-    #[error("the data failed its checksum and no other copy has it")]
-    Lost,
-    #[error("the volume has been deleted, or the request lies outside it")]
-    OutOfRange,
-    #[error("the node's disk is nearly full")]
-    NoSpace,
-    #[error(transparent)]
-    Fenced(Fenced),
-    #[error("the exclusive volume has too many connections")]
-    TooManySessions,
-    #[error("the gateway has used this request's id before, so its memory has gone back")]
-    IdReused,
-    /// It names the current stamp. A host's write never fails so: see [`GatewayOutput::Confirm`].
-    #[error("another connection has begun to write to the volume")]
-    OldStamp(WriterStamp),
-    /// Only [`SessionChange::StartWriting`] is answered so.
-    #[error("another connection holds the volume's stamp")]
-    StampHeld(WriterStamp, StampHold),
-    /// A host's write never fails so, because it reserves again.
-    #[error("the log has dropped the write's reservation")]
-    NotReserved,
 }
 
 /// What the driver tells the gateway.

@@ -8,8 +8,10 @@ use twox_hash::XxHash3_64;
 
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
-use super::{Command, Failure, Outcome, ShardId};
+use super::{Command, ShardId};
 use crate::connections::Connections;
+use crate::log::reservations::Reservation;
+use crate::log::{SessionUpdate, Write};
 use crate::types::class::Class;
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Content;
@@ -17,14 +19,13 @@ use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
 };
 use crate::types::layout::Placement;
-use crate::types::log::{Fingerprint, Index, Origin, RequestId, SessionUpdate, Write};
-use crate::types::reservations::Reservation;
+use crate::types::outcome::{Failure, Outcome};
+use crate::types::position::{Fingerprint, Index, Origin, RequestId};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
+use crate::types::validate::PART_MAX;
 use crate::util::tables::SmallMap;
 use crate::window::{Window, cost};
-use crate::wire::message::{
-    Absence, CutOffIn, GroupMessage, PART_MAX, Preference, Reply, Request, Route,
-};
+use crate::wire::message::{Absence, CutOffIn, GroupMessage, Preference, Reply, Request, Route};
 
 /// The latest time after its arrival at which a request is sent. It leaves time for the request to
 /// expire and fail within the promised 10 s.

@@ -1,9 +1,10 @@
 //! A gateway whose two nodes are scripted by the test.
 
 use super::*;
+use crate::log::{Applied, Entry, Log, SessionUpdate};
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Content;
-use crate::types::log::{Applied, Entry, Index, Log, Origin, RequestId, SessionUpdate};
+use crate::types::position::{Index, Origin, RequestId};
 use crate::types::time::TICK;
 use crate::wire::message::{Preference, Request, Route};
 

@@ -31,10 +31,10 @@ pub use self::group_backlog::{Backlog, GroupBacklog};
 pub use self::proposer::{Promotion, PromotionRefused, Proposer, StepContext, Timeout, Watermarks};
 pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
-use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term};
+use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term};
 use crate::types::ids::{Incarnation, NodeId, Site, WitnessId, newtype};
 use crate::types::layout::Placement;
-use crate::types::log::{Index, Position, TailLimit};
+use crate::types::position::{Index, Position};
 use crate::types::scrub::{Completeness, LostSectors};
 use crate::util::tables::SmallVec;
 

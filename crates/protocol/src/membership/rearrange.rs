@@ -8,7 +8,7 @@ use crate::types::config::Config;
 use crate::types::ids::Site;
 use crate::types::layout::{Layout, Placement};
 use crate::types::status::Rule;
-use crate::wire::validate::{self, Validate, Validity};
+use crate::types::validate::{self, Validate, Validity};
 
 /// The parts of a layout that affect membership.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

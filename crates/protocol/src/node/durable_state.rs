@@ -11,23 +11,27 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::at_risk::AtRisk;
 use super::damage::LogDamage;
 use super::lacking::Lacking;
-use super::resync::{DirtyLog, DirtyLogStep, Kept, KeptStep, Staging, StagingStep};
-use crate::gateway::Failure;
+use super::resync::{Kept, KeptStep, Staging, StagingStep};
+use crate::dirty::DirtyLogStep;
+use crate::dirty::at_risk::AtRisk;
+use crate::dirty::dirty_log::DirtyLog;
+use crate::log::fence::WantedFences;
+use crate::log::{Applied, Entry, Log, Tail};
 use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::claim::{Claim, Claims};
-use crate::types::config::{Config, Timeline};
+use crate::types::config::{Config, TailLimit, Timeline};
 use crate::types::extent::{Extent, Piece};
-use crate::types::fence::{FencePolicy, WantedFences};
+use crate::types::fence::FencePolicy;
 use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
-use crate::types::log::{Applied, Entry, Index, Log, Position, Tail, TailLimit, View};
+use crate::types::outcome::Failure;
+use crate::types::position::{Index, Position, View};
+use crate::types::resync::Basis;
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::util::tables::{Map, SmallVec};
-use crate::wire::message::Basis;
 use crate::wire::message::QuorumState;
 
 /// One record of the journal.
@@ -585,7 +589,7 @@ mod tests {
     use crate::types::config::Seal;
     use crate::types::ids::{ShardIndex, Site};
     use crate::types::layout::{Resume, WhenStale};
-    use crate::wire::message::StagingId;
+    use crate::types::resync::StagingId;
 
     const GROUP: GroupId = GroupId(0);
     const ME: NodeId = NodeId(0);

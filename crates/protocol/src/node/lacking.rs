@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use super::Step;
 use super::shared::Cx;
 use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
 use crate::types::scrub::{LostSectors, Rescrub};
 use crate::types::store::Digests;
-use crate::util::extent_set::ExtentSet;
-use crate::wire::message::PART_MAX;
+use crate::types::validate::PART_MAX;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Lacking {

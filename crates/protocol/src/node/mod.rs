@@ -8,7 +8,6 @@
 //! [`Machine::poll`] then advances each marked replica, so that a batch of events costs one round
 //! of acknowledgements.
 
-mod at_risk;
 mod damage;
 mod durable_state;
 mod interface;
@@ -29,21 +28,19 @@ use std::time::Duration;
 pub use self::durable_state::{DurableState, Record, Step};
 pub use self::interface::{GiveUpId, NodeInput, NodeOptions, NodeOutput, OrderRefused};
 use self::replica::Replica;
-pub use self::resync::{
-    DirtyLogStep, DirtyMap, Diverged, KeptStep, MapPart, ReplicaSnapshot, StagingStep,
-};
+pub use self::resync::{Diverged, KeptStep, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
-use crate::connections::{Change, Heard, Rejection};
-use crate::machine::GROUPS_PER_POLL;
+use crate::connections::{Change, Heard};
+use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GroupId, Lsn, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::{Instant, LEASE};
+use crate::types::validate::Invalid;
 use crate::util::tables::{Map, Set};
 use crate::wire::message::{CutOffIn, GroupMessage, Reply, ResyncMessage, Route};
-use crate::wire::validate::Invalid;
 use crate::{Effect, Event, Machine};
 
 /// The most groups whose timers are handled in one tick. When the link is cut, every group's timer

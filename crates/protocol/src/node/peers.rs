@@ -7,7 +7,7 @@ use super::shared::{Cx, Shared};
 use crate::types::config::{Config, ConfigId};
 use crate::types::ids::{Incarnation, NodeId, Peer};
 use crate::types::layout::Placement;
-use crate::types::log::View;
+use crate::types::position::View;
 use crate::types::time::{Instant, LEASE, with_drift};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{

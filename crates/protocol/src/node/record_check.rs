@@ -7,9 +7,9 @@
 use super::durable_state::{DurableReplica, DurableState, Record, Step};
 use crate::membership::AcceptorStep;
 use crate::mutants::{self, Mutant};
-use crate::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
-use crate::types::log::Index;
-use crate::wire::validate::{Validate, Validity, require};
+use crate::types::extent::Piece;
+use crate::types::position::Index;
+use crate::types::validate::{Validate, Validity, in_range, require};
 
 impl DurableState {
     /// Checks what [`apply`](DurableState::apply) and the store assume of a record.
@@ -55,9 +55,4 @@ impl DurableReplica {
     pub(super) fn check_commit(&self, index: Index) -> Validity {
         require(index <= self.log.end().index, "a commit is beyond the log")
     }
-}
-
-pub(super) fn in_range(extents: impl IntoIterator<Item = Extent>) -> Validity {
-    let all_fit = extents.into_iter().all(|extent| extent.fits(VOLUME_SIZE_MAX));
-    require(all_fit, "an extent is unaligned or out of range")
 }

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::config::{ConfigId, Timeline};
 use crate::types::ids::{Incarnation, NodeId};
+use crate::types::validate::COUNTER_MAX;
 use crate::util::tables::SmallMap;
-use crate::wire::validate::COUNTER_MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {

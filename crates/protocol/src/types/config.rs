@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::ids::{Incarnation, NodeId, ShardIndex, Site, WitnessId, newtype};
 use crate::types::layout::{Layout, Placement, Resume};
-use crate::types::log::Index;
+use crate::types::position::{Index, View};
 use crate::types::time::WallTime;
 use crate::util::rng::Rng;
 use crate::util::tables::SmallVec;
@@ -426,6 +426,19 @@ impl Config {
         next.admissions.extend(sealed.iter().map(|(placement, seal)| (placement.node, *seal)));
         next
     }
+}
+
+/// Where the first view without some copy began. What that copy has beyond it never committed.
+///
+/// A copy whose clock has stood still goes on logging writes after the others have left it behind.
+/// A promotion must not apply those, because the copy lacks writes that were acknowledged before them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TailLimit {
+    pub node: NodeId,
+    pub timeline: Timeline,
+    pub view: View,
+    /// The last entry that the view began with.
+    pub index: Index,
 }
 
 #[cfg(test)]

@@ -12,11 +12,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::types::extent::{BLOCK, Extent};
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
 use crate::types::status::VerifyStatus;
 use crate::types::store::Digests;
-use crate::util::extent_set::ExtentSet;
-use crate::wire::validate::{Validate, Validity, block_or_end, counters};
+use crate::types::validate::{Validate, Validity, block_or_end, counters};
 
 /// How long a background pass takes, unless the operator has set another period for the group.
 pub const DEFAULT_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);

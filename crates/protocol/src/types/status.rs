@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::config::Config;
+use crate::types::config::{Config, TailLimit};
 use crate::types::fence::FenceStatus;
 use crate::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, VolumeId};
 use crate::types::layout::{LayoutSettings, Placement};
-use crate::types::log::{Index, TailLimit};
+use crate::types::position::Index;
 use crate::types::scrub::Completeness;
 use crate::types::store::KeptId;
 use crate::types::time::WallTime;

@@ -9,30 +9,28 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::connections::Heartbeat;
-use crate::gateway::{Failure, Outcome};
+use crate::dirty::{MapPart, ReplicaSnapshot};
+use crate::log::reservations::Reservation;
+use crate::log::{Entry, SessionUpdate, Tail, Write};
 use crate::membership::{Announcement, Report};
-use crate::node::{MapPart, ReplicaSnapshot};
 use crate::types::claim::Claim;
-use crate::types::config::{Config, ConfigId, LogPoint, Seal, Term, Timeline};
+use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::FencePolicy;
 use crate::types::ids::{
     GroupId, GroupKey, Incarnation, NodeId, ShardIndex, Site, VolumeId, newtype,
 };
 use crate::types::layout::Placement;
-use crate::types::log::{
-    Entry, Index, Position, RequestId, SessionUpdate, Tail, TailLimit, View, Write,
-};
-use crate::types::reservations::Reservation;
+use crate::types::outcome::{Failure, Outcome};
+use crate::types::position::{Index, Position, RequestId, View};
+use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::LostSectors;
 use crate::types::status::Exposure;
 use crate::types::store::{Digests, LostSum};
 use crate::types::time::Instant;
+use crate::types::validate::RECORD_LEN_MAX;
 use crate::util::tables::SmallVec;
-
-/// The most data that one request or one resync chunk carries.
-pub const PART_MAX: u64 = 256 << 10;
+use crate::wire::heartbeat::Heartbeat;
 
 /// The two ordered streams of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +54,7 @@ pub enum Message {
 
 impl Message {
     /// No encoded message or journal record is longer than this.
-    pub const LEN_MAX: usize = 48 << 20;
+    pub const LEN_MAX: usize = RECORD_LEN_MAX;
 
     pub fn lane(&self) -> Lane {
         match self {
@@ -466,36 +464,6 @@ pub struct Reached {
     /// The sender's commit index. It keeps the tail short at a member that does not hear from some
     /// third one.
     pub committed: Index,
-}
-
-newtype! {
-    /// One unbroken conversation between a source and a joiner.
-    Attempt(u32)
-}
-newtype! {
-    /// Names a staged layer. It outlives attempts and restarts.
-    StagingId(u64)
-}
-newtype! {
-    /// Counts the chunks of a staged layer.
-    ChunkId(u64)
-}
-
-/// A point in the making of a staged layer. The count alone does not name one: a joiner that has
-/// lost chunks is sent others under the same numbers, and an old disk may bring the first back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ResumePoint {
-    pub attempt: Attempt,
-    pub chunk: ChunkId,
-}
-
-/// What a dirty map is relative to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Basis {
-    /// The image as it was at this committed position.
-    Log(Timeline, Position),
-    /// Whatever the joiner's store holds, which is found out by comparing.
-    Store,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,5 +1,5 @@
 //! The messages that processes exchange.
 
-pub mod budget;
+pub mod heartbeat;
 pub mod message;
-pub mod validate;
+mod validate;

@@ -5,14 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Proposer;
 use crate::types::claim::{Claim, Claims};
-use crate::types::config::{Config, ConfigId, LogPoint, Timeline};
+use crate::types::config::{Config, ConfigId, LogPoint, TailLimit, Timeline};
 use crate::types::ids::{GroupKey, NodeId, ShardIndex};
 use crate::types::layout::Placement;
-use crate::types::log::{Index, Position, TailLimit, View};
+use crate::types::position::{Index, Position, View};
 use crate::types::status::Exposure;
+use crate::types::validate::Validate;
 use crate::util::tables::{SmallMap, SmallVec};
 use crate::wire::message::{Progress, Raise, Watermark, WatermarkRequest};
-use crate::wire::validate::Validate;
 
 /// A witness's durable record of one group: the active configuration and each shard's progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]

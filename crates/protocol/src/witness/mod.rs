@@ -28,22 +28,22 @@ pub use self::group_record::GroupRecord;
 use self::quota::Quotas;
 use self::saves::Saves;
 use self::state::GroupState;
-use crate::connections::{Change, Connections, Heard, Rejection};
-use crate::machine::GROUPS_PER_POLL;
+use crate::connections::{Change, Connections, Heard};
+use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::membership::{Fitness, Proposer, StepContext, Timeout};
 pub use crate::membership::{Promotion, PromotionRefused};
 use crate::mutants::{self, Mutant};
-use crate::types::config::{Config, Timeline};
+use crate::timers::Timers;
+use crate::types::config::{Config, TailLimit, Timeline};
 use crate::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, WitnessId, newtype};
-use crate::types::log::{Index, TailLimit};
+use crate::types::position::Index;
 use crate::types::status::{Arbitration, Changes, GroupStatus, Rule, Slowness};
 use crate::types::time::{DISK_TIMEOUT, Instant, WallTime};
+use crate::types::validate::{self, Validate};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
-use crate::util::timers::Timers;
 use crate::wire::message::{GroupMessage, Watermark};
-use crate::wire::validate::{self, Validate};
 use crate::{Effect, Event, Machine};
 
 /// A save that takes this long marks the disk as slow. No admission then begins, and the copies

@@ -1,11 +1,12 @@
 //! A survivor whose witness gives it a lease, but saves nothing. The entries that cannot commit stay in
 //! its memory and in each of its checkpoints, so they must be bounded.
 
+use twinsite_protocol::log::{Entry, Write};
 use twinsite_protocol::node::{NodeInput, Record, Step};
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Incarnation, ShardIndex, VolumeId};
 use twinsite_protocol::types::layout::{Layout, VolumeSpec};
-use twinsite_protocol::types::log::{Entry, Origin, RequestId, Write};
+use twinsite_protocol::types::position::{Origin, RequestId};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{Reply, Request};
 

@@ -1,11 +1,12 @@
 //! A lease lasts for as long as its holder's clock stands still, so no answer may rest on one alone.
 
-use twinsite_protocol::gateway::Failure;
+use twinsite_protocol::log::Write;
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{GatewayId, Incarnation, NodeId, Peer, ShardIndex, VolumeId};
 use twinsite_protocol::types::layout::{Layout, VolumeSpec};
-use twinsite_protocol::types::log::{Origin, RequestId, Write};
+use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::position::{Origin, RequestId};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{Reply, Request};
 

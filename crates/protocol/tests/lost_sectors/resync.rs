@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use twinsite_protocol::dirty::DirtyMap;
 use twinsite_protocol::gateway::Command;
-use twinsite_protocol::node::{DirtyMap, GiveUpId, NodeInput};
+use twinsite_protocol::node::{GiveUpId, NodeInput};
 use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::{Site, VolumeId};
 use twinsite_protocol::types::scrub::{Completeness, LostSectors};

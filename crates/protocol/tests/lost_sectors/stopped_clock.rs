@@ -1,9 +1,10 @@
 //! Machines whose clocks do not count a pause. See `journal/bugs/L13-paused-machine-reads-stale.md`.
 
 use twinsite_protocol::gateway::Tag;
+use twinsite_protocol::log::Write;
 use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Incarnation, Site, VolumeId};
-use twinsite_protocol::types::log::{Origin, RequestId, Write};
+use twinsite_protocol::types::position::{Origin, RequestId};
 use twinsite_protocol::types::time::{Instant, REQUEST_LIFE};
 use twinsite_protocol::wire::message::{GroupMessage, Request};
 use twinsite_protocol::witness::{Promotion, WitnessInput};

@@ -11,7 +11,7 @@ use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::types::config::{Config, ConfigId, Seal, Term};
 use twinsite_protocol::types::ids::{Incarnation, NodeId, WitnessId};
 use twinsite_protocol::types::layout::Placement;
-use twinsite_protocol::types::log::{Index, Position};
+use twinsite_protocol::types::position::{Index, Position};
 
 use crate::scenario::{Flaw, Scenario};
 use crate::shared::{Shared, memo};

@@ -14,7 +14,7 @@ use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Lsn, NodeId, Peer, ShardIndex, Site, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement};
-use twinsite_protocol::types::log::RequestId;
+use twinsite_protocol::types::position::RequestId;
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::{GroupMessage, Message, Opening, Reply, Request};

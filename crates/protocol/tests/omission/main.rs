@@ -6,11 +6,11 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 
+use twinsite_protocol::log::Entry;
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::node::{Record, Step};
 use twinsite_protocol::types::ids::Peer;
-use twinsite_protocol::types::log::Entry;
 
 use crate::cluster::{A0, A1, B0, B1, Cluster, NODES, STANDBY, WITNESS};
 

@@ -16,7 +16,7 @@ use clap::{Parser, ValueEnum, value_parser};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
-use twinsite_protocol::node::DirtyMap;
+use twinsite_protocol::dirty::DirtyMap;
 use twinsite_protocol::types::extent::{BLOCK, Extent};
 use twinsite_protocol::types::ids::VolumeId;
 

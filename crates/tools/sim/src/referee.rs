@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_protocol::gateway::{Failure, Outcome, Tag};
+use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 
 use crate::agenda::Time;

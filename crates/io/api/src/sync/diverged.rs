@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId};
-use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::position::Index;
 
 use super::discovery::LeaderDiscovery;
 use super::wire::EXPORT_CHUNK_PATH;

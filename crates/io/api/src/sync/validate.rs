@@ -1,4 +1,4 @@
-//! Checks a call before the manager merges any of it. See [`twinsite_protocol::wire::validate`].
+//! Checks a call before the manager merges any of it. See [`twinsite_protocol::types::validate`].
 
 use std::time::{Duration, SystemTime};
 
@@ -7,7 +7,7 @@ use twinsite_protocol::types::layout::LayoutSettings;
 use twinsite_protocol::types::status::{
     Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Wait,
 };
-use twinsite_protocol::wire::validate::{self, Validate, Validity, at_most, per_copy, require};
+use twinsite_protocol::types::validate::{self, Validate, Validity, at_most, per_copy, require};
 
 use super::wire::{Call, GatewayReport, NodeReport, Notice, WitnessReport};
 use super::{DivergedSetStatus, DivergedStatus, Removals, SignedRemovals};

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
 use postcard::ser_flavors::Flavor;
-use twinsite_protocol::wire::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
+use twinsite_protocol::util::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
 use twinsite_protocol::wire::message::{Lane, Message};
 use twox_hash::XxHash3_64;
 

@@ -8,7 +8,7 @@ use twinsite_protocol::types::extent::{
 use twinsite_protocol::types::store::{
     Answer, Asker, Digests, Fingerprint, ImageId, KeptId, Query,
 };
-use twinsite_protocol::wire::message::PART_MAX;
+use twinsite_protocol::types::validate::PART_MAX;
 
 use super::lookup::{Damage, Lookup};
 use super::patches::Patches;

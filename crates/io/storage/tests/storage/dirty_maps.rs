@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use twinsite_protocol::log::{Entry, Write};
 use twinsite_protocol::node::{DurableState, Record, Step};
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, ShardIndex, Site, VolumeId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
-use twinsite_protocol::types::log::{Entry, Fingerprint, Origin, RequestId, Write};
+use twinsite_protocol::types::position::{Fingerprint, Origin, RequestId};
 use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
 use twinsite_storage::{
     Checkpoint, Disk, DiskError, FileFault, FileId, FileKind, Geometry, ReadFault, Recovered,

@@ -1,13 +1,15 @@
 //! A journal that cannot be read, or that makes no sense, is not cut while it may hold the only copy of a write.
 
+use twinsite_protocol::dirty::DirtyLogStep;
+use twinsite_protocol::log::Tail;
 use twinsite_protocol::membership::AcceptorStep;
-use twinsite_protocol::node::{DirtyLogStep, Record, StagingStep, Step};
+use twinsite_protocol::node::{Record, StagingStep, Step};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
-use twinsite_protocol::types::log::{Index, Position, Tail, View};
-use twinsite_protocol::wire::message::{ChunkId, StagingId};
+use twinsite_protocol::types::position::{Index, Position, View};
+use twinsite_protocol::types::resync::{ChunkId, StagingId};
 use twinsite_storage::{Disk, FileId, Geometry, OpenError, Recovered, SimDisk};
 
 use crate::rig::rng;

@@ -17,7 +17,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, LogPoint, RemovedReplica, Term};
 use crate::types::ids::{NodeId, ShardIndex, Site};
 use crate::types::layout::Placement;
-use crate::types::log::Position;
+use crate::types::position::Position;
 use crate::types::status::{ImageAge, OlderImage, PromotedImage};
 use crate::types::time::WallTime;
 

@@ -33,15 +33,16 @@ use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
 use crate::types::ids::{Lsn, NodeId, Peer, Site, VolumeId, WitnessId};
-use crate::types::log::View;
+use crate::types::position::View;
+use crate::types::resync::Attempt;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
 use crate::types::store::{Answer, KeptId};
 use crate::types::time::{Instant, TICK};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{
-    Absence, Attempt, GroupMessage, MemberState, PeerStatus, Progress, Reply, Request,
-    ResyncMessage, Route, ViewMessage, ViewNonce,
+    Absence, GroupMessage, MemberState, PeerStatus, Progress, Reply, Request, ResyncMessage, Route,
+    ViewMessage, ViewNonce,
 };
 
 /// How often a copy may work out its position again with no new event. A few rounds settle it. Two

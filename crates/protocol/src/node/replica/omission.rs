@@ -26,6 +26,7 @@
 //! `journal/two-faults.md` gives the reasons for this design, and its limits.
 
 use super::Replica;
+use crate::log::Quorum;
 use crate::membership::{AcceptorStep, Fitness, Image, Omissions};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
@@ -35,7 +36,6 @@ use crate::node::shared::Cx;
 use crate::node::view::OpenView;
 use crate::types::config::{Config, Seal};
 use crate::types::ids::{Lsn, NodeId};
-use crate::types::log::Quorum;
 use crate::wire::message::{MemberState, QuorumState, Readiness};
 
 /// One member's part in choosing whom to omit.

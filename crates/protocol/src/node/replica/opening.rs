@@ -17,9 +17,9 @@ use crate::node::shared::Cx;
 use crate::node::view::OpenView;
 use crate::types::config::Config;
 use crate::types::ids::NodeId;
-use crate::types::log::{Position, View};
+use crate::types::position::{Position, View};
+use crate::types::validate::encodable;
 use crate::wire::message::{GroupMessage, MemberState, Opening, Readiness};
-use crate::wire::validate::encodable;
 
 /// The end of a member's log, if it is ready for a view that omits just `omitted`.
 fn ready_log(member_state: MemberState, omitted: Option<NodeId>) -> Option<Position> {

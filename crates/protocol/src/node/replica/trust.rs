@@ -42,7 +42,7 @@ use crate::node::Step;
 use crate::node::shared::Cx;
 use crate::types::config::Config;
 use crate::types::ids::Site;
-use crate::types::log::{Index, Position};
+use crate::types::position::{Index, Position};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{Credit, MemberState, QuorumState};
 

@@ -17,6 +17,7 @@
 //! `journal/bugs/L12-survivor-loses-newest-writes.md` shows why the list is needed.
 
 use super::Replica;
+use crate::log::Log;
 use crate::membership::Fitness;
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
@@ -24,7 +25,7 @@ use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
 use crate::types::claim::Claim;
 use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
-use crate::types::log::{Index, Log, Position};
+use crate::types::position::{Index, Position};
 use crate::types::status::Exposure;
 use crate::util::tables::{SmallMap, SmallVec};
 use crate::wire::message::{

@@ -18,11 +18,12 @@ use crate::node::Step;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::extent::{BLOCK, Extent, Piece};
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
+use crate::types::resync::Attempt;
 use crate::types::store::{LostSum, Query};
 use crate::types::time::Instant;
-use crate::util::extent_set::ExtentSet;
-use crate::wire::message::{Attempt, PART_MAX};
+use crate::types::validate::PART_MAX;
 
 /// The search of an abandoned layer for sectors that the image has lost.
 pub(super) struct LayerSearch {

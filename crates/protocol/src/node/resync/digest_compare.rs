@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::DirtyLogStep;
-use super::blocks::BlockKind;
+use crate::dirty::DirtyLogStep;
+use crate::dirty::blocks::BlockKind;
 use crate::types::extent::{BLOCK, Extent};
 use crate::types::ids::VolumeId;
 use crate::types::store::{Digests, Query};

@@ -16,6 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::{Staging, StagingStep, kept, unread_extents};
+use crate::log::{Applied, Log};
 use crate::membership::Image;
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
@@ -23,13 +24,13 @@ use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::{Config, LogPoint, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece, VOLUME_SIZE_MAX};
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{GroupId, GroupKey, Lsn, VolumeId};
-use crate::types::log::{Applied, Index, Log};
+use crate::types::position::Index;
+use crate::types::resync::{Attempt, ChunkId, StagingId};
 use crate::types::scrub::LostSectors;
 use crate::types::store::Query;
 use crate::types::time::Instant;
-use crate::util::extent_set::ExtentSet;
-use crate::wire::message::{Attempt, ChunkId, StagingId};
 
 /// Blocks of a replica's image that are about to be replaced, and that no member has.
 #[derive(Clone, Debug)]

@@ -18,15 +18,14 @@ use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Piece};
 use crate::types::ids::{Lsn, NodeId, VolumeId};
-use crate::types::log::Index;
+use crate::types::position::Index;
+use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
 use crate::types::store::{Answer, KeptId, LostSum};
 use crate::types::time::Instant;
 use crate::window::cost;
-use crate::wire::message::{
-    Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
-};
+use crate::wire::message::{GroupMessage, ResyncMessage};
 
 /// The most surveys that may wait for the store. A source asks for one at a time in each attempt.
 const SURVEYS_MAX: usize = 256;

@@ -14,19 +14,18 @@ use serde::{Deserialize, Serialize};
 use super::diverged_export::{Diverged, READ_BUDGET, is_staged, without_padding};
 use super::unread_extents;
 use crate::node::Step;
-use crate::node::record_check::in_range;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece, VOLUME_SIZE_MAX};
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{GroupId, Lsn, VolumeId};
-use crate::types::log::Index;
+use crate::types::position::Index;
+use crate::types::resync::Attempt;
 use crate::types::status::Unsaved;
 use crate::types::store::{Change, ImageId, KeptId, Query};
 use crate::types::time::Instant;
-use crate::util::extent_set::ExtentSet;
-use crate::wire::message::Attempt;
-use crate::wire::validate::{Validity, require};
+use crate::types::validate::{Validity, in_range, require};
 
 /// The most that one copy keeps. The blocks are those that one index page can span. A resync that
 /// needs more waits until some can be read.

@@ -7,25 +7,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use serde::{Deserialize, Serialize};
-
-use super::blocks::DirtyBlocks;
+use crate::dirty::MapPart;
+use crate::dirty::blocks::DirtyBlocks;
 use crate::node::durable_state::DurableReplica;
 use crate::types::ids::NodeId;
-use crate::wire::message::PART_MAX;
-use crate::wire::validate::{Validate, Validity};
+use crate::types::validate::PART_MAX;
 
 /// The most bytes of one encoded dirty map that go with a seal.
 pub(super) const SEALED_MAP_MAX: usize = 4 << 20;
-
-/// Some of the blocks that the replica on `absent` lacks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MapPart {
-    pub(super) absent: NodeId,
-    /// Whether the part replaces all that the joiner has been sent for that replica.
-    pub(super) is_first: bool,
-    pub(super) blocks: DirtyBlocks,
-}
 
 /// The source's side of the transfer, for one attempt.
 #[derive(Default)]
@@ -75,12 +64,5 @@ impl MapTransfer {
 
     pub(super) fn handle_stored(&mut self) {
         self.awaits_answer = false;
-    }
-}
-
-impl Validate for MapPart {
-    fn validate(&self) -> Validity {
-        let MapPart { absent: _, is_first: _, blocks } = self;
-        blocks.validate()
     }
 }

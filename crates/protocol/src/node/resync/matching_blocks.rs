@@ -16,10 +16,10 @@ use super::unread_extents;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
+use crate::types::resync::Attempt;
 use crate::types::store::{LostSum, Query, block_sum};
-use crate::util::extent_set::ExtentSet;
-use crate::wire::message::Attempt;
 
 /// The search for the lost sectors of one chunk.
 pub(super) struct BlockSearch {

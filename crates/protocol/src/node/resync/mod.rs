@@ -40,11 +40,7 @@
 mod abandoned;
 mod allowance;
 mod auto_converge;
-mod bad_sectors;
-mod blocks;
 mod digest_compare;
-mod dirty_log;
-mod dirty_map;
 mod diverged_export;
 mod joiner;
 mod kept;
@@ -58,28 +54,22 @@ mod reservations;
 mod scheduler;
 mod source;
 mod sources;
-mod span;
 mod staging;
 #[cfg(test)]
 mod tests;
 mod throttle;
-mod written_sectors;
 
 pub(super) use self::allowance::Allowances;
-pub(super) use self::dirty_log::DirtyLog;
-pub use self::dirty_log::DirtyLogStep;
-pub use self::dirty_map::DirtyMap;
 pub use self::diverged_export::Diverged;
 pub(super) use self::joiner::Joiner;
 pub(super) use self::kept::Kept;
 pub use self::kept::KeptStep;
-pub use self::map_transfer::MapPart;
 pub(super) use self::reservations::SpaceReservations;
 pub(super) use self::scheduler::Scheduler;
 pub(super) use self::source::SourceQuery;
 pub(super) use self::sources::Sources;
 pub(super) use self::staging::Staging;
-pub use self::staging::{ReplicaSnapshot, StagingStep};
+pub use self::staging::StagingStep;
 use crate::types::extent::{Extent, Piece};
 
 /// The parts of `extents`, which must be ascending, that lie after the last of the `pieces` read.

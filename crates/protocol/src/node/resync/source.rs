@@ -5,15 +5,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::auto_converge::AutoConverge;
-use super::blocks::BlockKind;
 use super::digest_compare::{self, DigestCompare};
-use super::dirty_map::Address;
 use super::lockstep::ShardLockstep;
 use super::map_transfer::MapTransfer;
 use super::path::QueuedChunk;
 use super::scheduler::Rank;
 use super::throttle::Urgency;
-use super::{DirtyLog, DirtyLogStep, unread_extents};
+use super::unread_extents;
+use crate::dirty::DirtyLogStep;
+use crate::dirty::blocks::BlockKind;
+use crate::dirty::dirty_log::DirtyLog;
+use crate::dirty::dirty_map::Address;
 use crate::membership::{Backlog, GroupBacklog};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
@@ -22,14 +24,13 @@ use crate::node::shared::Cx;
 use crate::types::config::Seal;
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
+use crate::types::resync::{Attempt, ChunkId, ResumePoint, StagingId};
 use crate::types::status::ResyncState;
 use crate::types::store::{Answer, LostSum, Query};
 use crate::types::time::Instant;
+use crate::types::validate::{ITEMS_MAX, PART_MAX, SUMS_MAX};
 use crate::window::cost;
-use crate::wire::message::{
-    Attempt, ChunkId, GroupMessage, PART_MAX, ResumePoint, ResyncMessage, StagingId, ViewNonce,
-};
-use crate::wire::validate::{ITEMS_MAX, SUMS_MAX};
+use crate::wire::message::{GroupMessage, ResyncMessage, ViewNonce};
 
 /// Zeroed blocks are sent as ranges without data, so a chunk of them can be much larger. It covers
 /// at most this many blocks.

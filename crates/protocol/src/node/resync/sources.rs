@@ -13,10 +13,11 @@ use crate::node::shared::Cx;
 use crate::types::config::{Config, Seal};
 use crate::types::extent::Extent;
 use crate::types::ids::{NodeId, VolumeId};
+use crate::types::resync::Attempt;
 use crate::types::status::{ResyncState, ResyncStatus};
 use crate::types::store::Answer;
 use crate::types::time::Instant;
-use crate::wire::message::{Attempt, GroupMessage, MemberState, ResyncMessage, ViewMessage};
+use crate::wire::message::{GroupMessage, MemberState, ResyncMessage, ViewMessage};
 
 /// The longest that a shard stays frozen for an admission. The time doubles after a timeout, at
 /// most twice, so that a slow disk eventually succeeds.

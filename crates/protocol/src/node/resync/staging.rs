@@ -14,23 +14,21 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::DirtyBlocks;
 use super::map_transfer::{MapTransfer, SEALED_MAP_MAX};
-use super::{DirtyLog, DirtyMap, MapPart};
+use crate::dirty::blocks::DirtyBlocks;
+use crate::dirty::{DirtyMap, MapPart, ReplicaSnapshot};
 use crate::mutants::{self, Mutant};
-use crate::node::at_risk::AtRisk;
 use crate::node::durable_state::DurableReplica;
 use crate::node::lacking::Lacking;
-use crate::node::record_check::in_range;
-use crate::types::config::{LogPoint, Seal, Timeline};
+use crate::types::config::{LogPoint, Seal};
 use crate::types::extent::Piece;
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::log::{Index, Log};
+use crate::types::position::Index;
+use crate::types::resync::{Attempt, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, ImageId};
-use crate::util::extent_set::ExtentSet;
-use crate::wire::message::{Attempt, ChunkId, ResumePoint, StagingId};
-use crate::wire::validate::{Validate, Validity, per_copy, require};
+use crate::types::validate::{Validate, Validity, in_range, require};
 
 /// A journalled change to the staged layer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,19 +50,6 @@ pub enum StagingStep {
 /// How many attempts' resume points a layer remembers. A source with an older resume point must
 /// compare digests instead.
 const RESUME_POINTS_MAX: usize = 64;
-
-/// The source's state, which becomes the joiner's if the sealed layer is admitted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaSnapshot {
-    timeline: Timeline,
-    log: Log,
-    at_risk: AtRisk,
-    /// The dirty logs of the replicas that are still absent, so that the joiner can become their
-    /// source.
-    dirty_logs: BTreeMap<NodeId, Box<DirtyLog>>,
-    /// The replicas whose dirty logs here leave out the blocks that were sent in [`MapPart`]s.
-    partial: Vec<NodeId>,
-}
 
 /// What a joiner knows of its staged layer. The blocks themselves are in the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -316,14 +301,5 @@ impl DurableReplica {
         }
         let (timeline, log, at_risk) = (self.timeline, self.log.clone(), self.at_risk.clone());
         ReplicaSnapshot { timeline, log, at_risk, dirty_logs, partial }
-    }
-}
-
-impl Validate for ReplicaSnapshot {
-    fn validate(&self) -> Validity {
-        let ReplicaSnapshot { timeline: _, log, at_risk, dirty_logs, partial } = self;
-        per_copy(partial)?;
-        log.validate().and(at_risk.validate()).and(per_copy(&Vec::from_iter(dirty_logs)))?;
-        dirty_logs.values().try_for_each(|dirty_log| dirty_log.validate())
     }
 }

@@ -3,6 +3,8 @@
 
 use super::source::Source;
 use super::*;
+use crate::dirty::{DirtyLogStep, blocks};
+use crate::log::Entry;
 use crate::membership::AcceptorStep;
 use crate::node::replica::Purpose;
 use crate::node::shared::{Cx, Shared};
@@ -11,14 +13,13 @@ use crate::types::config::{Config, Timeline};
 use crate::types::extent::{BLOCK, Content};
 use crate::types::ids::{GroupId, Lsn, NodeId, ShardIndex, Site, VolumeId};
 use crate::types::layout::{Layout, Placement, Resume, WhenStale};
-use crate::types::log::{Entry, Index};
+use crate::types::position::Index;
+use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::LostSectors;
 use crate::types::store::Answer;
 use crate::types::time::Instant;
-use crate::wire::message::{
-    Attempt, Basis, ChunkId, GroupMessage, ResumePoint, ResyncMessage, StagingId,
-};
-use crate::wire::validate::Validate;
+use crate::types::validate::Validate;
+use crate::wire::message::{GroupMessage, ResyncMessage};
 
 const GROUP: GroupId = GroupId(0);
 const VOLUME: VolumeId = VolumeId(0);
@@ -156,7 +157,7 @@ fn a_lost_range_of_blocks_that_were_written_in_part_is_sent_in_valid_chunks() {
 #[test]
 fn a_chunk_that_follows_one_with_checksums_takes_no_more_blocks_than_one_of_data() {
     use crate::types::store::LostSum;
-    use crate::wire::message::PART_MAX;
+    use crate::types::validate::PART_MAX;
 
     as_survivor(|cx, _| {
         let (view_nonce, all) = (cx.shared.new_view_nonce(), Extent::of_blocks(0..70_000));

@@ -19,7 +19,7 @@ use self::rtt_estimator::RttEstimator;
 use super::probe_rtt::{Phase, ProbeRtt};
 use crate::types::extent::BLOCK;
 use crate::types::time::Instant;
-use crate::wire::message::PART_MAX;
+use crate::types::validate::PART_MAX;
 
 /// The smallest window, in bytes. One block per round trip from each of 500 nodes would fill the
 /// link, so the window can be less than a block. A pacing gap then follows each chunk.

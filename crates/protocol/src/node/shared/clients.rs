@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::types::ids::{GatewayId, GroupId, Site};
-use crate::types::log::RequestId;
+use crate::types::position::RequestId;
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::{Absence, Route};
 

@@ -20,17 +20,18 @@ use super::resync::{Diverged, Scheduler, SpaceReservations};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
 use crate::pace::DiskVerdict;
+use crate::timers::Timers;
 use crate::types::config::Config;
 use crate::types::ids::{
     GroupId, Incarnation, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
 };
 use crate::types::layout::ResyncLimit;
+use crate::types::resync::Attempt;
 use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
-use crate::util::timers::Timers;
-use crate::wire::message::{Attempt, GroupMessage, Reply, ViewNonce};
+use crate::wire::message::{GroupMessage, Reply, ViewNonce};
 
 /// The parts of a node that do not belong to any one replica.
 pub(super) struct Shared {

@@ -7,11 +7,12 @@ use crate::node::GiveUpId;
 use crate::node::replica::Purpose;
 use crate::pace::ReadPace;
 use crate::types::extent::Extent;
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::GroupId;
+use crate::types::resync::Attempt;
 use crate::types::store::{Change, ImageId, QueryId};
 use crate::types::time::Instant;
-use crate::util::extent_set::ExtentSet;
-use crate::wire::message::{Attempt, Preference};
+use crate::wire::message::Preference;
 
 /// The most writes that are remembered for the queries that they have overtaken.
 const WRITES_MAX: usize = 1 << 16;

@@ -34,14 +34,15 @@ use super::durable_state::Step;
 use super::peers::PeerReplicas;
 use super::replica::Purpose;
 use super::shared::Cx;
+use crate::log::{Entry, Quorum, Tail, Write};
 use crate::mutants::{self, Mutant};
 use crate::types::class::Class;
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{Lsn, NodeId, Peer, VolumeId};
-use crate::types::log::{Entry, Index, Position, Quorum, Tail, View, Write};
+use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
 use crate::types::time::Instant;
-use crate::util::extent_set::ExtentSet;
 use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.

@@ -4,18 +4,19 @@
 //! carries a [`Mark`]: a point in the history of the node that receives it, which lay before the write
 //! was last sent. A write that was issued after its error is logged after that point. The node refuses
 //! a write that overlaps any such, and its gateway sends it again with a later mark if it still wants it.
-//! A write that keeps being refused [reserves its place](crate::types::reservations) instead.
+//! A write that keeps being refused [reserves its place](crate::log::reservations) instead.
 //!
 //! See `journal/bugs/L13-failed-write-lands-late.md`.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use crate::log::reservations::Reservation;
+use crate::log::{Entry, Write};
 use crate::mutants::{self, Mutant};
 use crate::types::extent::Extent;
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
-use crate::types::log::{Entry, Index, Origin, RequestId, Write};
-use crate::types::reservations::Reservation;
+use crate::types::position::{Index, Origin, RequestId};
 use crate::types::time::{Instant, REQUEST_LIFE};
 use crate::util::tables::Map;
 

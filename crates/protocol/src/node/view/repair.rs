@@ -18,17 +18,18 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::OpenView;
-use crate::gateway::Failure;
+use crate::log::Entry;
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::shared::{Caller, Cx};
 use crate::types::extent::{BLOCK, Extent, Piece};
+use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::log::Entry;
+use crate::types::outcome::Failure;
 use crate::types::store::Digests;
 use crate::types::time::Instant;
-use crate::util::extent_set::ExtentSet;
-use crate::wire::message::{FetchId, PART_MAX, Reply, ViewMessage};
+use crate::types::validate::PART_MAX;
+use crate::wire::message::{FetchId, Reply, ViewMessage};
 
 /// A read may queue a repair only while fewer than this many are queued. The scrub and the resyncs
 /// add only a few at a time.
@@ -311,9 +312,10 @@ impl OpenView {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::log::Write;
     use crate::types::extent::{Content, SECTOR};
     use crate::types::ids::{GatewayId, Incarnation};
-    use crate::types::log::{Origin, RequestId, Write};
+    use crate::types::position::{Origin, RequestId};
 
     #[test]
     fn a_write_takes_only_its_own_sectors_out_of_a_repair() {

@@ -14,8 +14,7 @@ use std::time::Duration;
 use super::fair_queue::FairQueue;
 use super::recent_writes::Mark;
 use super::{OpenView, OutOfStep, ViewQuery, has_expired};
-use crate::connections::LeaseCheck;
-use crate::gateway::{Failure, Outcome};
+use crate::log::Entry;
 use crate::mutants::{self, Mutant};
 use crate::node::replica::{ClientQuery, Purpose};
 use crate::node::shared::{Caller, Cx, Written};
@@ -23,12 +22,14 @@ use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
 use crate::types::extent::{Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::log::{Entry, Index};
+use crate::types::outcome::{Failure, Outcome};
+use crate::types::position::Index;
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Query};
 use crate::types::time::{Instant, TICK};
-use crate::wire::message::{FetchId, PART_MAX, Reply, Request};
-use crate::wire::validate::Validate;
+use crate::types::validate::{PART_MAX, Validate};
+use crate::wire::heartbeat::LeaseCheck;
+use crate::wire::message::{FetchId, Reply, Request};
 
 /// The most bytes that one replica may have admitted and not yet committed, for small and for bulk
 /// writes. It bounds the log tail that a view change must carry.

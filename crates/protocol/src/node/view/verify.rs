@@ -12,10 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::OpenView;
+use crate::log::{Entry, Log};
 use crate::node::shared::Cx;
 use crate::types::extent::BLOCK;
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::log::{Entry, Index, Log};
+use crate::types::position::Index;
 use crate::types::scrub::ScrubState;
 use crate::types::store::{Digests, Query};
 use crate::types::time::{Instant, LEASE};

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::SessionId;
 use crate::types::ids::{GatewayId, newtype};
-use crate::types::log::View;
-use crate::wire::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
+use crate::types::position::View;
+use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
 
 newtype! {
     /// Names one attachment of a volume to a host. A later attachment has a greater epoch.
@@ -226,12 +226,12 @@ pub struct Takeover {
 }
 
 impl Takeover {
-    pub(super) fn spares(&self, id: SessionId) -> bool {
+    pub(crate) fn spares(&self, id: SessionId) -> bool {
         self.spared.iter().any(|(spared, _)| *spared == id)
     }
 
     /// The number of the takeover that follows `last`, by a write in `view`.
-    pub(super) fn next_number(last: Option<&Takeover>, view: View) -> TakeoverNumber {
+    pub(crate) fn next_number(last: Option<&Takeover>, view: View) -> TakeoverNumber {
         let start = TakeoverNumber { promotions: view.promotions, view: view.number, count: 0 };
         let latest = last.map_or(start, |last| last.number.max(start));
         TakeoverNumber { count: latest.count.saturating_add(1), ..latest }
@@ -274,13 +274,13 @@ impl FencePolicy {
     }
 
     /// Our takeover, if `other` has not got that far.
-    pub(super) fn takeover_after(&self, other: &FencePolicy) -> Option<&Takeover> {
+    pub(crate) fn takeover_after(&self, other: &FencePolicy) -> Option<&Takeover> {
         let theirs = other.takeover.as_ref().map(|last| last.number);
         self.takeover.as_ref().filter(|ours| Some(ours.number) > theirs)
     }
 
     /// The writer's sessionless connections from before this epoch are fenced.
-    pub(super) fn sessionless_floor(&self, writer: Writer) -> AccessEpoch {
+    pub(crate) fn sessionless_floor(&self, writer: Writer) -> AccessEpoch {
         match &self.takeover {
             None => AccessEpoch::default(),
             Some(last) if last.writer == writer => last.sessionless_floor,

@@ -1,9 +1,10 @@
 //! Converts commands, answers and errors between the NBD server's types and the protocol's.
 
 use twinsite_nbd as nbd;
-use twinsite_protocol::gateway::{Command, Failure, Outcome};
+use twinsite_protocol::gateway::Command;
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::fence::{Fenced, FencingToken};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 
 pub(super) fn command(command: nbd::Command, token: FencingToken) -> Command {
     let write = |offset, content| Command::Write(Piece { offset, content }, token);

@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::config::{Config, ConfigId, Seal, Timeline};
+use twinsite_protocol::types::config::{Config, ConfigId, Seal, TailLimit, Timeline};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
-use twinsite_protocol::types::log::{Index, TailLimit};
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::status::{Exposure, GroupStatus, ReplicaStatus};
 
 /// What the nodes and witnesses have reported of one group, merged over time.

@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 use twinsite_api::sync::wire::{self, Call, Cursor, LONG_POLL_MAX, Reply, Stamp};
 use twinsite_api::sync::{Removals, SignedRemovals, Upload};
-use twinsite_protocol::wire::budget;
-use twinsite_protocol::wire::validate::Validate;
+use twinsite_protocol::types::validate::Validate;
+use twinsite_protocol::util::budget;
 
 use super::Caller;
 use crate::error::Error;

@@ -10,7 +10,8 @@ use twinsite_api::admin::{
 };
 use twinsite_api::sync::Connectivity;
 use twinsite_identity::{Credential, Identity, Role};
-use twinsite_protocol::types::fence::{ANY_GATEWAY, FenceStatus};
+use twinsite_protocol::log::fence::ANY_GATEWAY;
+use twinsite_protocol::types::fence::FenceStatus;
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::time::{LEASE, with_drift};
 

@@ -9,12 +9,12 @@ use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
 use twinsite_api::sync::{self, NodeOrder, NodeStatus, WitnessOrder};
 use twinsite_identity::Role;
-use twinsite_protocol::types::config::{LogPoint, RemovedReplica, Seal};
+use twinsite_protocol::types::config::{LogPoint, RemovedReplica, Seal, TailLimit};
 use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site::{self, A, B};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::{Placement, Resume};
-use twinsite_protocol::types::log::{Index, TailLimit};
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::status::{
     Exposure, ImageAge, PromotedImage, ResyncState, ResyncStatus, Rule, VerifyStatus,
 };

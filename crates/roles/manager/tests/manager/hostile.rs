@@ -20,13 +20,13 @@ use twinsite_api::sync::{
     ProcessMetrics, Removal, Removals, SignedRemovals,
 };
 use twinsite_identity::{Authority, Credential, Role, group_id_of, server_name};
-use twinsite_protocol::types::config::Config;
+use twinsite_protocol::types::config::{Config, TailLimit};
 use twinsite_protocol::types::fence::{AttachmentEpoch, FencePolicy, FenceStatus};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupKey, NodeId, ShardIndex, Site, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, VolumeSpec, WhenStale};
-use twinsite_protocol::types::log::{Index, TailLimit};
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus, Rule};
 use twinsite_protocol::types::time::WallTime;

@@ -13,7 +13,7 @@ use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::config::RemovedReplica;
 use twinsite_protocol::types::ids::{NodeId, Site, VolumeId};
 use twinsite_protocol::types::layout::{Placement, ResyncPolicy};
-use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::status::{
     ReplicaState, ReplicaStatus, ResyncState, ResyncStatus, Rule, Unsaved, VerifyStatus,
 };

@@ -4,9 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag};
-use twinsite_protocol::types::fence::{SessionChange, SessionNumber, WriterStamp};
+use twinsite_protocol::gateway::{Command, GatewayInput, Tag};
+use twinsite_protocol::log::fence::SessionChange;
+use twinsite_protocol::types::fence::{SessionNumber, WriterStamp};
 use twinsite_protocol::types::ids::{GatewayId, Peer};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 
 use crate::coverage::Mark;
 use crate::evidence::Evidence;

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag, VolumeAddress};
+use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
+use twinsite_protocol::log::fence::{Ending, SessionChange};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::fence::{
-    self, Access, AttachmentEpoch, Ending, FencePolicy, FencingToken, Revocations, SessionChange,
-    SessionNumber,
+    self, Access, AttachmentEpoch, FencePolicy, FencingToken, Revocations, SessionNumber,
 };
 use twinsite_protocol::types::ids::{GatewayId, Peer};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Clients, Manager};

@@ -3,9 +3,10 @@
 //! It works out from the order of requests and answers alone which connections must be fenced by
 //! now. Their later writes must be refused, and their earlier ones may not land on later writes.
 
-use twinsite_protocol::gateway::{Outcome, Tag};
+use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::types::fence::{Access, Fenced};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
+use twinsite_protocol::types::outcome::Outcome;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::{Verdict, require};

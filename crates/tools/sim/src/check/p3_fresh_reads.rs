@@ -1,7 +1,7 @@
 //! P3: each sector is one linearizable register, whichever site it is read from.
 
-use twinsite_protocol::gateway::Outcome;
 use twinsite_protocol::types::extent::{Content, Piece};
+use twinsite_protocol::types::outcome::Outcome;
 
 use super::{Verdict, require, unless};
 use crate::agenda::Time;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Site};
 use twinsite_protocol::types::layout::WhenStale;
+use twinsite_protocol::types::outcome::Failure;
 
 use super::{Verdict, require};
 use crate::agenda::{NEVER, Time, ms};

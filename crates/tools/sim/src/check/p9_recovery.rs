@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use twinsite_protocol::gateway::Failure;
 use twinsite_protocol::types::extent::{Content, Extent, SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
 use twinsite_protocol::types::layout::{Placement, Resume};
+use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::LEASE;

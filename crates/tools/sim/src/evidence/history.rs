@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use twinsite_protocol::gateway::{Failure, Tag, VolumeAddress};
+use twinsite_protocol::gateway::{Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{BLOCK, Extent};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
+use twinsite_protocol::types::outcome::Failure;
 
 use super::register::Register;
 use super::sector::{Value, sectors};

@@ -8,7 +8,7 @@ use twinsite_protocol::node::{
 };
 use twinsite_protocol::types::extent::{Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId, Peer};
-use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::store::{Change, ImageId, StoreOp};
 use twinsite_protocol::types::time::{DISK_TIMEOUT, Instant};
 use twinsite_storage::{

@@ -16,13 +16,13 @@ mod wire;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use twinsite_protocol::gateway::{Failure, Outcome, Tag};
+use twinsite_protocol::gateway::Tag;
 use twinsite_protocol::node::Diverged;
-use twinsite_protocol::types::config::{Config, Seal};
+use twinsite_protocol::types::config::{Config, Seal, TailLimit};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::fence::WriterStamp;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
-use twinsite_protocol::types::log::TailLimit;
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::WallTime;

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use twinsite_protocol::gateway::{Gateway, GatewayOutput};
+use twinsite_protocol::types::config::TailLimit;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer};
-use twinsite_protocol::types::log::TailLimit;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{

@@ -1,10 +1,11 @@
 //! Reading a copy of a node's disk, with no node running on it.
 
 use twinsite_protocol::node::{Node, NodeOptions, Record, Step};
+use twinsite_protocol::types::config::TailLimit;
 use twinsite_protocol::types::extent::{Extent, Piece};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
-use twinsite_protocol::types::log::{Index, TailLimit};
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::store::{Answer, ImageId, Query};
 use twinsite_protocol::types::time::Instant;
 use twinsite_storage::{DiskError, Geometry, Recovered, SimDisk, Store};

@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use twinsite_protocol::connections::Rejection;
 use twinsite_protocol::gateway::{
-    Command, Failure, Gateway, GatewayInput, GatewayOutput, Outcome, Tag, VolumeAddress,
+    Command, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
 };
+use twinsite_protocol::machine::Rejection;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, VolumeSpec, WhenStale};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::{Instant, TICK};

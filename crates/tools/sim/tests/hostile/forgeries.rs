@@ -1,13 +1,15 @@
 //! Attacks that once succeeded. Node 0 is the thief.
 
-use twinsite_protocol::gateway::{Command, Outcome};
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::log::Entry;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, Run};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, GroupKey, Peer, Site, VolumeId};
-use twinsite_protocol::types::log::{Entry, Index, RequestId};
+use twinsite_protocol::types::outcome::Outcome;
+use twinsite_protocol::types::position::{Index, RequestId};
+use twinsite_protocol::types::resync::{Attempt, Basis, ChunkId, StagingId};
 use twinsite_protocol::wire::message::{
-    Attempt, Basis, ChunkId, GroupMessage, Message, Reply, Request, ResyncMessage, StagingId,
-    ViewMessage,
+    GroupMessage, Message, Reply, Request, ResyncMessage, ViewMessage,
 };
 
 use crate::cluster::*;

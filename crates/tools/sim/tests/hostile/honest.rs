@@ -1,7 +1,7 @@
 //! Faults must not take an honest process beyond the bounds that are meant for a hostile one.
 
+use twinsite_protocol::log::Entry;
 use twinsite_protocol::types::extent::{BLOCK, Extent};
-use twinsite_protocol::types::log::Entry;
 use twinsite_protocol::wire::message::{GroupMessage, Message, ViewMessage};
 
 use crate::cluster::*;

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR, VOLUME_SIZE_MAX};
-use twinsite_protocol::wire::message::PART_MAX;
+use twinsite_protocol::types::validate::PART_MAX;
 
 use crate::cluster::{OTHER, VOLUME_SIZE};
 

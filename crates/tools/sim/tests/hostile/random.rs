@@ -11,15 +11,17 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use twinsite_protocol::gateway::{Command, Failure, Tag};
+use twinsite_protocol::gateway::{Command, Tag};
+use twinsite_protocol::log::fence::{Ending, LostSession, SessionChange};
+use twinsite_protocol::types::config::TailLimit;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, Ending, FencePolicy, LostSession, SessionChange, SessionNumber, StampHold,
-    WriterStamp,
+    Access, AccessEpoch, FencePolicy, SessionNumber, StampHold, WriterStamp,
 };
 use twinsite_protocol::types::ids::{Incarnation, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::types::layout::{Resume, VolumeSpec};
-use twinsite_protocol::types::log::{Index, Position, TailLimit, View};
+use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::position::{Index, Position, View};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{
     CutOffIn, GroupMessage, HeardRun, Message, Preference, Reply, Request, Route, ViewMessage,

@@ -2,9 +2,10 @@
 //!
 //! See `journal/bugs/new-forgery-outlasts-removal.md`.
 
+use twinsite_protocol::log::Entry;
 use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::ids::Peer;
-use twinsite_protocol::types::log::{Entry, Index, RequestId};
+use twinsite_protocol::types::position::{Index, RequestId};
 use twinsite_protocol::wire::message::{GroupMessage, Message, Reply, ViewMessage};
 
 use crate::cluster::*;

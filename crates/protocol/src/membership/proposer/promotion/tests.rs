@@ -3,7 +3,7 @@ use crate::membership::{Acceptor, AcceptorStep, HealthCheck, Image, Report, Time
 use crate::types::config::{Config, ConfigId, ConfigInner, LogPoint, RemovedReplica, Term};
 use crate::types::ids::{Incarnation, ShardIndex, WitnessId};
 use crate::types::layout::Resume;
-use crate::types::log::Index;
+use crate::types::position::Index;
 use crate::types::status::ImageAge;
 use crate::types::time::WallTime;
 use crate::util::tables::SmallVec;

@@ -9,11 +9,12 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use twinsite_api::sync::Listing;
 use twinsite_nbd::ClientProbe;
-use twinsite_protocol::gateway::{Failure, VolumeAddress};
+use twinsite_protocol::gateway::VolumeAddress;
+use twinsite_protocol::log::fence::{Ending, SessionChange};
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, Attachment, Connection, Ending, FencingToken, NameHash, SessionChange,
-    SessionNumber, WriterStamp,
+    Access, AccessEpoch, Attachment, Connection, FencingToken, NameHash, SessionNumber, WriterStamp,
 };
+use twinsite_protocol::types::outcome::Failure;
 
 use super::queue::{InputQueue, SingleCall};
 use super::sessions::Session;

@@ -28,12 +28,13 @@ use twinsite_busy_poll::BusyPoll;
 use twinsite_nbd::{self as nbd, Backend, ClientProbe, ConnectionId, Export, Reply, RequestInfo};
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
-    Acknowledged, Cuts, Failure, Gateway, GatewayInput, GatewayOutput, PointChanges, Tag,
-    VolumeAddress,
+    Acknowledged, Cuts, Gateway, GatewayInput, GatewayOutput, PointChanges, Tag, VolumeAddress,
 };
-use twinsite_protocol::types::fence::{Access, Ending, Fenced, FencingToken, WriterStamp};
+use twinsite_protocol::log::fence::Ending;
+use twinsite_protocol::types::fence::{Access, Fenced, FencingToken, WriterStamp};
 use twinsite_protocol::types::ids::{GroupId, Incarnation, Peer, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 

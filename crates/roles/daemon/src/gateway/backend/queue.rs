@@ -6,7 +6,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, oneshot};
-use twinsite_protocol::gateway::{Command, Failure, GatewayInput, Outcome, Tag, VolumeAddress};
+use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 
 type Answer = Result<Outcome, Failure>;
 

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use tokio::sync::{MutexGuard, oneshot};
 use tokio::task::spawn_local;
-use twinsite_protocol::gateway::{Command, Failure};
-use twinsite_protocol::types::fence::{
-    AccessEpoch, Ending, RECALLS_MAX, SessionChange, SessionNumber,
-};
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::log::fence::{Ending, RECALLS_MAX, SessionChange};
+use twinsite_protocol::types::fence::{AccessEpoch, SessionNumber};
+use twinsite_protocol::types::outcome::Failure;
 
 use super::handle::OpenVolume;
 use super::unclosed::Unclosed;

@@ -14,7 +14,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use twinsite_api::sync::Listing;
 use twinsite_api::sync::wire::RunId;
-use twinsite_protocol::gateway::{Command, Description, Failure, Outcome};
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::types::outcome::{Description, Failure, Outcome};
 
 use super::handle::ExportHandle;
 use crate::gateway::directory::Volumes;

@@ -11,8 +11,10 @@ use std::cell::Cell;
 
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
-use twinsite_protocol::gateway::{Command, Failure, Outcome};
-use twinsite_protocol::types::fence::{SessionChange, StampHold, WriterStamp};
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::log::fence::SessionChange;
+use twinsite_protocol::types::fence::{StampHold, WriterStamp};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 
 use super::handle::ExportHandle;
 use super::queue::SingleCall;

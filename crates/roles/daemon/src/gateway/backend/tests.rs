@@ -11,13 +11,13 @@ use tokio::task::{LocalSet, spawn_local};
 use twinsite_api::sync::wire::RunId;
 use twinsite_api::sync::{Directory, Growth};
 use twinsite_net::clock;
-use twinsite_protocol::gateway::{Command, Description, Outcome};
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::log::fence::{LostSession, SessionChange};
 use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::extent::{Content, Piece};
-use twinsite_protocol::types::fence::{
-    AccessEpoch, LostSession, SessionChange, SessionNumber, StampHold,
-};
+use twinsite_protocol::types::fence::{AccessEpoch, SessionNumber, StampHold};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, ShardIndex, Site};
+use twinsite_protocol::types::outcome::{Description, Outcome};
 
 use super::*;
 use crate::gateway::directory::tests::directory_of;

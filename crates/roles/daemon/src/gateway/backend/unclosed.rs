@@ -11,9 +11,8 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, LostSession, RECALLS_MAX, SessionNumber,
-};
+use twinsite_protocol::log::fence::{LostSession, RECALLS_MAX};
+use twinsite_protocol::types::fence::{Access, AccessEpoch, SessionNumber};
 use twinsite_protocol::types::ids::{Incarnation, VolumeId};
 
 /// How many of one client's sessions from one sharing are taken over from an earlier run, logged and

@@ -7,7 +7,7 @@ use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{Instant, advance, sleep};
 use twinsite_protocol::types::config::{LogPoint, Term, Timeline};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, WitnessId};
-use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::time::LEASE;
 
 use super::patience::{CREDIT_MAX, FREE_WAIT};

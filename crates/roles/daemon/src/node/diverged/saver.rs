@@ -145,7 +145,7 @@ mod tests {
     use twinsite_protocol::types::config::{Term, Timeline};
     use twinsite_protocol::types::extent::Content;
     use twinsite_protocol::types::ids::VolumeId;
-    use twinsite_protocol::types::log::Index;
+    use twinsite_protocol::types::position::Index;
 
     use super::super::store::place;
     use super::*;

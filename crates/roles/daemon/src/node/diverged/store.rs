@@ -15,7 +15,7 @@ use twinsite_extents::{
 use twinsite_protocol::types::config::{Term, Timeline};
 use twinsite_protocol::types::extent::{Piece, SECTOR};
 use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
-use twinsite_protocol::types::log::Index;
+use twinsite_protocol::types::position::Index;
 
 use crate::checksummed::{self, decode};
 

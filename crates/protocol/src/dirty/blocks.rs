@@ -13,7 +13,7 @@ use super::dirty_map::DirtyMap;
 use super::written_sectors::WrittenSectors;
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::ids::VolumeId;
-use crate::wire::validate::{Validate, Validity};
+use crate::types::validate::{Validate, Validity};
 
 /// What a dirty block holds. A pass sends the kinds in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,34 +25,34 @@ pub enum BlockKind {
 
 /// A set of dirty blocks for each [`BlockKind`]. No block is in both.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct DirtyBlocks {
+pub(crate) struct DirtyBlocks {
     zeros: DirtyMap,
     data: DirtyMap,
     /// It is saved and passed on with the blocks. Only the dirty log knows how a write changes it.
-    pub(super) sectors: WrittenSectors,
+    pub(crate) sectors: WrittenSectors,
 }
 
 impl DirtyBlocks {
-    pub(super) fn of(&self, kind: BlockKind) -> &DirtyMap {
+    pub(crate) fn of(&self, kind: BlockKind) -> &DirtyMap {
         match kind {
             BlockKind::Zeros => &self.zeros,
             BlockKind::Data => &self.data,
         }
     }
 
-    pub(super) fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.zeros.bytes() + self.data.bytes()
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.bytes() == 0 && self.sectors.is_empty()
     }
 
-    pub(super) fn encoded_len(&self) -> usize {
+    pub(crate) fn encoded_len(&self) -> usize {
         self.zeros.encoded_len() + self.data.encoded_len() + self.sectors.encoded_len()
     }
 
-    pub(super) fn note_written(&mut self, volume: VolumeId, piece: &Piece) {
+    pub(crate) fn note_written(&mut self, volume: VolumeId, piece: &Piece) {
         let extent = piece.extent();
         if !matches!(piece.content, Content::Zero(_)) {
             self.zeros.remove(volume, extent);
@@ -69,7 +69,7 @@ impl DirtyBlocks {
     }
 
     /// Adds the blocks that `extent` touches. Those that are dirty already keep their kind.
-    pub(super) fn add(&mut self, kind: BlockKind, volume: VolumeId, extent: Extent) {
+    pub(crate) fn add(&mut self, kind: BlockKind, volume: VolumeId, extent: Extent) {
         let (map, other) = match kind {
             BlockKind::Zeros => (&mut self.zeros, &self.data),
             BlockKind::Data => (&mut self.data, &self.zeros),
@@ -78,28 +78,28 @@ impl DirtyBlocks {
         other.within(volume, extent).for_each(|run| map.remove(volume, run));
     }
 
-    pub(super) fn remove(&mut self, volume: VolumeId, extent: Extent) {
+    pub(crate) fn remove(&mut self, volume: VolumeId, extent: Extent) {
         self.zeros.remove(volume, extent);
         self.data.remove(volume, extent);
     }
 
     /// See [`DirtyMap::share_with`].
-    pub(super) fn share_with(&mut self, other: &DirtyBlocks, volume: VolumeId, extent: Extent) {
+    pub(crate) fn share_with(&mut self, other: &DirtyBlocks, volume: VolumeId, extent: Extent) {
         self.zeros.share_with(&other.zeros, volume, extent);
         self.data.share_with(&other.data, volume, extent);
         self.sectors.share_with(&other.sectors, volume, extent);
     }
 
-    pub(super) fn maps_mut(&mut self) -> impl Iterator<Item = &mut DirtyMap> {
+    pub(crate) fn maps_mut(&mut self) -> impl Iterator<Item = &mut DirtyMap> {
         [&mut self.zeros, &mut self.data].into_iter().chain(self.sectors.maps_mut())
     }
 
-    pub(super) fn touches(&self, volume: VolumeId, extent: Extent) -> bool {
+    pub(crate) fn touches(&self, volume: VolumeId, extent: Extent) -> bool {
         [&self.zeros, &self.data].iter().any(|map| map.within(volume, extent).next().is_some())
     }
 
     /// The blocks that `earlier` lacks, or has as the other kind, and the changes to its sectors.
-    pub(super) fn without(&self, earlier: &DirtyBlocks) -> DirtyBlocks {
+    pub(crate) fn without(&self, earlier: &DirtyBlocks) -> DirtyBlocks {
         DirtyBlocks {
             zeros: self.zeros.without(&earlier.zeros),
             data: self.data.without(&earlier.data),
@@ -108,7 +108,7 @@ impl DirtyBlocks {
     }
 
     /// Adds the blocks of `later`, with the kinds that they have there, and its changes to the sectors.
-    pub(super) fn extend(&mut self, later: &DirtyBlocks) {
+    pub(crate) fn extend(&mut self, later: &DirtyBlocks) {
         self.zeros.remove_all(&later.data);
         self.data.remove_all(&later.zeros);
         self.zeros.insert_all(&later.zeros);
@@ -117,7 +117,7 @@ impl DirtyBlocks {
     }
 
     /// Takes out blocks of one kind, or else sectors, that have up to about `len` bytes when encoded.
-    pub(super) fn take_front(&mut self, len: usize) -> DirtyBlocks {
+    pub(crate) fn take_front(&mut self, len: usize) -> DirtyBlocks {
         let mut front = DirtyBlocks::default();
         match (self.zeros.bytes(), self.data.bytes()) {
             (0, 0) => front.sectors = self.sectors.take_front(len),
@@ -127,7 +127,7 @@ impl DirtyBlocks {
         front
     }
 
-    pub(super) fn remove_volume(&mut self, volume: VolumeId) {
+    pub(crate) fn remove_volume(&mut self, volume: VolumeId) {
         self.zeros.remove_volume(volume);
         self.data.remove_volume(volume);
         self.sectors.remove_volume(volume);

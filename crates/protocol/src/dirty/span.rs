@@ -12,10 +12,10 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::types::store::Part;
-use crate::wire::validate::{Validate, Validity, require};
+use crate::types::validate::{Validate, Validity, require};
 
 /// The blocks that one span covers: 8 GiB of a volume, in a bitmap of at most about 256 KiB.
-pub(super) const SPAN: u64 = 1 << 21;
+pub(crate) const SPAN: u64 = 1 << 21;
 
 /// The most blocks in which a span may differ from its bitmap. At the density of a long cut, a
 /// checkpoint then writes about as much for the lists as for the new bitmaps.
@@ -34,7 +34,7 @@ const UNCOMPACTED_MAX: u64 = 2048;
 /// A set of block numbers below [`SPAN`]. A block is in it if it is in exactly one of `base` and
 /// `flipped`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Span {
+pub(crate) struct Span {
     base: Arc<RoaringBitmap>,
     /// In ascending order.
     flipped: Vec<u32>,
@@ -61,11 +61,11 @@ impl From<RoaringBitmap> for Span {
 }
 
 impl Span {
-    pub(super) fn len(&self) -> u64 {
+    pub(crate) fn len(&self) -> u64 {
         self.len
     }
 
-    pub(super) fn encoded_len(&self) -> usize {
+    pub(crate) fn encoded_len(&self) -> usize {
         self.base.serialized_size() + FLIPPED_BYTES * self.flipped.len() + size_of::<u64>()
     }
 
@@ -79,7 +79,7 @@ impl Span {
     }
 
     /// How many of `blocks` are in the set.
-    pub(super) fn count(&self, blocks: &Range<u32>) -> u64 {
+    pub(crate) fn count(&self, blocks: &Range<u32>) -> u64 {
         if blocks.len() == 1 {
             return self.contains(blocks.start).into();
         }
@@ -90,7 +90,7 @@ impl Span {
     }
 
     /// Puts `blocks` into the set, or takes them out.
-    pub(super) fn set(&mut self, blocks: Range<u32>, is_in: bool) {
+    pub(crate) fn set(&mut self, blocks: Range<u32>, is_in: bool) {
         // A small bitmap is cheap to replace, and takes less memory for a block than the list does.
         let flipped_max = FLIPPED_MAX.min(2 + self.len as usize / 8);
         if blocks.len() > flipped_max {
@@ -125,7 +125,7 @@ impl Span {
         }
     }
 
-    pub(super) fn to_bitmap(&self) -> RoaringBitmap {
+    pub(crate) fn to_bitmap(&self) -> RoaringBitmap {
         let mut bitmap = RoaringBitmap::clone(&self.base);
         for block in &self.flipped {
             if !bitmap.remove(*block) {
@@ -136,7 +136,7 @@ impl Span {
     }
 
     /// The runs of the set among `blocks`, in order. No two are adjacent.
-    pub(super) fn runs(&self, blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    pub(crate) fn runs(&self, blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
         // An edge is a block that is in a set although the one before it is not, or the reverse.
         // The edges of the span are those that its bitmap and its list have an odd number of times.
         let of_list = self.flipped_in(&blocks).iter().flat_map(|block| [*block, block + 1]);
@@ -158,7 +158,7 @@ impl Span {
     }
 
     /// The blocks of this set that are not in `other`.
-    pub(super) fn without(&self, other: &Span) -> Span {
+    pub(crate) fn without(&self, other: &Span) -> Span {
         if !Arc::ptr_eq(&self.base, &other.base) {
             return (self.to_bitmap() - other.to_bitmap()).into();
         }
@@ -168,7 +168,7 @@ impl Span {
     }
 
     /// Whether both have just got new bitmaps, which are equal, so that one could serve both.
-    pub(super) fn duplicates(&self, other: &Span) -> bool {
+    pub(crate) fn duplicates(&self, other: &Span) -> bool {
         self.flipped.len() <= FLIPPED_BY_A_WRITE
             && self.flipped == other.flipped
             && self.len == other.len
@@ -177,7 +177,7 @@ impl Span {
     }
 
     /// The bitmap, for a checkpoint to take out and for recovery to put back.
-    pub(super) fn base_mut(&mut self) -> &mut Arc<RoaringBitmap> {
+    pub(crate) fn base_mut(&mut self) -> &mut Arc<RoaringBitmap> {
         &mut self.base
     }
 }

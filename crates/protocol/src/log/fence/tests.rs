@@ -4,9 +4,11 @@ mod random;
 
 use super::sessions::{GATEWAY_ENDED_MAX, GATEWAY_SESSIONS_MAX, SESSIONS_MAX, UNLISTED_MAX};
 use super::*;
+use crate::log::{Applied, Entry, Log, SessionUpdate, Write};
 use crate::types::extent::{Content, Piece};
+use crate::types::fence::{Attachment, AttachmentEpoch, Detachment, Revocations, SessionNumber};
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
-use crate::types::log::{Applied, Entry, Log, RequestId, SessionUpdate, View, Write};
+use crate::types::position::{RequestId, View};
 
 const VOLUME: VolumeId = VolumeId(1);
 const A: usize = 0;

@@ -12,12 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::extent::{Extent, SECTOR, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
-use crate::wire::message::PART_MAX;
-use crate::wire::validate::{Validate, Validity, require};
+use crate::types::validate::{PART_MAX, Validate, Validity, require};
 
 /// The sectors that one joiner was sent as lost, by volume.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(in crate::node) struct BadSectors {
+pub(crate) struct BadSectors {
     volumes: BTreeMap<VolumeId, Sectors>,
 }
 
@@ -57,34 +56,34 @@ fn runs_of(sectors: &RoaringTreemap) -> Vec<Extent> {
 }
 
 impl BadSectors {
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.volumes.is_empty()
     }
 
-    pub(in crate::node) fn has_unconfirmed(&self) -> bool {
+    pub(crate) fn has_unconfirmed(&self) -> bool {
         self.volumes.values().any(|it| !it.unconfirmed.is_empty())
     }
 
     /// Whether any sector of `extent` has been sent as lost.
-    pub(super) fn was_sent(&self, volume: VolumeId, extent: Extent) -> bool {
+    pub(crate) fn was_sent(&self, volume: VolumeId, extent: Extent) -> bool {
         let sent = self.volumes.get(&volume).map(|it| &it.sent);
         sent.is_some_and(|sent| sectors(extent).any(|sector| sent.contains(sector)))
     }
 
     /// As many unconfirmed sectors as one fetch can ask for.
-    pub(super) fn next_unconfirmed(&self) -> Option<(VolumeId, Vec<Extent>)> {
+    pub(crate) fn next_unconfirmed(&self) -> Option<(VolumeId, Vec<Extent>)> {
         let (volume, it) = self.volumes.iter().find(|(_, it)| !it.unconfirmed.is_empty())?;
         Some((*volume, runs(it.unconfirmed.iter().take((PART_MAX / SECTOR) as usize))))
     }
 
-    pub(super) fn encoded_len(&self) -> usize {
+    pub(crate) fn encoded_len(&self) -> usize {
         let len = |it: &Sectors| it.sent.serialized_size() + it.unconfirmed.serialized_size();
         self.volumes.values().map(len).sum()
     }
 
     /// Records sectors as sent. A confirmed sector that is sent again stays confirmed. Otherwise
     /// writes to the rest of its block could prevent every seal.
-    pub(super) fn note_sent(&mut self, volume: VolumeId, extent: Extent) {
+    pub(crate) fn note_sent(&mut self, volume: VolumeId, extent: Extent) {
         let it = self.volumes.entry(volume).or_default();
         let mut new = RoaringTreemap::new();
         new.insert_range(sectors(extent));
@@ -93,13 +92,13 @@ impl BadSectors {
         it.unconfirmed |= new;
     }
 
-    pub(in crate::node) fn confirm(&mut self, volume: VolumeId, extent: Extent) {
+    pub(crate) fn confirm(&mut self, volume: VolumeId, extent: Extent) {
         if let Some(it) = self.volumes.get_mut(&volume) {
             it.unconfirmed.remove_range(sectors(extent));
         }
     }
 
-    pub(super) fn note_written(&mut self, volume: VolumeId, extent: Extent) {
+    pub(crate) fn note_written(&mut self, volume: VolumeId, extent: Extent) {
         let Some(it) = self.volumes.get_mut(&volume) else { return };
         it.unconfirmed.remove_range(sectors(extent));
         it.sent.remove_range(sectors(extent));
@@ -108,11 +107,11 @@ impl BadSectors {
         }
     }
 
-    pub(super) fn remove_volume(&mut self, volume: VolumeId) {
+    pub(crate) fn remove_volume(&mut self, volume: VolumeId) {
         self.volumes.remove(&volume);
     }
 
-    pub(super) fn into_extents(self) -> impl Iterator<Item = (VolumeId, Vec<Extent>)> {
+    pub(crate) fn into_extents(self) -> impl Iterator<Item = (VolumeId, Vec<Extent>)> {
         self.volumes.into_iter().map(|(volume, it)| (volume, runs_of(&it.sent)))
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::extent::{Extent, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
-use crate::wire::validate::{Validate, Validity, require};
+use crate::types::validate::{Validate, Validity, require};
 
 /// Runs of sectors in several volumes. No two runs overlap or adjoin.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

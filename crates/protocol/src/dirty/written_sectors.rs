@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::dirty_map::DirtyMap;
 use crate::types::extent::{BLOCK, Extent, SECTOR, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
-use crate::wire::validate::{Validate, Validity};
+use crate::types::validate::{Validate, Validity};
 
 /// The maps have a bit for each sector where others have one for each block.
 const SCALE: u64 = BLOCK / SECTOR;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct WrittenSectors {
+pub(crate) struct WrittenSectors {
     written: DirtyMap,
     /// It is empty, except in the result of [`changes_since`](WrittenSectors::changes_since).
     removed: DirtyMap,
@@ -26,11 +26,11 @@ fn scaled(extent: Extent) -> Extent {
 }
 
 impl WrittenSectors {
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.written.bytes() == 0 && self.removed.bytes() == 0
     }
 
-    pub(super) fn encoded_len(&self) -> usize {
+    pub(crate) fn encoded_len(&self) -> usize {
         self.written.encoded_len() + self.removed.encoded_len()
     }
 
@@ -41,7 +41,7 @@ impl WrittenSectors {
 
     /// Records that the joiner lacks `extent`. `has_rest` says of a block whether the joiner had all of
     /// it until now.
-    pub(super) fn note_written(
+    pub(crate) fn note_written(
         &mut self,
         volume: VolumeId,
         extent: Extent,
@@ -70,16 +70,16 @@ impl WrittenSectors {
     }
 
     /// Records that the joiner may lack all of the blocks that `extent` touches.
-    pub(super) fn forget(&mut self, volume: VolumeId, extent: Extent) {
+    pub(crate) fn forget(&mut self, volume: VolumeId, extent: Extent) {
         self.written.remove(volume, scaled(Extent::of_blocks(extent.blocks())));
     }
 
-    pub(super) fn remove_volume(&mut self, volume: VolumeId) {
+    pub(crate) fn remove_volume(&mut self, volume: VolumeId) {
         self.written.remove_volume(volume);
     }
 
     /// The parts of `extent` that the joiner is known to have, in ascending order.
-    pub(super) fn unwritten(
+    pub(crate) fn unwritten(
         &self,
         volume: VolumeId,
         extent: Extent,
@@ -100,19 +100,19 @@ impl WrittenSectors {
     }
 
     /// What [`apply`](WrittenSectors::apply) needs to turn `earlier` into this set.
-    pub(super) fn changes_since(&self, earlier: &WrittenSectors) -> WrittenSectors {
+    pub(crate) fn changes_since(&self, earlier: &WrittenSectors) -> WrittenSectors {
         let (ours, theirs) = (&self.written, &earlier.written);
         WrittenSectors { written: ours.without(theirs), removed: theirs.without(ours) }
     }
 
-    pub(super) fn apply(&mut self, changes: &WrittenSectors) {
+    pub(crate) fn apply(&mut self, changes: &WrittenSectors) {
         self.written.remove_all(&changes.removed);
         self.written.insert_all(&changes.written);
     }
 
     /// Takes out changes that have about `len` bytes when encoded. The set that they are applied to
     /// is right again only once it has got all of them.
-    pub(super) fn take_front(&mut self, len: usize) -> WrittenSectors {
+    pub(crate) fn take_front(&mut self, len: usize) -> WrittenSectors {
         match self.removed.bytes() {
             0 => WrittenSectors { written: self.written.take_front(len), ..Self::default() },
             _ => WrittenSectors { removed: self.removed.take_front(len), ..Self::default() },
@@ -120,11 +120,11 @@ impl WrittenSectors {
     }
 
     /// See [`DirtyMap::share_with`].
-    pub(super) fn share_with(&mut self, other: &WrittenSectors, volume: VolumeId, extent: Extent) {
+    pub(crate) fn share_with(&mut self, other: &WrittenSectors, volume: VolumeId, extent: Extent) {
         self.written.share_with(&other.written, volume, scaled(extent));
     }
 
-    pub(super) fn maps_mut(&mut self) -> [&mut DirtyMap; 2] {
+    pub(crate) fn maps_mut(&mut self) -> [&mut DirtyMap; 2] {
         [&mut self.written, &mut self.removed]
     }
 }

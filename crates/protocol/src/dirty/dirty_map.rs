@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::span::{SPAN, Span};
 use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
 use crate::types::ids::VolumeId;
-use crate::wire::validate::{Validate, Validity, require};
+use crate::types::validate::{Validate, Validity, require};
 
 /// A volume and a block in it.
-pub(super) type Address = (VolumeId, u64);
+pub(crate) type Address = (VolumeId, u64);
 
 /// A set of blocks, kept as spans that are shared copy-on-write with checkpoints.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ impl DirtyMap {
         }
     }
 
-    pub(super) fn remove(&mut self, volume: VolumeId, extent: Extent) {
+    pub(crate) fn remove(&mut self, volume: VolumeId, extent: Extent) {
         for (number, blocks) in by_span(extent.blocks()) {
             let Some(span) = self.spans.get_mut(&(volume, number)) else { continue };
             let removed = span.count(&blocks);
@@ -65,7 +65,7 @@ impl DirtyMap {
 
     /// Drops the new bitmaps around `extent` that `other` has too, and uses those of `other`. The
     /// set does not change.
-    pub(super) fn share_with(&mut self, other: &DirtyMap, volume: VolumeId, extent: Extent) {
+    pub(crate) fn share_with(&mut self, other: &DirtyMap, volume: VolumeId, extent: Extent) {
         for key in by_span(extent.blocks()).map(|(number, _)| (volume, number)) {
             if let Some((ours, theirs)) = self.spans.get_mut(&key).zip(other.spans.get(&key))
                 && ours.duplicates(theirs)
@@ -76,12 +76,12 @@ impl DirtyMap {
     }
 
     /// The spans' bitmaps, in an order that encoding the map does not change.
-    pub(super) fn bitmaps_mut(&mut self) -> impl Iterator<Item = &mut Arc<RoaringBitmap>> {
+    pub(crate) fn bitmaps_mut(&mut self) -> impl Iterator<Item = &mut Arc<RoaringBitmap>> {
         self.spans.values_mut().map(|span| Arc::make_mut(span).base_mut())
     }
 
     /// The runs of blocks in the map among those that `extent` touches.
-    pub(super) fn within(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = Extent> {
+    pub(crate) fn within(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = Extent> {
         let spans = by_span(extent.blocks()).filter_map(move |(number, blocks)| {
             Some((number, self.spans.get(&(volume, number))?.runs(blocks)))
         });
@@ -91,19 +91,19 @@ impl DirtyMap {
         })
     }
 
-    pub(super) fn remove_volume(&mut self, volume: VolumeId) {
+    pub(crate) fn remove_volume(&mut self, volume: VolumeId) {
         let spans = self.spans.extract_if((volume, 0)..=(volume, u64::MAX), |_, _| true);
         self.blocks -= spans.map(|(_, span)| span.len()).sum::<u64>();
     }
 
     /// The number of runs of blocks, unless it is above `limit`.
-    pub(super) fn run_count(&self, limit: usize) -> Option<usize> {
+    pub(crate) fn run_count(&self, limit: usize) -> Option<usize> {
         let runs = self.spans.values().flat_map(|span| span.runs(0..SPAN as u32));
         Some(runs.take(limit + 1).count()).filter(|count| *count <= limit)
     }
 
     /// The blocks of this map that are not in `other`.
-    pub(super) fn without(&self, other: &DirtyMap) -> DirtyMap {
+    pub(crate) fn without(&self, other: &DirtyMap) -> DirtyMap {
         let mut rest = DirtyMap::default();
         for (key, ours) in &self.spans {
             match other.spans.get(key) {
@@ -115,7 +115,7 @@ impl DirtyMap {
         rest
     }
 
-    pub(super) fn insert_all(&mut self, other: &DirtyMap) {
+    pub(crate) fn insert_all(&mut self, other: &DirtyMap) {
         for (key, theirs) in &other.spans {
             let union = self
                 .take(*key)
@@ -124,7 +124,7 @@ impl DirtyMap {
         }
     }
 
-    pub(super) fn remove_all(&mut self, other: &DirtyMap) {
+    pub(crate) fn remove_all(&mut self, other: &DirtyMap) {
         for (key, theirs) in &other.spans {
             if let Some(ours) = self.take(*key) {
                 self.put(*key, Arc::new(ours.without(theirs)));
@@ -133,7 +133,7 @@ impl DirtyMap {
     }
 
     /// Takes spans from the front until they have at least `len` bytes when encoded.
-    pub(super) fn take_front(&mut self, mut len: usize) -> DirtyMap {
+    pub(crate) fn take_front(&mut self, mut len: usize) -> DirtyMap {
         let mut front = DirtyMap::default();
         while len > 0
             && let Some((key, span)) = self.spans.pop_first()
@@ -158,7 +158,7 @@ impl DirtyMap {
     }
 
     /// Up to `limit` blocks in up to `runs` extents, at or after `from` and all in one volume.
-    pub(super) fn next(
+    pub(crate) fn next(
         &self,
         from: Address,
         limit: u64,
@@ -191,7 +191,7 @@ impl Validate for DirtyMap {
 
 impl DirtyMap {
     /// Validates a map whose numbers must be less than `end`.
-    pub(super) fn validate_below(&self, end: u64) -> Validity {
+    pub(crate) fn validate_below(&self, end: u64) -> Validity {
         let DirtyMap { spans, blocks } = self;
         let is_in_range = spans.keys().all(|(_, number)| *number < end / SPAN);
         require(is_in_range, "a dirty block is out of range")?;

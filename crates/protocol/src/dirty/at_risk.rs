@@ -9,15 +9,16 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::log::{Applied, Log, Write};
 use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation};
-use crate::types::log::{Applied, Index, Log, Origin, RequestId, View, Write};
+use crate::types::position::{Index, Origin, RequestId, View};
 use crate::types::status::Exposure;
-use crate::wire::validate::{COUNTER_MAX, Validate, Validity};
+use crate::types::validate::{COUNTER_MAX, Validate, Validity};
 
 /// The writes that only this site is known to hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct AtRisk {
+pub(crate) struct AtRisk {
     /// While the shard's members lie in one site: the last view in which they did not.
     after: Option<View>,
     /// There are no more of these than the log's tail had entries at the split.
@@ -26,15 +27,15 @@ pub(super) struct AtRisk {
 }
 
 impl AtRisk {
-    pub(super) fn after(after: Option<View>) -> AtRisk {
+    pub(crate) fn after(after: Option<View>) -> AtRisk {
         AtRisk { after, ..AtRisk::default() }
     }
 
-    pub(super) fn is_exposed(&self) -> bool {
+    pub(crate) fn is_exposed(&self) -> bool {
         self.after.is_some()
     }
 
-    pub(super) fn note_applied(&mut self, applied: &Applied) {
+    pub(crate) fn note_applied(&mut self, applied: &Applied) {
         let Some(safe) = self.after else { return };
         let name = |Origin { gateway, incarnation, id, .. }| (gateway, incarnation, id);
         match applied {
@@ -59,13 +60,13 @@ impl AtRisk {
 
     /// A host's write is counted by its first part, which may have committed before the split. If
     /// only later parts are at risk, there is still one write to report.
-    pub(super) fn total(&self) -> Exposure {
+    pub(crate) fn total(&self) -> Exposure {
         let Exposure { writes, bytes } = self.counted;
         Exposure { writes: writes.max(u64::from(bytes > 0)), bytes }
     }
 
     /// What the total will be once the tail of `log` has been applied up to `last`.
-    pub(super) fn with_tail_of(&self, log: &Log, last: Index) -> Exposure {
+    pub(crate) fn with_tail_of(&self, log: &Log, last: Index) -> Exposure {
         let last = last.min(log.end().index);
         if !self.is_exposed() || last <= log.committed().index {
             return self.total();

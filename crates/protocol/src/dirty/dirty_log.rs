@@ -15,15 +15,14 @@ use serde::{Deserialize, Serialize};
 
 use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
+use crate::log::{Applied, Log};
 use crate::mutants::{self, Mutant};
-use crate::node::record_check::in_range;
 use crate::types::extent::{BLOCK, Extent, Piece};
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::log::{Applied, Log};
+use crate::types::resync::{Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::store::Digests;
+use crate::types::validate::{self, SPAN_MAX, Validate, Validity, in_range, require};
 use crate::util::tables::SmallVec;
-use crate::wire::message::{Basis, ChunkId, ResumePoint, StagingId};
-use crate::wire::validate::{self, SPAN_MAX, Validate, Validity, require};
 
 /// About how many bytes a range of zeros takes in a chunk.
 const RANGE_BYTES: u64 = 16;
@@ -52,22 +51,22 @@ pub enum DirtyLogStep {
 
 /// The blocks that one absent replica lacks, and the state of its disk that they are relative to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(in crate::node) struct DirtyLog {
+pub(crate) struct DirtyLog {
     /// The image that the dirty blocks are relative to, as long as a resync could start from an
     /// empty staged layer.
-    pub(super) basis: Option<Basis>,
+    pub(crate) basis: Option<Basis>,
     /// Otherwise they are relative to this staged layer, as of the resume point `staged`.
-    pub(super) staging: Option<StagingId>,
-    pub(super) staged: Option<ResumePoint>,
-    pub(super) dirty: DirtyBlocks,
+    pub(crate) staging: Option<StagingId>,
+    pub(crate) staged: Option<ResumePoint>,
+    pub(crate) dirty: DirtyBlocks,
     in_flight: BTreeMap<ChunkId, InFlight>,
     /// The bytes in flight, indexed by [`BlockKind`].
     in_flight_bytes: [u64; 2],
-    pub(in crate::node) bad_sectors: BadSectors,
+    pub(crate) bad_sectors: BadSectors,
     /// Set if the dirty blocks come from a comparison. It holds the next block to compare in each
     /// unfinished volume.
-    pub(super) uncompared: Option<BTreeMap<VolumeId, u64>>,
-    pub(super) copied_bytes: u64,
+    pub(crate) uncompared: Option<BTreeMap<VolumeId, u64>>,
+    pub(crate) copied_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,7 +83,7 @@ fn total(extents: &[Extent]) -> u64 {
 
 impl DirtyLogStep {
     /// Checks that the step can be applied to a dirty log, or to a new one.
-    pub(in crate::node) fn check(&self, dirty_log: Option<&DirtyLog>) -> Validity {
+    pub(crate) fn check(&self, dirty_log: Option<&DirtyLog>) -> Validity {
         match self {
             DirtyLogStep::Compared { differing, .. } => in_range(differing.iter().map(|it| it.1)),
             DirtyLogStep::Sent { extents, .. } | DirtyLogStep::SentLost(_, extents) => {
@@ -105,7 +104,7 @@ impl DirtyLogStep {
 
     /// Whether the step may be journalled without a sync. Losing such a step only causes blocks to
     /// be copied again. Every 32nd chunk is synced, to limit how many.
-    pub(in crate::node) fn is_lazy(&self) -> bool {
+    pub(crate) fn is_lazy(&self) -> bool {
         match self {
             DirtyLogStep::Sent { .. } | DirtyLogStep::Unsent { .. } => true,
             DirtyLogStep::SentLost(..) => true,
@@ -116,21 +115,21 @@ impl DirtyLogStep {
 }
 
 impl DirtyLog {
-    pub(in crate::node) fn since(basis: Basis) -> DirtyLog {
+    pub(crate) fn since(basis: Basis) -> DirtyLog {
         DirtyLog { basis: Some(basis), ..DirtyLog::default() }
     }
 
-    pub(super) fn remaining_bytes(&self) -> u64 {
+    pub(crate) fn remaining_bytes(&self) -> u64 {
         self.dirty.bytes() + self.in_flight_bytes.iter().sum::<u64>()
     }
 
     /// The bytes of data that remain to be staged, which excludes zeros.
-    pub(super) fn data_bytes(&self) -> u64 {
+    pub(crate) fn data_bytes(&self) -> u64 {
         self.dirty.of(BlockKind::Data).bytes() + self.in_flight_bytes[BlockKind::Data as usize]
     }
 
     /// About how many bytes it takes to send what remains. Zeros are sent as ranges without data.
-    pub(super) fn bytes_to_send(&self) -> u64 {
+    pub(crate) fn bytes_to_send(&self) -> u64 {
         let zeros = self.dirty.of(BlockKind::Zeros);
         // At worst each block is a range. Counting them is worth its time only for large trims.
         let worst = zeros.bytes() / BLOCK;
@@ -141,7 +140,7 @@ impl DirtyLog {
         self.data_bytes() + ranges * RANGE_BYTES
     }
 
-    pub(super) fn next_to_compare(&self) -> Option<(VolumeId, u64)> {
+    pub(crate) fn next_to_compare(&self) -> Option<(VolumeId, u64)> {
         self.uncompared.as_ref()?.first_key_value().map(|(volume, from)| (*volume, *from))
     }
 
@@ -170,7 +169,7 @@ impl DirtyLog {
 
     /// Updates all of a replica's dirty logs for an entry that has been applied. Replicas that left
     /// together lack the same blocks, so their logs share their bitmaps.
-    pub(in crate::node) fn note_applied_in_all(
+    pub(crate) fn note_applied_in_all(
         dirty_logs: &mut BTreeMap<NodeId, Box<DirtyLog>>,
         applied: &Applied,
     ) {
@@ -210,7 +209,7 @@ impl DirtyLog {
 
     /// Cuts the lost sectors that the joiner is known to have out of a read. Returns each piece with
     /// whether the joiner needs it.
-    pub(super) fn mark_needed(
+    pub(crate) fn mark_needed(
         &self,
         volume: VolumeId,
         pieces: Vec<Piece>,
@@ -229,7 +228,7 @@ impl DirtyLog {
     }
 
     /// Marks repaired sectors dirty if the joiner may have been sent them as lost.
-    pub(in crate::node) fn note_repaired(&mut self, volume: VolumeId, pieces: &[Piece]) {
+    pub(crate) fn note_repaired(&mut self, volume: VolumeId, pieces: &[Piece]) {
         for piece in pieces {
             let extent = piece.extent();
             if self.bad_sectors.was_sent(volume, extent) || self.is_in_flight(volume, extent) {
@@ -239,7 +238,7 @@ impl DirtyLog {
         }
     }
 
-    pub(in crate::node) fn apply(&mut self, step: &DirtyLogStep, log: &Log) {
+    pub(crate) fn apply(&mut self, step: &DirtyLogStep, log: &Log) {
         match step {
             DirtyLogStep::Name(staging) => self.staging = Some(*staging),
             DirtyLogStep::Compare(staging) => {

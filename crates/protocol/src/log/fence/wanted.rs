@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::FencePolicy;
 use crate::mutants::{self, Mutant};
+use crate::types::fence::FencePolicy;
 use crate::types::ids::VolumeId;
 use crate::types::layout::Layout;
 

@@ -8,11 +8,13 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AccessEpoch, Fenced, FencingToken, NameHash, StampHold, Writer, WriterStamp};
 use crate::mutants::{self, Mutant};
-use crate::types::ids::{GatewayId, Incarnation, newtype};
-use crate::types::log::Origin;
-use crate::wire::validate::{Validate, Validity, at_most, counters, require};
+use crate::types::fence::{
+    AccessEpoch, Client, Fenced, FencingToken, NameHash, SessionId, SessionNumber, StampHold,
+    Writer, WriterStamp,
+};
+use crate::types::ids::{GatewayId, Incarnation};
+use crate::types::validate::{Validate, Validity, at_most, counters, require};
 
 pub(super) const SESSIONS_MAX: usize = 256;
 
@@ -44,33 +46,6 @@ const OVERFLOW: SessionId =
 
 /// With more such readers at once, one counts as lost.
 pub(super) const UNLISTED_MAX: usize = 1024;
-
-newtype! {
-    /// Counts the sessions of one run of a gateway.
-    SessionNumber(u64)
-}
-
-/// The gateway chooses it, so it names the same connection before and after a promotion.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SessionId {
-    pub gateway: GatewayId,
-    pub incarnation: Incarnation,
-    pub number: SessionNumber,
-}
-
-impl SessionId {
-    pub(crate) fn of(origin: Origin, number: SessionNumber) -> SessionId {
-        SessionId { gateway: origin.gateway, incarnation: origin.incarnation, number }
-    }
-}
-
-/// All that tells one client from another.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Client {
-    pub gateway: GatewayId,
-    /// The name in its certificate, or else its address. See [`Writer::host`].
-    pub host: Option<String>,
-}
 
 /// What a gateway remembers of a session whose connection was lost, in this run or an earlier one.
 /// The log may lack it: it never had it unless it `was_logged`, and a promotion may have given it up.

@@ -11,10 +11,11 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+use crate::log::Write;
 use crate::types::extent::Extent;
 use crate::types::ids::VolumeId;
-use crate::types::log::{Index, Origin, Write};
-use crate::wire::validate::{self, SPAN_MAX, Validate, Validity, at_most};
+use crate::types::position::{Index, Origin};
+use crate::types::validate::{self, SPAN_MAX, Validate, Validity, at_most};
 
 /// The most reservations and runs of sectors that a log keeps. It can always drop a reservation,
 /// because the write is then refused and reserves again.
@@ -119,10 +120,11 @@ impl Validate for Reservations {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::gateway::Failure;
+    use crate::log::{Applied, Entry, Log};
     use crate::types::extent::{Content, Piece, SECTOR};
     use crate::types::ids::GatewayId;
-    use crate::types::log::{Applied, Entry, Log, RequestId};
+    use crate::types::outcome::Failure;
+    use crate::types::position::RequestId;
 
     /// A log with a volume, and the request that has last written each of its first sectors.
     struct Shard(Log, [u64; 4]);

@@ -1,80 +1,27 @@
 //! A shard's replicated log: a tail of uncommitted entries, on top of the state that the committed
 //! entries have built.
 
+pub mod fence;
+pub mod reservations;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::gateway::{Description, Failure};
+use crate::log::fence::{Fences, SessionChange};
+use crate::log::reservations::{Reservation, Reservations};
 use crate::mutants::{self, Mutant};
-use crate::types::config::Timeline;
+use crate::types::config::{TailLimit, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece};
-use crate::types::fence::{FencePolicy, Fences, FencingToken, SessionChange, SessionNumber};
-use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId, newtype};
-use crate::types::reservations::{Reservation, Reservations};
+use crate::types::fence::{FencePolicy, FencingToken, SessionNumber};
+use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId};
+use crate::types::outcome::{Description, Failure};
+use crate::types::position::{Fingerprint, Index, Origin, Position, RequestId, View};
 use crate::types::scrub::ScrubState;
-use crate::wire::message::Message;
-use crate::wire::validate::{self, VOLUMES_MAX, Validate, Validity, at_most};
+use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 
 /// Far more entries than the members' windows let a tail have.
 const TAIL_ENTRIES_MAX: usize = 1 << 17;
-
-newtype! {
-    /// An entry's number. The first is 1.
-    Index(u64)
-}
-newtype! {
-    /// Counts one gateway's requests to one shard.
-    RequestId(u64)
-}
-
-newtype! {
-    /// A hash of a request and of a node's clock when it was first sent. A gateway whose memory has
-    /// gone back uses its ids again, and this tells such a request from a repeat.
-    Fingerprint(u32)
-}
-
-impl Index {
-    pub fn next(self) -> Index {
-        Index(self.0 + 1)
-    }
-}
-
-/// A period in which a shard's members work together without interruption, as in Viewstamped
-/// Replication. The nonce keeps a disk that was rolled back from giving two views one name.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct View {
-    pub number: u32,
-    pub nonce: u32,
-    /// How many promotions the group had had, as its timeline counts them. Only the order of
-    /// takeovers depends on it.
-    pub promotions: u32,
-}
-
-/// An index with a view. Two logs that have an entry at the same position are equal up to there,
-/// and of two logs the one that ends at the greater position is the newer.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Position {
-    pub view: View,
-    pub index: Index,
-}
-
-/// Where the first view without some copy began. What that copy has beyond it never committed.
-///
-/// A copy whose clock has stood still goes on logging writes after the others have left it behind.
-/// A promotion must not apply those, because the copy lacks writes that were acknowledged before them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TailLimit {
-    pub node: NodeId,
-    pub timeline: Timeline,
-    pub view: View,
-    /// The last entry that the view began with.
-    pub index: Index,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
@@ -121,7 +68,7 @@ pub struct Write {
     pub origin: Origin,
     pub volume: VolumeId,
     pub token: FencingToken,
-    #[serde(deserialize_with = "crate::util::slab::piece")]
+    #[serde(deserialize_with = "crate::types::slab::piece")]
     pub piece: Piece,
     /// Whether it is the first part of what the host sent, so that the host's write counts once.
     pub first: bool,
@@ -136,17 +83,6 @@ pub struct SessionUpdate {
     pub volume: VolumeId,
     pub number: SessionNumber,
     pub change: SessionChange,
-}
-
-/// Identifies a gateway's request, so that a write that was sent again is applied only once.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Origin {
-    pub gateway: GatewayId,
-    pub incarnation: Incarnation,
-    pub id: RequestId,
-    /// The gateway has answered every request with a lower id than this.
-    pub low_water: RequestId,
-    pub fingerprint: Fingerprint,
 }
 
 impl Entry {
@@ -258,7 +194,7 @@ impl Tail {
 
     /// Whether it is longer than the members' windows let it become, so that it could not be sent.
     pub(crate) fn is_overlong(&self) -> bool {
-        postcard::experimental::serialized_size(self).is_ok_and(|len| len > Message::LEN_MAX)
+        postcard::experimental::serialized_size(self).is_ok_and(|len| len > RECORD_LEN_MAX)
             || self.entries.len() > TAIL_ENTRIES_MAX
     }
 

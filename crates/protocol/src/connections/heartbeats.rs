@@ -1,0 +1,106 @@
+//! Sending and receiving heartbeats.
+//!
+//! Heartbeats and other messages travel on separate streams, called lanes. Two lost packets in a
+//! row make TCP stall a stream for most of a lease. So while echoes are late, each heartbeat is
+//! also sent on the data lane.
+//!
+//! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
+//! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
+//! one wakes for a few batches of heartbeats instead of for each.
+
+use std::time::Duration;
+
+use super::path_test::{own_verdict, padding};
+use super::peer::PeerState;
+use super::{Connections, Outgoing};
+use crate::types::ids::Peer;
+use crate::types::time::{Instant, LEASE, with_drift};
+use crate::wire::heartbeat::Heartbeat;
+use crate::wire::message::Message;
+
+const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
+
+/// How early a round may start. With less than half a period, two sets of processes could stay out
+/// of phase.
+const ROUND_EARLY_MAX: Duration = Duration::from_millis(50);
+
+/// An echo older than this is late. Without loss, one returns within two periods and a round trip.
+pub(super) const ECHO_LATE: Duration = Duration::from_millis(250);
+
+impl Connections {
+    pub(super) fn handle_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        let Some(connection) = &mut state.connection else { return };
+        // A newer heartbeat has already arrived on the other lane.
+        if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
+            return;
+        }
+        let is_urgent =
+            connection.peer_clock.is_none() || heartbeat.check > connection.checks.received;
+        // Only a new echo counts as hearing the peer, because its heartbeats still arrive when the
+        // link is cut in the other direction alone.
+        if heartbeat.echo > Some(connection.echoed) || (heartbeat.echo.is_some() && !connection.up)
+        {
+            state.last_heard = now;
+        }
+        connection.handle_heartbeat(now, heartbeat);
+        state.pace.note_announced(now, heartbeat.sent);
+        state.peer_verdict = heartbeat.verdict;
+        if now + ROUND_EARLY_MAX >= self.next_round {
+            self.heartbeat_round(now);
+        } else if is_urgent {
+            state.heartbeat(now, peer, &mut self.outgoing);
+        }
+        if heartbeat.echo.is_some() {
+            self.mark_up(peer);
+        }
+    }
+
+    pub(super) fn heartbeat_round(&mut self, now: Instant) {
+        self.next_round = now + HEARTBEAT_PERIOD;
+        self.peers.iter_mut().for_each(|(peer, it)| it.heartbeat(now, *peer, &mut self.outgoing));
+    }
+
+    /// A lower bound on the peer's clock: its latest reading.
+    pub(crate) fn peer_clock(&self, peer: Peer) -> Instant {
+        let reading = self.connection(peer).and_then(|connection| connection.peer_clock);
+        reading.map(|(clock, _)| clock).unwrap_or_default()
+    }
+
+    /// An estimate of the peer's clock. It is behind by the one-way delay of a heartbeat.
+    pub(crate) fn estimate_peer_clock(&self, now: Instant, peer: Peer) -> Option<Instant> {
+        let (clock, arrived) = self.connection(peer)?.peer_clock?;
+        Some(clock + now.since(arrived))
+    }
+}
+
+impl PeerState {
+    pub(super) fn heartbeat(&mut self, now: Instant, peer: Peer, outgoing: &mut Vec<Outgoing>) {
+        let Some(connection) = &mut self.connection else { return };
+        if std::mem::take(&mut connection.owes_padding) && self.pace.joins_nodes() {
+            connection.sent += 1;
+            outgoing.push(Outgoing::Send(peer, Message::Padding(padding(now))));
+        }
+        if let Some((_, arrived)) = connection.peer_clock {
+            self.granted_until = self.granted_until.max(arrived + with_drift(LEASE));
+        }
+        let echo = connection.peer_clock.map(|(clock, _)| clock);
+        let echo_held = connection.peer_clock.map_or(Duration::ZERO, |(_, at)| now.since(at));
+        connection.checks.sent = connection.checks.wanted;
+        let heartbeat = Heartbeat {
+            clock: now,
+            echo,
+            echo_held,
+            sent: connection.sent,
+            barrier: connection.barrier,
+            check: connection.checks.sent,
+            check_echo: connection.checks.received,
+            verdict: own_verdict(&self.pace, now),
+            wants_padding: self.pace.wants_padding() && connection.received >= connection.announced,
+        };
+        outgoing.push(Outgoing::Send(peer, Message::Heartbeat(heartbeat)));
+        if now.since(connection.echoed) > ECHO_LATE {
+            outgoing.push(Outgoing::Send(peer, Message::RedundantHeartbeat(heartbeat)));
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! A process's connections to its peers: which are up, and what is sent and received on them.
+//!
+//! - `dialling` keeps a connection open while it has users.
+//! - `heartbeats` detects failures.
+//! - `leases` says what a process may rely on.
+//! - `path_test` finds paths that carry heartbeats but no data.
+//! - `peer` is the state that all these keep of one peer.
+
+mod dialling;
+mod heartbeats;
+mod leases;
+mod path_test;
+mod peer;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use self::dialling::LINGER;
+use self::heartbeats::ECHO_LATE;
+use self::path_test::{PADDING_LEN, PING_VALID, bytes_of, own_verdict};
+use self::peer::{Connection, PeerState};
+use crate::machine::Rejection;
+use crate::types::ids::{GroupId, Peer};
+use crate::types::time::Instant;
+use crate::types::validate::{Invalid, Validate};
+use crate::wire::heartbeat::LeaseCheck;
+use crate::wire::message::{GroupMessage, Message};
+use crate::{Effect, Event};
+
+/// A gap this long between ticks means that this process was paused, so it cannot blame its peers
+/// for the silence.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
+
+/// An event that is left for a machine to handle once `Connections` has handled the heartbeats.
+pub(crate) enum Heard<Input> {
+    Group(Peer, GroupId, GroupMessage),
+    Tick,
+    Local(Input),
+}
+
+/// A change in the state of a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Change {
+    /// The connection has carried traffic both ways.
+    Up(Peer),
+    Down(Peer),
+}
+
+enum Outgoing {
+    Dial(Peer),
+    StopDialling(Peer),
+    Close(Peer),
+    Send(Peer, Message),
+}
+
+/// A process's connections to all its peers.
+pub(crate) struct Connections {
+    peers: BTreeMap<Peer, PeerState>,
+    last_tick: Instant,
+    next_round: Instant,
+    last_check: LeaseCheck,
+    /// When this process last started, resumed from a pause, withdrew or came back.
+    awake_since: Instant,
+    withdrawn: bool,
+    changes: Vec<Change>,
+    /// The latest rejection for each peer, until the driver takes it.
+    rejections: BTreeMap<Peer, Rejection>,
+    /// The peers whose [`PathVerdict`] changed at the last tick.
+    new_verdicts: Vec<Peer>,
+    /// Whether a path has passed a ping, and had not passed one lately.
+    has_new_pass: bool,
+    outgoing: Vec<Outgoing>,
+}
+
+impl Connections {
+    pub(crate) fn new(now: Instant) -> Connections {
+        Connections {
+            peers: BTreeMap::new(),
+            last_tick: now,
+            next_round: now,
+            last_check: LeaseCheck(0),
+            awake_since: now,
+            withdrawn: false,
+            changes: Vec::new(),
+            rejections: BTreeMap::new(),
+            new_verdicts: Vec::new(),
+            has_new_pass: false,
+            outgoing: Vec::new(),
+        }
+    }
+
+    /// Handles connection events and heartbeats, and returns any other event. The caller must
+    /// handle [`Connections::take_changes`] before the returned event.
+    pub(crate) fn handle<I>(&mut self, now: Instant, event: Event<I>) -> Option<Heard<I>> {
+        if now.since(self.last_tick) > PAUSE_THRESHOLD {
+            self.awake_since = now;
+            self.last_tick = now;
+        }
+        match event {
+            Event::Connected(peer) => self.open(now, peer),
+            Event::Disconnected(peer) => self.drop_connection(peer),
+            Event::Message(
+                peer,
+                Message::Heartbeat(heartbeat) | Message::RedundantHeartbeat(heartbeat),
+            ) => {
+                self.handle_heartbeat(now, peer, heartbeat);
+            }
+            Event::Message(peer, Message::Group(group, message)) => {
+                self.connection_mut(peer)?.count_message();
+                if let Err(invalid) = message.validate_from(peer) {
+                    self.reject(peer, group, invalid);
+                    return None;
+                }
+                self.peers.get_mut(&peer)?.pace.note_arrival(bytes_of(&message));
+                // The peer sends messages only once it has heard us.
+                self.mark_up(peer);
+                return Some(Heard::Group(peer, group, message));
+            }
+            Event::Message(peer, Message::Padding(padding)) => {
+                let state = self.peers.get_mut(&peer)?;
+                let connection = state.connection.as_mut()?;
+                connection.count_message();
+                state.pace.note_padding(padding.len() as u64);
+                if std::mem::take(&mut connection.awaits_ping) {
+                    self.has_new_pass |= !connection.has_answered_ping(now, PING_VALID);
+                    connection.ping_answered = Some(now);
+                }
+            }
+            Event::Message(peer, Message::Ping(bytes)) => {
+                let connection = self.connection_mut(peer)?;
+                connection.count_message();
+                // Only nodes send pings.
+                if matches!(peer, Peer::Node(_)) && bytes.len() <= PADDING_LEN {
+                    connection.sent += 1;
+                    self.outgoing.push(Outgoing::Send(peer, Message::Padding(bytes)));
+                }
+            }
+            Event::Tick => {
+                self.tick(now);
+                return Some(Heard::Tick);
+            }
+            Event::Local(input) => return Some(Heard::Local(input)),
+        }
+        None
+    }
+
+    pub(crate) fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Closes the connection to a peer that has sent an invalid message. The caller must then handle
+    /// [`Connections::take_changes`].
+    pub(crate) fn reject(&mut self, peer: Peer, group: GroupId, invalid: Invalid) {
+        self.drop_connection(peer);
+        self.outgoing.push(Outgoing::Close(peer));
+        self.rejections.insert(peer, Rejection::Received(group, invalid));
+    }
+
+    pub(crate) fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        std::mem::take(&mut self.rejections)
+    }
+
+    pub(crate) fn flush<O>(&mut self, effects: &mut Vec<Effect<O>>) {
+        effects.extend(self.outgoing.drain(..).map(|outgoing| match outgoing {
+            Outgoing::Dial(peer) => Effect::Dial(peer),
+            Outgoing::StopDialling(peer) => Effect::StopDialling(peer),
+            Outgoing::Close(peer) => Effect::Close(peer),
+            Outgoing::Send(peer, message) => Effect::Send(peer, message),
+        }));
+    }
+
+    /// Closes every connection and refuses new ones, so that peers treat this process as failed.
+    /// Passing false ends that.
+    pub(crate) fn withdraw(&mut self, now: Instant, withdrawn: bool) {
+        self.withdrawn = withdrawn;
+        self.awake_since = now;
+        if withdrawn {
+            self.close_where(|_| true);
+        }
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.withdrawn
+    }
+
+    /// Sends a message if the peer is up, and drops it otherwise. The caller must resend what
+    /// matters after [`Change::Up`].
+    pub(crate) fn send(&mut self, peer: Peer, group: GroupId, message: GroupMessage) {
+        if let Err(invalid) = message.validate() {
+            self.rejections.insert(peer, Rejection::Unsent(group, invalid));
+        } else if let Some(connection) = self.connection_mut(peer).filter(|it| it.up) {
+            connection.sent += 1;
+            self.outgoing.push(Outgoing::Send(peer, Message::Group(group, message)));
+        }
+    }
+
+    pub(crate) fn is_up(&self, peer: Peer) -> bool {
+        self.connection(peer).is_some_and(|connection| connection.up)
+    }
+
+    /// Whether the last connection to the peer went silent before it closed.
+    pub(crate) fn went_silent(&self, peer: Peer) -> bool {
+        self.peers.get(&peer).is_some_and(|state| state.went_silent)
+    }
+
+    pub(crate) fn round_trip(&self, peer: Peer) -> Option<Duration> {
+        self.connection(peer)?.round_trip
+    }
+
+    /// When the peer was last heard, or when this process last began to listen if that is later.
+    pub(crate) fn silent_since(&self, peer: Peer) -> Instant {
+        let last_heard = self.peers.get(&peer).map(|state| state.last_heard).unwrap_or_default();
+        last_heard.max(self.awake_since)
+    }
+
+    pub(crate) fn awake_since(&self) -> Instant {
+        self.awake_since
+    }
+
+    fn connection(&self, peer: Peer) -> Option<&Connection> {
+        self.peers.get(&peer)?.connection.as_ref()
+    }
+
+    fn connection_mut(&mut self, peer: Peer) -> Option<&mut Connection> {
+        self.peers.get_mut(&peer)?.connection.as_mut()
+    }
+
+    fn open(&mut self, now: Instant, peer: Peer) {
+        self.drop_connection(peer);
+        if self.withdrawn {
+            return self.outgoing.push(Outgoing::Close(peer));
+        }
+        let state = self.peers.entry(peer).or_default();
+        state.connection = Some(Connection { echoed: now, ..Connection::default() });
+        state.heartbeat(now, peer, &mut self.outgoing);
+    }
+
+    fn drop_connection(&mut self, peer: Peer) {
+        // Messages queued for this connection must not be sent on the next one.
+        self.outgoing
+            .retain(|it| !matches!(it, Outgoing::Send(to, _) | Outgoing::Close(to) if *to == peer));
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        let was_up = state.connection.take().is_some_and(|connection| connection.up);
+        state.pace.note_close(self.last_tick, was_up && !self.withdrawn);
+        if was_up {
+            state.went_silent = self.last_tick.since(state.last_heard) > ECHO_LATE;
+            self.changes.push(Change::Down(peer));
+        }
+    }
+
+    fn mark_up(&mut self, peer: Peer) {
+        if self
+            .connection_mut(peer)
+            .is_some_and(|connection| !std::mem::replace(&mut connection.up, true))
+        {
+            self.changes.push(Change::Up(peer));
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        let span = now.since(std::mem::replace(&mut self.last_tick, now));
+        self.new_verdicts.clear();
+        for (peer, state) in &mut self.peers {
+            state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
+            if state.connection.as_ref().is_some_and(|it| it.has_stalled(now)) {
+                state.pace.note_stall();
+            }
+            let mut verdict = own_verdict(&state.pace, now);
+            if now.since(state.last_heard) < LINGER {
+                verdict.has_failed |= state.peer_verdict.has_failed;
+                verdict.holds_out |= state.peer_verdict.holds_out;
+            }
+            if std::mem::replace(&mut state.verdict, verdict) != verdict {
+                self.new_verdicts.push(*peer);
+            }
+        }
+        self.close_unused(now);
+        self.close_where(|connection| connection.has_failed(now));
+        if now >= self.next_round {
+            self.heartbeat_round(now);
+        }
+    }
+
+    fn close_where(&mut self, should_close: impl Fn(&Connection) -> bool) {
+        let peers = self.peers.iter();
+        let failed =
+            peers.filter(|(_, state)| state.connection.as_ref().is_some_and(&should_close));
+        for peer in failed.map(|(peer, _)| *peer).collect::<Vec<_>>() {
+            self.drop_connection(peer);
+            self.outgoing.push(Outgoing::Close(peer));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Testing the path to a peer.
+//!
+//! A path that carries heartbeats may still fail to carry data. That is judged over all of a peer's
+//! connections, by the rule in `pace`. Nothing else need cross a path once it has failed, so the
+//! node that found the failure asks for [`Message::Padding`], to see when large messages pass again.
+//! It also asks for that once after a stall has closed a connection.
+//! A [`Message::Ping`] tests another path in the same way, to see at which end the fault lies.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Connections, Outgoing};
+use crate::pace::PathPace;
+use crate::types::ids::{Incarnation, Peer};
+use crate::types::time::Instant;
+use crate::util::rng::Rng;
+use crate::window::cost;
+use crate::wire::heartbeat::PathVerdict;
+use crate::wire::message::{GroupMessage, Message};
+
+/// The length of a [`Message::Padding`], which is more than the largest packet.
+pub(super) const PADDING_LEN: usize = 16 << 10;
+
+/// A path is not pinged again this soon after an answer, which counts for [`PING_VALID`].
+const PING_PERIOD: Duration = Duration::from_secs(1);
+
+pub(super) const PING_VALID: Duration = Duration::from_secs(4);
+
+impl Connections {
+    pub(crate) fn verdict(&self, peer: Peer) -> PathVerdict {
+        self.peers.get(&peer).map(|state| state.verdict).unwrap_or_default()
+    }
+
+    /// The peers whose verdict changed at the last tick.
+    pub(crate) fn new_verdicts(&self) -> &[Peer] {
+        &self.new_verdicts
+    }
+
+    /// Whether large messages have lately gone to `peer` and back. It pings the peer if that is due.
+    pub(crate) fn passes_ping(&mut self, now: Instant, peer: Peer) -> bool {
+        let connection = self.peers.get_mut(&peer).and_then(|state| state.connection.as_mut());
+        let Some(connection) = connection.filter(|it| it.up) else { return false };
+        if !connection.awaits_ping && !connection.has_answered_ping(now, PING_PERIOD) {
+            connection.awaits_ping = true;
+            connection.sent += 1;
+            self.outgoing.push(Outgoing::Send(peer, Message::Ping(padding(now))));
+        }
+        connection.has_answered_ping(now, PING_VALID)
+    }
+
+    /// Whether [`Connections::passes_ping`] has become true for some peer since the last call.
+    pub(crate) fn take_new_pass(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_pass)
+    }
+
+    /// Notes that a log entry has been numbered and committed over the present connection.
+    pub(crate) fn note_commit(&mut self, peer: Peer) {
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.pace.note_commit();
+        }
+    }
+
+    pub(crate) fn note_incarnation(&mut self, peer: Peer, incarnation: Incarnation) {
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.pace.note_incarnation(incarnation);
+        }
+    }
+}
+
+pub(super) fn own_verdict(pace: &PathPace, now: Instant) -> PathVerdict {
+    PathVerdict { has_failed: pace.has_failed(), holds_out: pace.holds_out(now) }
+}
+
+/// About how many bytes a path has carried for `message`. A resync's may be long with no data in it.
+pub(super) fn bytes_of(message: &GroupMessage) -> u64 {
+    let len = match message {
+        GroupMessage::Resync(..) => postcard::experimental::serialized_size(message).unwrap_or(0),
+        _ => 0,
+    };
+    cost(message.payload()).max(len as u64)
+}
+
+/// Bytes that compression does not shorten.
+pub(super) fn padding(now: Instant) -> Bytes {
+    let mut rng = Rng::new(now.0);
+    (0..PADDING_LEN / 8).flat_map(|_| rng.next_u64().to_le_bytes()).collect()
+}

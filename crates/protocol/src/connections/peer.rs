@@ -1,0 +1,120 @@
+//! The state of one peer, and of the present connection to it.
+
+use std::time::Duration;
+
+use crate::pace::PathPace;
+use crate::types::time::{Instant, LEASE};
+use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
+
+/// A connection is closed if messages are outstanding on its data lane and none arrives for this
+/// long.
+const DATA_LANE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The state of one connection to a peer.
+#[derive(Default)]
+pub(super) struct Connection {
+    pub(super) up: bool,
+    /// The peer's latest reading of its clock, and when it reached us.
+    pub(super) peer_clock: Option<(Instant, Instant)>,
+    /// The latest reading of our clock that the peer has echoed. It starts as the time at which the
+    /// connection opened.
+    pub(super) echoed: Instant,
+    pub(super) lease_until: Instant,
+    /// A number of messages, and a lease and a check that become valid once they have arrived.
+    pub(super) lease_deferred: Option<(u64, Instant, LeaseCheck)>,
+    pub(super) checks: Checks,
+    pub(super) round_trip: Option<Duration>,
+    pub(super) sent: u64,
+    pub(super) barrier: u64,
+    pub(super) received: u64,
+    /// Since when messages have been outstanding on the data lane without any arriving.
+    pub(super) data_stalled_since: Option<Instant>,
+    /// How many messages the peer had sent by its last heartbeat.
+    pub(super) announced: u64,
+    pub(super) owes_padding: bool,
+    pub(super) awaits_ping: bool,
+    pub(super) ping_answered: Option<Instant>,
+}
+
+/// The latest lease check on one connection that has got so far.
+#[derive(Default)]
+pub(super) struct Checks {
+    pub(super) wanted: LeaseCheck,
+    pub(super) sent: LeaseCheck,
+    pub(super) echoed: LeaseCheck,
+    /// Its echo counted as a lease.
+    pub(super) passed: LeaseCheck,
+    /// The peer's own.
+    pub(super) received: LeaseCheck,
+}
+
+impl Connection {
+    pub(super) fn handle_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
+        self.peer_clock = Some((heartbeat.clock, now));
+        self.checks.received = self.checks.received.max(heartbeat.check);
+        let check = heartbeat.check_echo.min(self.checks.sent);
+        self.checks.echoed = self.checks.echoed.max(check);
+        (self.announced, self.owes_padding) = (heartbeat.sent, heartbeat.wants_padding);
+        if heartbeat.sent > self.received {
+            self.data_stalled_since.get_or_insert(now);
+        }
+        let Some(echo) = heartbeat.echo.filter(|echo| *echo <= now) else { return };
+        self.echoed = self.echoed.max(echo);
+        self.round_trip = Some(now.since(echo).saturating_sub(heartbeat.echo_held));
+        if heartbeat.barrier <= self.received {
+            self.lease_until = self.lease_until.max(echo + LEASE);
+            self.checks.passed = self.checks.passed.max(check);
+        } else {
+            self.lease_deferred.get_or_insert((heartbeat.barrier, echo + LEASE, check));
+        }
+    }
+
+    pub(super) fn count_message(&mut self) {
+        self.received += 1;
+        self.data_stalled_since = None;
+        if let Some((_, until, check)) = self.lease_deferred.take_if(|it| it.0 <= self.received) {
+            self.checks.passed = self.checks.passed.max(check);
+            self.lease_until = self.lease_until.max(until);
+        }
+    }
+
+    pub(super) fn has_answered_ping(&self, now: Instant, within: Duration) -> bool {
+        self.ping_answered.is_some_and(|at| now.since(at) < within)
+    }
+
+    pub(super) fn has_failed(&self, now: Instant) -> bool {
+        now.since(self.echoed) > LEASE || self.has_stalled(now)
+    }
+
+    pub(super) fn has_stalled(&self, now: Instant) -> bool {
+        self.data_stalled_since.is_some_and(|since| now.since(since) > DATA_LANE_TIMEOUT)
+    }
+}
+
+/// What is remembered of a peer from one connection to the next.
+#[derive(Default)]
+pub(super) struct PeerState {
+    pub(super) connection: Option<Connection>,
+    pub(super) dialling: Dialling,
+    /// When a round trip to the peer last completed.
+    pub(super) last_heard: Instant,
+    /// Whether the last connection went silent before it closed. That of a process that dies closes
+    /// at once.
+    pub(super) went_silent: bool,
+    pub(super) granted_until: Instant,
+    pub(super) pace: PathPace,
+    /// What the peer's last heartbeat said of the path towards it.
+    pub(super) peer_verdict: PathVerdict,
+    pub(super) verdict: PathVerdict,
+}
+
+/// Whether this process keeps dialling a peer.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Dialling {
+    #[default]
+    No,
+    /// The connection has this many users, at least one.
+    For(u32),
+    /// The last user has released the connection, which lingers until this time.
+    Until(Instant),
+}

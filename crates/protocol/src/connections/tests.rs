@@ -1,0 +1,78 @@
+use super::path_test::padding;
+use super::*;
+use crate::types::extent::{BLOCK, Content, Piece};
+use crate::types::ids::{Incarnation, NodeId, VolumeId};
+use crate::types::resync::{Attempt, ChunkId};
+use crate::types::time::TICK;
+use crate::wire::heartbeat::{Heartbeat, PathVerdict};
+use crate::wire::message::ResyncMessage;
+
+fn heartbeat(now: Instant, sent: u64) -> Heartbeat {
+    let (echo_held, barrier, check, check_echo) = Default::default();
+    Heartbeat {
+        clock: now,
+        echo: Some(now),
+        echo_held,
+        sent,
+        barrier,
+        check,
+        check_echo,
+        verdict: PathVerdict::default(),
+        wants_padding: false,
+    }
+}
+
+/// Each chunk takes more than 20 KB, so the path carries three times the least that it must.
+#[test]
+fn a_path_that_is_busy_with_lists_of_ranges_has_not_failed() {
+    let trim = |n: u64| Piece { offset: (1 << 30) + 2 * n * BLOCK, content: Content::Zero(BLOCK) };
+    let pieces = (0..3000).map(trim).collect();
+    let chunk = ResyncMessage::Chunk {
+        id: ChunkId(1),
+        volume: VolumeId(0),
+        pieces,
+        sums: Vec::new(),
+        needs: 0,
+    };
+    let chunk = GroupMessage::Resync(Attempt(0), Box::new(chunk));
+
+    let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));
+    connections.handle::<()>(Instant(0), Event::Connected(peer));
+    for now in (1..400).map(|ticks| Instant(0) + TICK * ticks) {
+        let heartbeat = heartbeat(now, 1000);
+        for message in [Message::Heartbeat(heartbeat), Message::Group(GroupId(0), chunk.clone())] {
+            connections.handle::<()>(now, Event::Message(peer, message));
+        }
+        connections.handle::<()>(now, Event::Tick);
+        assert!(connections.is_up(peer) && !connections.verdict(peer).has_failed);
+    }
+}
+
+#[test]
+fn the_connection_after_a_stall_is_tested_until_padding_has_arrived() {
+    let (peer, mut connections) = (Peer::Node(NodeId(1)), Connections::new(Instant(0)));
+    let mut now = Instant(0);
+    // Whether the heartbeats of the next 200 ms ask for padding, once `sent` has been announced.
+    let mut asks = |connections: &mut Connections, sent| {
+        for _ in 0..8 {
+            now = now + TICK;
+            if connections.connection(peer).is_none() {
+                connections.handle::<()>(now, Event::Connected(peer));
+            }
+            let heartbeat = Message::Heartbeat(heartbeat(now, sent));
+            connections.handle::<()>(now, Event::Message(peer, heartbeat));
+            connections.handle::<()>(now, Event::Tick);
+            connections.connection(peer)?;
+        }
+        let wants = |it: &Outgoing| matches!(it, Outgoing::Send(_, Message::Heartbeat(it)) if it.wants_padding);
+        Some(std::mem::take(&mut connections.outgoing).iter().any(wants))
+    };
+    assert_eq!(asks(&mut connections, 0), Some(false));
+    connections.peers.get_mut(&peer).unwrap().pace.note_incarnation(Incarnation(1));
+    assert!((0..20).any(|_| asks(&mut connections, 1).is_none()));
+    assert_eq!(asks(&mut connections, 0), Some(true));
+    assert!(!connections.verdict(peer).has_failed);
+    let (now, padding) = (connections.last_tick, Message::Padding(padding(Instant(0))));
+    connections.handle::<()>(now, Event::Message(peer, padding));
+    assert_eq!(asks(&mut connections, 1), Some(false));
+}

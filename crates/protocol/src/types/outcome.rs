@@ -1,0 +1,83 @@
+//! How a request ends.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::extent::{Extent, Piece, Run, SECTOR};
+use crate::types::fence::{Fenced, StampHold, WriterStamp};
+use crate::types::validate::{Invalid, Validity, require};
+
+/// The result of a request that succeeded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Data and zeros that cover the extent, in order.
+    Read(Vec<Piece>),
+    /// The write is durable at every member.
+    Written,
+    /// Runs that cover a prefix of the extent.
+    Map(Vec<Run>),
+    Described(Description),
+}
+
+/// A volume as its shard has committed it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Description {
+    /// In bytes.
+    pub size: u64,
+    pub stamp: WriterStamp,
+    /// Whether some client would gain by a new session that is not known to be a reconnection.
+    pub is_contested: bool,
+}
+
+/// Why a request failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("no current copy serves this site")]
+    Unavailable,
+    #[error("the data failed its checksum and no other copy has it")]
+    Lost,
+    #[error("the volume has been deleted, or the request lies outside it")]
+    OutOfRange,
+    #[error("the node's disk is nearly full")]
+    NoSpace,
+    #[error(transparent)]
+    Fenced(Fenced),
+    #[error("the exclusive volume has too many connections")]
+    TooManySessions,
+    #[error("the gateway has used this request's id before, so its memory has gone back")]
+    IdReused,
+    /// It names the current stamp. A host's write never fails so: see [`crate::gateway::GatewayOutput::Confirm`].
+    #[error("another connection has begun to write to the volume")]
+    OldStamp(WriterStamp),
+    /// Only [`SessionChange::StartWriting`] is answered so.
+    #[error("another connection holds the volume's stamp")]
+    StampHeld(WriterStamp, StampHold),
+    /// A host's write never fails so, because it reserves again.
+    #[error("the log has dropped the write's reservation")]
+    NotReserved,
+}
+
+impl Outcome {
+    /// Requires data and zeros that cover exactly `extent`, in order.
+    pub(crate) fn validate_read(&self, extent: Extent) -> Validity {
+        let Outcome::Read(pieces) = self else { return Err(UNFITTING_REPLY) };
+        let end = pieces.iter().try_fold(extent.offset, |offset, piece| {
+            (piece.offset == offset && !piece.is_lost()).then(|| piece.extent().end())
+        });
+        require(end == Some(extent.end()), UNFITTING_REPLY.0)
+    }
+
+    /// Requires runs of whole sectors that cover a prefix of `extent`, which is not empty.
+    pub(crate) fn validate_map(&self, extent: Extent) -> Validity {
+        let Outcome::Map(runs) = self else { return Err(UNFITTING_REPLY) };
+        let covered = runs.iter().try_fold(0, |covered: u64, run| {
+            covered.checked_add(run.len).filter(|_| run.len.is_multiple_of(SECTOR))
+        });
+        require(covered.is_some_and(|it| (1..=extent.len).contains(&it)), UNFITTING_REPLY.0)
+    }
+
+    pub(crate) fn validate_written(&self) -> Validity {
+        require(matches!(self, Outcome::Written), UNFITTING_REPLY.0)
+    }
+}
+
+const UNFITTING_REPLY: Invalid = Invalid("a reply does not fit its request");

@@ -1,0 +1,39 @@
+//! Names for the steps of a resync, which are both stored and sent.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::config::Timeline;
+use crate::types::ids::newtype;
+use crate::types::position::Position;
+
+newtype! {
+    /// One unbroken conversation between a source and a joiner.
+    Attempt(u32)
+}
+
+newtype! {
+    /// Names a staged layer. It outlives attempts and restarts.
+    StagingId(u64)
+}
+
+newtype! {
+    /// Counts the chunks of a staged layer.
+    ChunkId(u64)
+}
+
+/// A point in the making of a staged layer. The count alone does not name one: a joiner that has
+/// lost chunks is sent others under the same numbers, and an old disk may bring the first back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResumePoint {
+    pub attempt: Attempt,
+    pub chunk: ChunkId,
+}
+
+/// What a dirty map is relative to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Basis {
+    /// The image as it was at this committed position.
+    Log(Timeline, Position),
+    /// Whatever the joiner's store holds, which is found out by comparing.
+    Store,
+}
