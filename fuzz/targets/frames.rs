@@ -3,13 +3,13 @@
 
 use bytes::BufMut;
 use twinsite_net::wire::{FrameError, Inbox};
-use twinsite_protocol::wire::message::{Lane, Message};
+use twinsite_protocol::wire::message::{Channel, Message};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let [lane, step, parts @ ..] = input else { return };
-    let lane = if lane % 2 == 0 { Lane::Data } else { Lane::Heartbeat };
+    let [channel, step, parts @ ..] = input else { return };
+    let channel = if channel % 2 == 0 { Channel::Data } else { Channel::Heartbeat };
     let stream = forge(parts);
-    assert_eq!(read(lane, &stream, usize::from(*step) + 1), read(lane, &stream, usize::MAX));
+    assert_eq!(read(channel, &stream, usize::from(*step) + 1), read(channel, &stream, usize::MAX));
 });
 
 /// Each part is a flag, a length and some bytes. Most are given a good header, and some of those
@@ -29,12 +29,12 @@ fn forge(mut parts: &[u8]) -> Vec<u8> {
     stream
 }
 
-fn read(lane: Lane, stream: &[u8], step: usize) -> (Vec<Vec<u8>>, Result<(), FrameError>) {
-    let (mut inbox, mut delivered) = (Inbox::new(lane), Vec::new());
+fn read(channel: Channel, stream: &[u8], step: usize) -> (Vec<Vec<u8>>, Result<(), FrameError>) {
+    let (mut inbox, mut delivered) = (Inbox::new(channel), Vec::new());
     let outcome = stream.chunks(step).try_for_each(|chunk| {
         inbox.room(chunk.len()).put_slice(chunk);
         let mut deliver = |message: Message| {
-            assert_eq!(message.lane(), lane);
+            assert_eq!(message.channel(), channel);
             delivered.push(postcard::to_stdvec(&message).unwrap());
         };
         while inbox.deliver_frame(&mut deliver)?.is_some() {}

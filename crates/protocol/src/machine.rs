@@ -17,7 +17,7 @@ pub(crate) const GROUPS_PER_POLL: usize = 256;
 /// [`poll`](Machine::poll) once, and carries out the effects in order. `now` never goes back, and
 /// is read after the event arrived: leases rely on that.
 ///
-/// A **connection** to a peer has two [lanes](crate::wire::message::Lane). Each delivers a prefix of
+/// A **connection** to a peer has two [channels](crate::wire::message::Channel). Each delivers a prefix of
 /// what was sent on it, in order. They open and close together, and nothing sent on one
 /// connection is delivered on the next. The two ends may learn of a close at different times.
 pub trait Machine {

@@ -15,7 +15,7 @@ use twinsite_identity::{Authority, Identity, Role, Terms};
 use twinsite_net::wire::Payload;
 use twinsite_net::{Arrival, Compression, Network, Options};
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 
 const SENDER: NodeId = NodeId(1);
 const RECEIVER: NodeId = NodeId(2);
@@ -25,8 +25,8 @@ const WRITES: u32 = 64 * 1024;
 struct Block(Bytes);
 
 impl Payload for Block {
-    fn lane(&self) -> Lane {
-        Lane::Data
+    fn channel(&self) -> Channel {
+        Channel::Data
     }
 }
 

@@ -4,11 +4,11 @@
 //! state machine, and its answer back to the kernel, with no thread or channel in between. Only the
 //! opening of connections happens in other tasks.
 //!
-//! A connection consists of two TLS streams, called **lanes**. One carries heartbeats and the other
+//! A connection consists of two TLS streams, called **channels**. One carries heartbeats and the other
 //! data, so that heartbeats never queue behind data.
 //!
 //! - [`wire`] is the format: a hello, then frames.
-//! - `open` dials, accepts, authenticates the peer, and pairs two lanes into a connection.
+//! - `open` dials, accepts, authenticates the peer, and pairs two channels into a connection.
 //! - [`Network`] holds the open connections.
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
 

@@ -15,7 +15,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 use twinsite_identity::{Credential, PeerCertificate};
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::{Peer, Site};
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 
 use crate::addresses::{AddressBook, Destination, keep_resolved};
 use crate::cuts::Mutes;
@@ -25,7 +25,7 @@ use crate::stream::Stream;
 use crate::wire::Payload;
 use crate::{Error, Revocations};
 
-/// The bytes that one [`Network::receive`] reads from a lane, divided among the peers that are
+/// The bytes that one [`Network::receive`] reads from a channel, divided among the peers that are
 /// ready. It bounds how long data can delay a heartbeat.
 const READ_BUDGET: usize = 256 << 10;
 
@@ -112,10 +112,10 @@ struct Connection {
 }
 
 impl Connection {
-    fn stream(&mut self, lane: Lane) -> &mut Stream {
-        match lane {
-            Lane::Heartbeat => &mut self.heartbeat,
-            Lane::Data => &mut self.data,
+    fn stream(&mut self, channel: Channel) -> &mut Stream {
+        match channel {
+            Channel::Heartbeat => &mut self.heartbeat,
+            Channel::Data => &mut self.data,
         }
     }
 
@@ -221,14 +221,14 @@ impl<P: Payload> Network<P> {
         while self.trust_checks.poll_tick(cx).is_ready() {
             self.close_untrusted(&mut deliver);
         }
-        self.receive_on(Lane::Heartbeat, &mut deliver);
-        self.receive_on(Lane::Data, &mut deliver);
+        self.receive_on(Channel::Heartbeat, &mut deliver);
+        self.receive_on(Channel::Data, &mut deliver);
     }
 
     /// Queues a message. It is dropped if there is no connection.
     pub fn send(&mut self, peer: Peer, message: &P) {
         let Some(connection) = self.connections.get_mut(&peer) else { return };
-        let stream = connection.stream(message.lane());
+        let stream = connection.stream(message.channel());
         if !stream.has_queued() {
             self.unflushed.push(peer);
         }
@@ -274,9 +274,14 @@ impl<P: Payload> Network<P> {
         let credential = &self.endpoint.tls.credential;
         let certificates =
             [&heartbeat, &data].map(|it| credential.peer_certificate(it.get_ref().1));
-        let heartbeat =
-            Stream::new(heartbeat, Lane::Heartbeat, false, self.ready.waker(peer, Lane::Heartbeat));
-        let data = Stream::new(data, Lane::Data, compress, self.ready.waker(peer, Lane::Data));
+        let heartbeat = Stream::new(
+            heartbeat,
+            Channel::Heartbeat,
+            false,
+            self.ready.waker(peer, Channel::Heartbeat),
+        );
+        let data =
+            Stream::new(data, Channel::Data, compress, self.ready.waker(peer, Channel::Data));
         self.connections
             .insert(peer, Connection { site, certificates, heartbeat, data, _in_use: in_use });
     }
@@ -308,13 +313,13 @@ impl<P: Payload> Network<P> {
         }
     }
 
-    fn receive_on(&mut self, lane: Lane, deliver: &mut impl FnMut(Arrival<P>)) {
+    fn receive_on(&mut self, channel: Channel, deliver: &mut impl FnMut(Arrival<P>)) {
         let mut woken = take(&mut self.woken);
-        self.ready.take(lane, &mut woken);
+        self.ready.take(channel, &mut woken);
         let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
         for &peer in &woken {
             let Some(connection) = self.connections.get_mut(&peer) else { continue };
-            let (site, stream) = (connection.site, connection.stream(lane));
+            let (site, stream) = (connection.site, connection.stream(channel));
             match stream.receive(share, site, |message| deliver(Arrival::Message(peer, message))) {
                 Ok(()) if stream.has_unsent() => self.unflushed.push(peer),
                 Ok(()) => {}

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Wake, Waker};
 
 use twinsite_protocol::types::ids::Peer;
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 
 #[derive(Clone, Default)]
 pub(crate) struct Ready(Arc<Mutex<Woken>>);
@@ -18,8 +18,8 @@ struct Woken {
 
 impl Ready {
     /// A waker that marks one stream as ready and wakes the owner.
-    pub(crate) fn waker(&self, peer: Peer, lane: Lane) -> Waker {
-        Arc::new(StreamWaker { ready: self.clone(), peer, lane }).into()
+    pub(crate) fn waker(&self, peer: Peer, channel: Channel) -> Waker {
+        Arc::new(StreamWaker { ready: self.clone(), peer, channel }).into()
     }
 
     /// Wakes `owner` when the next stream becomes ready.
@@ -27,10 +27,10 @@ impl Ready {
         self.lock().owner = Some(owner.clone());
     }
 
-    /// Replaces `peers` with those whose stream on `lane` is ready.
-    pub(crate) fn take(&self, lane: Lane, peers: &mut Vec<Peer>) {
+    /// Replaces `peers` with those whose stream on `channel` is ready.
+    pub(crate) fn take(&self, channel: Channel, peers: &mut Vec<Peer>) {
         peers.clear();
-        std::mem::swap(self.lock().on(lane), peers);
+        std::mem::swap(self.lock().on(channel), peers);
         peers.sort_unstable();
         peers.dedup();
     }
@@ -41,10 +41,10 @@ impl Ready {
 }
 
 impl Woken {
-    fn on(&mut self, lane: Lane) -> &mut Vec<Peer> {
-        match lane {
-            Lane::Heartbeat => &mut self.heartbeat,
-            Lane::Data => &mut self.data,
+    fn on(&mut self, channel: Channel) -> &mut Vec<Peer> {
+        match channel {
+            Channel::Heartbeat => &mut self.heartbeat,
+            Channel::Data => &mut self.data,
         }
     }
 }
@@ -52,13 +52,13 @@ impl Woken {
 struct StreamWaker {
     ready: Ready,
     peer: Peer,
-    lane: Lane,
+    channel: Channel,
 }
 
 impl Wake for StreamWaker {
     fn wake(self: Arc<Self>) {
         let mut woken = self.ready.lock();
-        woken.on(self.lane).push(self.peer);
+        woken.on(self.channel).push(self.peer);
         let owner = woken.owner.take();
         drop(woken);
         if let Some(owner) = owner {

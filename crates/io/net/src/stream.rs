@@ -1,4 +1,4 @@
-//! One lane of an open connection.
+//! One channel of an open connection.
 
 use std::io::{self, Write};
 use std::pin::{Pin, pin};
@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::Site;
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 
 use crate::Error;
 use crate::open::Socket;
@@ -24,7 +24,7 @@ const EXPANSION_MAX: usize = 4;
 /// The size of a stream's first read, in bytes. Most streams carry only small control messages.
 const INITIAL_READ_SIZE: usize = 1 << 10;
 
-/// One lane's socket and buffers. No method blocks, and each does a bounded amount of work. The
+/// One channel's socket and buffers. No method blocks, and each does a bounded amount of work. The
 /// waker is woken whenever another call could do more.
 pub(crate) struct Stream {
     socket: Socket,
@@ -40,13 +40,13 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub(crate) fn new(socket: Socket, lane: Lane, compress: bool, waker: Waker) -> Stream {
+    pub(crate) fn new(socket: Socket, channel: Channel, compress: bool, waker: Waker) -> Stream {
         waker.wake_by_ref();
         let outbox = if compress { Outbox::compressing() } else { Outbox::default() };
         Stream {
             socket,
             waker,
-            inbox: Inbox::new(lane),
+            inbox: Inbox::new(channel),
             read_size: INITIAL_READ_SIZE,
             outbox,
             send_failure: None,

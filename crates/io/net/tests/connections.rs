@@ -23,7 +23,7 @@ use twinsite_names::Names;
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
 use twinsite_net::{Arrival, Compression, Network, Options, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 use twinsite_settings::Cuts;
 
 const DIALLER: Peer = Peer::Node(NodeId(1));
@@ -37,10 +37,10 @@ enum Toy {
 }
 
 impl Payload for Toy {
-    fn lane(&self) -> Lane {
+    fn channel(&self) -> Channel {
         match self {
-            Toy::Heartbeat(_) => Lane::Heartbeat,
-            Toy::Data(..) | Toy::Claim(_) => Lane::Data,
+            Toy::Heartbeat(_) => Channel::Heartbeat,
+            Toy::Data(..) | Toy::Claim(_) => Channel::Data,
         }
     }
 
@@ -181,7 +181,7 @@ fn hello(from: Peer, to: Peer) -> Hello {
     Hello {
         from,
         to,
-        lane: Lane::Heartbeat,
+        channel: Channel::Heartbeat,
         connection: ConnectionId(rand::random()),
         compress: false,
     }
@@ -190,8 +190,9 @@ fn hello(from: Peer, to: Peer) -> Hello {
 impl Attempt {
     async fn greet(address: &str) -> Attempt {
         let (tls, hello) = (credential(DIALLER).client(), hello(DIALLER, ACCEPTOR));
-        let lane = async |lane| greet(address, tls.clone(), Hello { lane, ..hello }).await.unwrap();
-        Attempt { heartbeat: lane(Lane::Heartbeat).await, data: lane(Lane::Data).await }
+        let channel =
+            async |channel| greet(address, tls.clone(), Hello { channel, ..hello }).await.unwrap();
+        Attempt { heartbeat: channel(Channel::Heartbeat).await, data: channel(Channel::Data).await }
     }
 
     async fn open(address: &str, acceptor: &mut End) -> Attempt {
@@ -209,12 +210,15 @@ impl Attempt {
     async fn send(&mut self, message: Toy) {
         let mut outbox = Outbox::default();
         outbox.push(&message);
-        let stream =
-            if message.lane() == Lane::Heartbeat { &mut self.heartbeat } else { &mut self.data };
+        let stream = if message.channel() == Channel::Heartbeat {
+            &mut self.heartbeat
+        } else {
+            &mut self.data
+        };
         stream.write_all(outbox.chunks().next().unwrap()).await.unwrap();
     }
 
-    async fn expect_both_lanes_closed(mut self) {
+    async fn expect_both_channels_closed(mut self) {
         assert!(self.heartbeat.read_u8().await.is_err());
         assert!(self.data.read_u8().await.is_err());
     }
@@ -260,7 +264,7 @@ async fn a_newer_connection_replaces_the_older() {
     let (mut acceptor, address) = End::acceptor(None).await;
     let old = Attempt::open(&address, &mut acceptor).await;
     let mut new = Attempt::open(&address, &mut acceptor).await;
-    old.expect_both_lanes_closed().await;
+    old.expect_both_channels_closed().await;
     new.send(Toy::Heartbeat(1)).await;
     assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, Toy::Heartbeat(1)));
 }
@@ -273,8 +277,8 @@ async fn delayed_attempts_leave_a_live_connection_alone() {
     overtaken.confirm().await;
     let abandoned = Attempt::greet(&address).await;
     let both_closed = async {
-        overtaken.expect_both_lanes_closed().await;
-        abandoned.expect_both_lanes_closed().await;
+        overtaken.expect_both_channels_closed().await;
+        abandoned.expect_both_channels_closed().await;
     };
     tokio::select! {
         () = both_closed => {}
@@ -361,7 +365,7 @@ async fn an_acceptor_closes_and_refuses_a_revoked_peer_until_it_is_accepted_agai
     let open = Attempt::open(&address, &mut acceptor).await;
     acceptor.revocations.set([DIALLER]);
     assert_eq!(acceptor.next().await, Arrival::Disconnected(DIALLER));
-    open.expect_both_lanes_closed().await;
+    open.expect_both_channels_closed().await;
     assert!(greet(&address, credential(DIALLER).client(), hello(DIALLER, ACCEPTOR)).await.is_err());
 
     acceptor.revocations.set([]);
@@ -370,7 +374,7 @@ async fn an_acceptor_closes_and_refuses_a_revoked_peer_until_it_is_accepted_agai
     half_open.confirm().await;
     tokio::select! {
         arrival = acceptor.next() => panic!("the acceptor got {arrival:?}"),
-        () = half_open.expect_both_lanes_closed() => {}
+        () = half_open.expect_both_channels_closed() => {}
     }
 }
 
@@ -413,12 +417,12 @@ async fn an_acceptor_that_takes_seconds_over_every_handshake_is_reached() {
 }
 
 #[tokio::test]
-async fn garbage_on_one_lane_closes_both() {
+async fn garbage_on_one_channel_closes_both() {
     let (mut acceptor, address) = End::acceptor(None).await;
     let mut attempt = Attempt::open(&address, &mut acceptor).await;
     attempt.data.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
     assert_eq!(acceptor.next().await, Arrival::Disconnected(DIALLER));
-    attempt.expect_both_lanes_closed().await;
+    attempt.expect_both_channels_closed().await;
 }
 
 #[tokio::test]

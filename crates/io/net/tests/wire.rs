@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use twinsite_net::wire::{ConnectionId, FrameError, Hello, HelloError, Inbox, Outbox, Payload};
 use twinsite_protocol::types::extent::{Content, Piece};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
-use twinsite_protocol::wire::message::{GroupMessage, Lane, Message, ViewMessage};
+use twinsite_protocol::wire::message::{Channel, GroupMessage, Message, ViewMessage};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Blob(Bytes);
 
 impl Payload for Blob {
-    fn lane(&self) -> Lane {
-        Lane::Data
+    fn channel(&self) -> Channel {
+        Channel::Data
     }
 }
 
@@ -37,8 +37,12 @@ fn encode(blobs: &[Blob], step: usize, compress: bool) -> Vec<u8> {
     bytes
 }
 
-fn decode<P: Payload>(lane: Lane, bytes: &[u8], step: usize) -> (Vec<P>, Result<(), FrameError>) {
-    let (mut inbox, mut messages) = (Inbox::new(lane), Vec::new());
+fn decode<P: Payload>(
+    channel: Channel,
+    bytes: &[u8],
+    step: usize,
+) -> (Vec<P>, Result<(), FrameError>) {
+    let (mut inbox, mut messages) = (Inbox::new(channel), Vec::new());
     let outcome = bytes.chunks(step).try_for_each(|chunk| {
         inbox.room(chunk.len()).put_slice(chunk);
         while inbox.deliver_frame(|message| messages.push(message))?.is_some() {}
@@ -73,11 +77,16 @@ fn hello() -> impl Strategy<Value = Hello> {
             any::<u8>().prop_map(|id| Peer::Witness(WitnessId(id))),
         ]
     };
-    (peer(), peer(), prop_oneof![Just(Lane::Heartbeat), Just(Lane::Data)], any::<(u64, bool)>())
-        .prop_map(|(from, to, lane, (id, compress))| Hello {
+    (
+        peer(),
+        peer(),
+        prop_oneof![Just(Channel::Heartbeat), Just(Channel::Data)],
+        any::<(u64, bool)>(),
+    )
+        .prop_map(|(from, to, channel, (id, compress))| Hello {
             from,
             to,
-            lane,
+            channel,
             connection: ConnectionId(id),
             compress,
         })
@@ -99,7 +108,7 @@ proptest! {
     fn messages_survive_any_splitting(
         blobs in blobs(), out in 100..70_000usize, step in 1..70_000usize, compress: bool,
     ) {
-        prop_assert_eq!(decode(Lane::Data, &encode(&blobs, out, compress), step), (blobs, Ok(())));
+        prop_assert_eq!(decode(Channel::Data, &encode(&blobs, out, compress), step), (blobs, Ok(())));
     }
 
     #[test]
@@ -108,14 +117,14 @@ proptest! {
     ) {
         let mut bytes = encode(&blobs, usize::MAX, compress);
         *at.get_mut(&mut bytes) ^= 1u8 << bit;
-        let (delivered, outcome) = decode(Lane::Data, &bytes, 1000);
+        let (delivered, outcome) = decode(Channel::Data, &bytes, 1000);
         prop_assert!(outcome.is_err());
         prop_assert!(blobs.starts_with(&delivered));
     }
 
     #[test]
     fn noise_delivers_nothing(bytes in vec(any::<u8>(), 12..200)) {
-        let (delivered, outcome) = decode::<Message>(Lane::Data, &bytes, 7);
+        let (delivered, outcome) = decode::<Message>(Channel::Data, &bytes, 7);
         prop_assert!(delivered.is_empty() && outcome.is_err());
     }
 
@@ -146,8 +155,8 @@ proptest! {
     fn a_hostile_message_costs_little_memory(body in hostile_body()) {
         let frame = [header(body.len() as u32, frame_checksum(&body)), body].concat();
         let allocated = allocation_counter::measure(|| {
-            for lane in [Lane::Heartbeat, Lane::Data] {
-                drop(decode::<Message>(lane, &frame, frame.len()));
+            for channel in [Channel::Heartbeat, Channel::Data] {
+                drop(decode::<Message>(channel, &frame, frame.len()));
             }
         });
         prop_assert!(allocated.bytes_max < 4 << 20);
@@ -158,7 +167,7 @@ proptest! {
         claim in prop_oneof![0..300u32, any::<u32>()], block in hostile_body(),
     ) {
         let frame = compressed(claim, &block);
-        let allocated = allocation_counter::measure(|| drop(decode::<Blob>(Lane::Data, &frame, 99)));
+        let allocated = allocation_counter::measure(|| drop(decode::<Blob>(Channel::Data, &frame, 99)));
         prop_assert!(allocated.bytes_max < 2 << 20);
     }
 }
@@ -166,16 +175,16 @@ proptest! {
 #[test]
 fn a_claimed_length_reserves_nothing() {
     let allocated = allocation_counter::measure(|| {
-        assert_eq!(decode::<Blob>(Lane::Data, &header(40 << 20, 0), 5), (vec![], Ok(())));
+        assert_eq!(decode::<Blob>(Channel::Data, &header(40 << 20, 0), 5), (vec![], Ok(())));
     });
     assert!(allocated.bytes_max < 4096);
-    let (_, outcome) = decode::<Blob>(Lane::Data, &header(1 << 30, 0), 5);
+    let (_, outcome) = decode::<Blob>(Channel::Data, &header(1 << 30, 0), 5);
     assert_eq!(outcome, Err(FrameError::TooLong(1 << 30)));
 }
 
 #[test]
 fn a_compressed_frame_must_be_as_long_as_it_claims() {
-    let decode = |claim| decode::<Blob>(Lane::Data, &compressed(claim, b"\x30\x02ok"), 5);
+    let decode = |claim| decode::<Blob>(Channel::Data, &compressed(claim, b"\x30\x02ok"), 5);
     assert_eq!(decode(3), (vec![Blob("ok".into())], Ok(())));
     assert_eq!(decode(2), (vec![], Err(FrameError::Compression)));
     assert_eq!(decode(4), (vec![], Err(FrameError::Compression)));
@@ -189,9 +198,12 @@ fn noise_is_sent_as_it_is() {
 }
 
 #[test]
-fn a_message_on_the_wrong_lane_is_refused() {
+fn a_message_on_the_wrong_channel_is_refused() {
     let bytes = encode(&[Blob(Bytes::new())], 100, false);
-    assert_eq!(decode::<Blob>(Lane::Heartbeat, &bytes, 100), (vec![], Err(FrameError::WrongLane)));
+    assert_eq!(
+        decode::<Blob>(Channel::Heartbeat, &bytes, 100),
+        (vec![], Err(FrameError::WrongChannel))
+    );
 }
 
 #[test]
@@ -204,7 +216,8 @@ fn the_format_is_pinned() {
 
     let (from, to) = (Peer::Gateway(GatewayId(1)), Peer::Node(NodeId(2)));
     let mut bytes =
-        Hello { from, to, lane: Lane::Data, connection: ConnectionId(3), compress: true }.encode();
+        Hello { from, to, channel: Channel::Data, connection: ConnectionId(3), compress: true }
+            .encode();
     assert_eq!(&bytes[..30], b"twinsite\x10\0g\x01\0\0\0n\x02\0\0\0\x01\x03\0\0\0\0\0\0\0\x01");
     bytes[8] = 1;
     assert_eq!(Hello::decode(&bytes), Err(HelloError::Version(1)));
@@ -218,7 +231,7 @@ fn frame_of(body: Vec<u8>) -> Vec<u8> {
 fn a_frame_cannot_bring_more_messages_than_a_sender_would_put_in_it() {
     let probe = postcard::to_stdvec(&Message::Group(GroupId(1), GroupMessage::Probe)).unwrap();
     let (messages, outcome) =
-        decode::<Message>(Lane::Data, &frame_of(probe.repeat(1 << 20)), 1 << 20);
+        decode::<Message>(Channel::Data, &frame_of(probe.repeat(1 << 20)), 1 << 20);
     assert!(outcome.is_err() && messages.len() <= 32 << 10, "{} messages", messages.len());
 }
 
@@ -232,6 +245,6 @@ fn a_message_cannot_take_much_more_memory_than_the_longest_frame() {
         );
         frame_of(postcard::to_stdvec(&Message::Group(GroupId(1), message)).unwrap())
     };
-    assert_eq!(decode::<Message>(Lane::Data, &frame(1 << 18), 1 << 20).1, Ok(()));
-    assert!(decode::<Message>(Lane::Data, &frame(1 << 21), 1 << 20).1.is_err());
+    assert_eq!(decode::<Message>(Channel::Data, &frame(1 << 18), 1 << 20).1, Ok(()));
+    assert!(decode::<Message>(Channel::Data, &frame(1 << 21), 1 << 20).1.is_err());
 }

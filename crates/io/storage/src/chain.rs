@@ -1,6 +1,6 @@
 //! Saves a large store's map incrementally, so that a checkpoint writes only what has changed.
 //!
-//! The map is the part of a [`Snapshot`] that grows with the data: its index leaves and allocation
+//! The map is the part of a [`Root`] that grows with the data: its index leaves and allocation
 //! bitmaps. A **chain** is a full copy of the map followed by each later checkpoint's changes,
 //! stored in two identical files. A checkpoint records their length and checksum, so anything that
 //! a crash leaves beyond that length is ignored. A chain that has grown too long is replaced by a
@@ -12,7 +12,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, write_in_steps};
 use crate::recovery::OpenError;
-use crate::store::Snapshot;
+use crate::store::Root;
 
 /// A chain may grow by half of its initial length plus this many bytes.
 const SLACK: u64 = 4 * BLOCK;
@@ -40,8 +40,8 @@ impl Chain {
     pub(crate) fn save(
         disk: &mut impl Disk,
         last: Option<Chain>,
-        old: &Snapshot,
-        new: &Snapshot,
+        old: &Root,
+        new: &Root,
     ) -> Result<Chain, DiskError> {
         if let Some(chain) = last.filter(|chain| chain.len < chain.limit) {
             return chain.append(disk, old, new);
@@ -94,12 +94,7 @@ impl Chain {
 
     /// Appends the steps from `old` to `new`. They can be as large as the whole map, so they are
     /// written while they are generated.
-    fn append(
-        self,
-        disk: &mut impl Disk,
-        old: &Snapshot,
-        new: &Snapshot,
-    ) -> Result<Chain, DiskError> {
+    fn append(self, disk: &mut impl Disk, old: &Root, new: &Root) -> Result<Chain, DiskError> {
         let (mut chain, mut steps) = (Ok(self), Vec::new());
         new.steps_from(old, |step| {
             let Ok(so_far) = chain else { return };

@@ -1,4 +1,4 @@
-//! Checkpoints: a snapshot of the store, the node's durable state, and the point in the journal
+//! Checkpoints: a root of the store, the node's durable state, and the point in the journal
 //! from which recovery replays.
 //!
 //! A checkpoint is stored in two files, which are replaced atomically, one after the other. No
@@ -24,7 +24,7 @@ use crate::journal::{Journal, ReplayPoint, Superblock};
 use crate::marker::FORMAT;
 use crate::parts::{FiledParts, PartTable};
 use crate::recovery::OpenError;
-use crate::store::{FrozenStore, NewSnapshot, Snapshot, Store};
+use crate::store::{FrozenStore, NewRoot, Root, Store};
 
 /// A checkpoint in progress. It is taken in three steps, `begin`, `save` and `finish`, between
 /// which the journal and the store keep working. Only one may be in progress at a time.
@@ -34,19 +34,19 @@ pub struct Checkpoint {
     state: EncodedState,
     pub(crate) losses: BTreeSet<GroupId>,
     /// The results of the parts of `save` that have succeeded, which a retry does not repeat.
-    new_snapshot: Option<NewSnapshot>,
+    new_root: Option<NewRoot>,
     chain: Option<Chain>,
     parts: Option<(PartTable, Arc<FiledParts>)>,
 }
 
 /// The contents of a checkpoint file.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Saved<S = Snapshot> {
+pub(crate) struct Saved<S = Root> {
     pub(crate) point: ReplayPoint,
-    pub(crate) snapshot: S,
+    pub(crate) root: S,
     /// The durable state without its parts.
     pub(crate) state: Bytes,
-    /// Where the snapshot's map is, if the snapshot has been saved without it.
+    /// Where the root's map is, if the root has been saved without it.
     pub(crate) chain: Option<Chain>,
     /// The groups with lost blocks that `state` does not know of. The node is told before the next
     /// checkpoint is due, so that one's state does know.
@@ -72,7 +72,7 @@ impl Checkpoint {
             frozen,
             state,
             losses: BTreeSet::new(),
-            new_snapshot: None,
+            new_root: None,
             chain: None,
             parts: None,
         }
@@ -81,30 +81,29 @@ impl Checkpoint {
     /// Writes the checkpoint to disk. It must not be called while the store [has stale
     /// reads](Store::has_stale_reads). It may be retried if the disk is full.
     pub fn save(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
-        let new_snapshot = match self.new_snapshot.take() {
+        let new_root = match self.new_root.take() {
             Some(written) => written,
             None => self.frozen.save(disk)?,
         };
-        self.losses.extend(&new_snapshot.losses);
-        let snapshot = &*self.new_snapshot.insert(new_snapshot).snapshot;
-        if self.chain.is_none() && !snapshot.is_small() {
-            let FrozenStore { chain: last, snapshot: old, .. } = &self.frozen;
-            self.chain = Some(Chain::save(disk, *last, old, snapshot)?);
+        self.losses.extend(&new_root.losses);
+        let root = &*self.new_root.insert(new_root).root;
+        if self.chain.is_none() && !root.is_small() {
+            let FrozenStore { chain: last, root: old, .. } = &self.frozen;
+            self.chain = Some(Chain::save(disk, *last, old, root)?);
         }
         let (table, filed) = match &self.parts {
             Some(written) => written,
             None => {
                 let last = &self.frozen.filed_parts;
-                let (table, filed) = last.save_next(disk, &self.state.parts, snapshot.shape())?;
+                let (table, filed) = last.save_next(disk, &self.state.parts, root.shape())?;
                 self.parts.insert((table, Arc::new(filed)))
             }
         };
         disk.sync_folder()?;
         let (point, state, chain) = (self.point, self.state.rest.clone(), self.chain);
-        let bare = chain.map(|_| snapshot.without_map());
-        let (snapshot, losses) = (bare.as_ref().unwrap_or(snapshot), self.losses.clone());
-        let encoded =
-            Saved { point, snapshot, state, chain, losses, parts: table.clone() }.encode();
+        let bare = chain.map(|_| root.without_map());
+        let (root, losses) = (bare.as_ref().unwrap_or(root), self.losses.clone());
+        let encoded = Saved { point, root, state, chain, losses, parts: table.clone() }.encode();
         Superblock::record_begun(disk, &point)?;
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
@@ -132,13 +131,13 @@ impl Checkpoint {
     }
 
     pub(crate) fn finish_store(&self, store: &mut Store) {
-        let new_snapshot = self.new_snapshot.as_ref().expect("the checkpoint has been saved");
-        store.finish_checkpoint(new_snapshot, self.chain);
+        let new_root = self.new_root.as_ref().expect("the checkpoint has been saved");
+        store.finish_checkpoint(new_root, self.chain);
         store.filed_parts = self.parts.as_ref().expect("the checkpoint has been saved").1.clone();
     }
 }
 
-impl Saved<&Snapshot> {
+impl Saved<&Root> {
     fn encode(&self) -> Vec<u8> {
         let mut encoded = postcard::to_stdvec(self).expect("a checkpoint can be encoded");
         encoded.extend(checksum::of_bytes(FORMAT, &encoded).to_le_bytes());
@@ -166,8 +165,8 @@ impl Saved {
         let mut saved = Saved::choose(disk, superblock, node)?;
         if let Some(chain) = &mut saved.chain {
             let steps = chain.load(disk)?;
-            let whole = saved.snapshot.with_map(&steps).filter(Snapshot::is_valid);
-            saved.snapshot = whole.ok_or(OpenError::NoCheckpoint)?;
+            let whole = saved.root.with_map(&steps).filter(Root::is_valid);
+            saved.root = whole.ok_or(OpenError::NoCheckpoint)?;
         }
         Ok(saved)
     }
@@ -220,7 +219,7 @@ impl Saved {
 
     fn decode(encoded: &[u8]) -> Option<Saved> {
         let checkpoint: Saved = postcard::from_bytes(intact(encoded)?).ok()?;
-        (checkpoint.point.is_valid() && checkpoint.snapshot.is_valid()).then_some(checkpoint)
+        (checkpoint.point.is_valid() && checkpoint.root.is_valid()).then_some(checkpoint)
     }
 }
 

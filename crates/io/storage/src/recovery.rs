@@ -41,7 +41,7 @@ use crate::disk::{Disk, DiskError, FileId};
 use crate::geometry::Geometry;
 use crate::journal::{Journal, Replay, ReplayPoint, Superblock};
 use crate::marker::{self, Owner};
-use crate::store::{Snapshot, Store};
+use crate::store::{Root, Store};
 
 /// The result of recovery. Everything in it is durable.
 pub struct Recovered<L = DurableState> {
@@ -196,7 +196,7 @@ pub fn recover_as<L: Fold>(
     }
     marker::check_or_format(disk, Owner::Node(node), |disk| {
         Journal::reserve(disk, geometry)?;
-        let mut store = Store::restore(Snapshot::empty(geometry.store), None);
+        let mut store = Store::restore(Root::empty(geometry.store), None);
         let point = ReplayPoint::first(geometry, node, seed);
         open_incarnation(disk, point, &mut store, &L::default(), BTreeSet::new()).map(drop)
     })?;
@@ -206,13 +206,12 @@ pub fn recover_as<L: Fold>(
     disk.sync(FileId::Spill)?;
 
     let superblock = Superblock::read(disk)?;
-    let Saved { point, snapshot, state, chain, losses, parts } =
-        Saved::load(disk, &superblock, node)?;
+    let Saved { point, root, state, chain, losses, parts } = Saved::load(disk, &superblock, node)?;
     let (parts, filed_parts) = parts.load(disk, L::decode_part)?;
     let mut durable_state = L::decode(EncodedState { rest: state, parts })
         .map_err(|reason| OpenError::Undecodable { lsn: point.lsn, reason })?;
-    let short_files = snapshot.short_files(disk)?;
-    let mut store = Store::restore(snapshot, chain);
+    let short_files = root.short_files(disk)?;
+    let mut store = Store::restore(root, chain);
     store.filed_parts = Arc::new(filed_parts);
     let mut replay = Replay::new(point);
     while let Some(record) = replay.next_record(disk, |it| decode(it, &durable_state))? {

@@ -1,8 +1,8 @@
 //! Sending and receiving heartbeats.
 //!
-//! Heartbeats and other messages travel on separate streams, called lanes. Two lost packets in a
+//! Heartbeats and other messages travel on separate streams, called channels. Two lost packets in a
 //! row make TCP stall a stream for most of a lease. So while echoes are late, each heartbeat is
-//! also sent on the data lane.
+//! also sent on the data channel.
 //!
 //! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
 //! a heartbeat when the round is nearly due. Processes thus synchronise their rounds, and an idle
@@ -31,7 +31,7 @@ impl Connections {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, peer: Peer, heartbeat: Heartbeat) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let Some(connection) = &mut state.connection else { return };
-        // A newer heartbeat has already arrived on the other lane.
+        // A newer heartbeat has already arrived on the other channel.
         if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;
         }

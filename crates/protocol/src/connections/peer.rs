@@ -6,9 +6,9 @@ use crate::pace::PathPace;
 use crate::types::time::{Instant, LEASE};
 use crate::wire::heartbeat::{Heartbeat, LeaseCheck, PathVerdict};
 
-/// A connection is closed if messages are outstanding on its data lane and none arrives for this
+/// A connection is closed if messages are outstanding on its data channel and none arrives for this
 /// long.
-const DATA_LANE_TIMEOUT: Duration = Duration::from_secs(3);
+const DATA_CHANNEL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The state of one connection to a peer.
 #[derive(Default)]
@@ -27,7 +27,7 @@ pub(super) struct Connection {
     pub(super) sent: u64,
     pub(super) barrier: u64,
     pub(super) received: u64,
-    /// Since when messages have been outstanding on the data lane without any arriving.
+    /// Since when messages have been outstanding on the data channel without any arriving.
     pub(super) data_stalled_since: Option<Instant>,
     /// How many messages the peer had sent by its last heartbeat.
     pub(super) announced: u64,
@@ -87,7 +87,7 @@ impl Connection {
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
-        self.data_stalled_since.is_some_and(|since| now.since(since) > DATA_LANE_TIMEOUT)
+        self.data_stalled_since.is_some_and(|since| now.since(since) > DATA_CHANNEL_TIMEOUT)
     }
 }
 

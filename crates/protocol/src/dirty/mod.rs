@@ -11,4 +11,4 @@ pub(crate) mod written_sectors;
 
 pub use self::dirty_log::DirtyLogStep;
 pub use self::dirty_map::DirtyMap;
-pub use self::sealed::{MapPart, ReplicaSnapshot};
+pub use self::sealed::{MapPart, SealedState};

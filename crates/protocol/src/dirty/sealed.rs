@@ -14,7 +14,7 @@ use crate::types::validate::{Validate, Validity, per_copy};
 
 /// The source's state, which becomes the joiner's if the sealed layer is admitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaSnapshot {
+pub struct SealedState {
     pub(crate) timeline: Timeline,
     pub(crate) log: Log,
     pub(crate) at_risk: AtRisk,
@@ -25,9 +25,9 @@ pub struct ReplicaSnapshot {
     pub(crate) partial: Vec<NodeId>,
 }
 
-impl Validate for ReplicaSnapshot {
+impl Validate for SealedState {
     fn validate(&self) -> Validity {
-        let ReplicaSnapshot { timeline: _, log, at_risk, dirty_logs, partial } = self;
+        let SealedState { timeline: _, log, at_risk, dirty_logs, partial } = self;
         per_copy(partial)?;
         log.validate().and(at_risk.validate()).and(per_copy(&Vec::from_iter(dirty_logs)))?;
         dirty_logs.values().try_for_each(|dirty_log| dirty_log.validate())

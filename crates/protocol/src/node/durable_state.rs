@@ -133,7 +133,7 @@ impl Record {
 /// Everything that a node's journal records, for all of its copies.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DurableState {
-    /// Each replica is shared with a checkpoint's snapshot until it next changes.
+    /// Each replica is shared with a checkpoint until it next changes.
     replicas: Map<GroupId, Arc<DurableReplica>>,
     /// The deleted groups, kept so that an old catalog cannot bring one back.
     deleted: BTreeSet<GroupId>,
@@ -237,7 +237,7 @@ impl DurableState {
         wanted.find(|(id, _)| *id == volume).map(|(_, policy)| policy)
     }
 
-    pub(super) fn snapshot(&self) -> Unencoded {
+    pub(super) fn for_checkpoint(&self) -> Unencoded {
         let durable_state = self.clone();
         Unencoded::new(move || durable_state.encode())
     }
@@ -704,10 +704,10 @@ mod tests {
         let mut proposal = Config::first(&layout());
         proposal.id.epoch += 1;
         proposal.admissions.push((ME, Seal(1)));
-        let snapshot = DurableReplica::new(NodeId(1), &layout()).unwrap().snapshot(ME);
+        let sealed = DurableReplica::new(NodeId(1), &layout()).unwrap().sealed_state(ME);
         let steps = [
             StagingStep::Begin { id: StagingId(1), committed: Index(0) },
-            StagingStep::Seal(Seal(1), Box::new(snapshot)),
+            StagingStep::Seal(Seal(1), Box::new(sealed)),
         ];
         check_fresh_start(&steps.map(|step| Record::Step(GROUP, Step::Staging(step))), proposal);
     }

@@ -308,7 +308,7 @@ impl Node {
                 }
             }
             NodeInput::CheckpointDue => {
-                self.shared.journal.checkpoint(self.durable_state.snapshot())
+                self.shared.journal.checkpoint(self.durable_state.for_checkpoint())
             }
             NodeInput::BlocksLost(groups) => {
                 groups.into_iter().for_each(|group| self.handle_lost_blocks(now, group));

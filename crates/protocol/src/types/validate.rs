@@ -44,7 +44,7 @@ pub(crate) const SUMS_MAX: usize = 2 * (PART_MAX / BLOCK) as usize;
 /// The most attachments or sessions that one fence policy lists.
 pub(crate) const FENCE_ITEMS_MAX: usize = 1 << 16;
 
-/// The most bytes in the encoding of a tail or a snapshot. The rest of [`RECORD_LEN_MAX`] is for
+/// The most bytes in the encoding of a tail or a sealed state. The rest of [`RECORD_LEN_MAX`] is for
 /// the message or the journal record that holds it.
 const ENCODED_LEN_MAX: usize = RECORD_LEN_MAX - (1 << 20);
 
@@ -62,6 +62,19 @@ pub type Validity = Result<(), Invalid>;
 pub trait Validate {
     /// Checks what the rest of the code assumes of the value, in time that is about linear in its size.
     fn validate(&self) -> Validity;
+}
+
+pub(crate) const HOST_NAME_MAX: usize = 255;
+
+pub(crate) const SESSIONS_MAX: usize = 256;
+
+/// Validates the hosts of a list of sessions.
+pub(crate) fn validate_hosts<'a>(
+    mut hosts: impl ExactSizeIterator<Item = &'a Option<String>>,
+) -> Validity {
+    at_most(hosts.len(), SESSIONS_MAX + 1)?;
+    let are_short = hosts.all(|host| host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX));
+    require(are_short, "a host's name is too long")
 }
 
 pub fn require(holds: bool, otherwise: &'static str) -> Validity {
@@ -222,8 +235,8 @@ impl Validate for FencePolicy {
         else {
             return Ok(());
         };
-        crate::log::fence::validate_hosts(fenced.iter().map(|(_, host)| host))?;
-        crate::log::fence::validate_hosts(spared.iter().map(|(_, host)| host))
+        validate_hosts(fenced.iter().map(|(_, host)| host))?;
+        validate_hosts(spared.iter().map(|(_, host)| host))
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::dirty::{MapPart, ReplicaSnapshot};
+use crate::dirty::{MapPart, SealedState};
 use crate::log::reservations::Reservation;
 use crate::log::{Entry, SessionUpdate, Tail, Write};
 use crate::membership::{Announcement, Report};
@@ -34,7 +34,7 @@ use crate::wire::heartbeat::Heartbeat;
 
 /// The two ordered streams of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lane {
+pub enum Channel {
     /// Heartbeats, which must never queue behind data.
     Heartbeat,
     Data,
@@ -44,7 +44,7 @@ pub enum Lane {
 pub enum Message {
     Heartbeat(Heartbeat),
     Group(GroupId, GroupMessage),
-    /// A copy of a heartbeat, for when the heartbeats' own lane may be stuck.
+    /// A copy of a heartbeat, for when the heartbeats' own channel may be stuck.
     RedundantHeartbeat(Heartbeat),
     /// Bytes with no meaning, which test a path that has failed.
     Padding(Bytes),
@@ -56,13 +56,13 @@ impl Message {
     /// No encoded message or journal record is longer than this.
     pub const LEN_MAX: usize = RECORD_LEN_MAX;
 
-    pub fn lane(&self) -> Lane {
+    pub fn channel(&self) -> Channel {
         match self {
-            Message::Heartbeat(_) => Lane::Heartbeat,
+            Message::Heartbeat(_) => Channel::Heartbeat,
             Message::Group(..)
             | Message::RedundantHeartbeat(_)
             | Message::Padding(_)
-            | Message::Ping(_) => Lane::Data,
+            | Message::Ping(_) => Channel::Data,
         }
     }
 }
@@ -500,7 +500,7 @@ pub enum ResyncMessage {
     /// Part of the dirty map of another absent copy.
     MapPart(Box<MapPart>),
     /// The staged layer is complete, and this goes with it.
-    Seal(Seal, Box<ReplicaSnapshot>),
+    Seal(Seal, Box<SealedState>),
     /// The joiner is a member that was omitted, and may take this sealed layer as its image at once.
     Readmit(Seal),
 

@@ -208,7 +208,7 @@ impl Validate for ResyncMessage {
                 pieces(chunk, SPAN_MAX)
             }
             ResyncMessage::Deleted(volumes) => at_most(volumes.len(), VOLUMES_MAX),
-            ResyncMessage::Seal(_, snapshot) => snapshot.validate().and(encodable(&**snapshot)),
+            ResyncMessage::Seal(_, state) => state.validate().and(encodable(&**state)),
             ResyncMessage::Begun { reached: id, room: _, set_aside: _, gives_up: _ }
             | ResyncMessage::Staged { id, room: _ } => id.validate(),
             ResyncMessage::Surveyed(digests) => digests.validate(),

@@ -145,10 +145,10 @@ fn nor_does_the_write_of_a_closed_connection_that_was_on_its_way_to_the_log() {
         let Some(tag) = begin_a_contended_write(&mut cluster, steps) else { break };
         reserved += usize::from(cluster.is_sending_a_reserved_write());
         cluster.abandon(Site::A, tag);
-        cluster.stall_data_lane_of_gateway(true);
+        cluster.stall_data_channel_of_gateway(true);
         cluster.run_for(100);
         cluster.write(Site::B, 0..8, 3);
-        cluster.stall_data_lane_of_gateway(false);
+        cluster.stall_data_channel_of_gateway(false);
         cluster.run_for(2000);
         assert!(cluster.holds(A, 0..8, 3), "the abandoned write has landed last");
     }

@@ -21,7 +21,7 @@ use crate::http::{self, Tokens};
 use crate::leadership::election::{self, ElectionHandle};
 use crate::leadership::{Leader, Leadership};
 use crate::manager::Manager;
-use crate::monitoring::SnapshotCache;
+use crate::monitoring::CaptureCache;
 use crate::ops::mover;
 
 /// The default time for which a node may be silent before its copies are rebuilt elsewhere. It is
@@ -111,11 +111,11 @@ fn start_leader(
     tasks.spawn_on(watch_own_certificate(manager.clone()), runtime);
     let repair_after = settings.repair_after_seconds.map_or(REPAIR_AFTER, Duration::from_secs);
     tasks.spawn_on(mover::run(manager.clone(), repair_after), runtime);
-    let snapshots = SnapshotCache::new(manager.clone());
-    let routes = http::router(manager.clone(), snapshots.clone());
-    let local_routes = http::local_router(manager.clone(), snapshots.clone());
+    let captures = CaptureCache::new(manager.clone());
+    let routes = http::router(manager.clone(), captures.clone());
+    let local_routes = http::local_router(manager.clone(), captures.clone());
     let stepped_down = watch::Sender::new(());
-    Ok(Leader { manager, snapshots, routes, local_routes, stepped_down, _tasks: tasks })
+    Ok(Leader { manager, captures, routes, local_routes, stepped_down, _tasks: tasks })
 }
 
 /// Connections that are open, and the listener on loopback, outlive the certificate.

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::direction::Direction;
 use crate::gate::Gates;
-use crate::lane::Lane;
 use crate::settings::{Cut, End, Place, Route, Shape};
 use crate::switchboard::{self, Line, Way};
 
@@ -18,7 +18,7 @@ use crate::switchboard::{self, Line, Way};
 pub struct Link {
     shape: Shape,
     switchboard: Runtime,
-    lanes: HashMap<(Place, Place), Arc<Lane>>,
+    directions: HashMap<(Place, Place), Arc<Direction>>,
     gates: Gates,
 }
 
@@ -36,7 +36,7 @@ impl Link {
             .thread_name("switchboard")
             .enable_all()
             .build()?;
-        Ok(Link { shape, switchboard, lanes: HashMap::new(), gates: Gates::default() })
+        Ok(Link { shape, switchboard, directions: HashMap::new(), gates: Gates::default() })
     }
 
     /// Returns the address to connect to, which matters if `route.listen` has port 0.
@@ -54,11 +54,12 @@ impl Link {
     /// Puts these cuts in force and heals all others.
     pub fn set_cuts(&mut self, cuts: &BTreeSet<Cut>) {
         self.gates.close_only(cuts);
-        self.lanes.values().for_each(|lane| lane.review_gates());
+        self.directions.values().for_each(|direction| direction.review_gates());
     }
 
     pub fn stats(&self) -> Stats {
-        let delivered = |ends| self.lanes.get(&ends).map_or(0, |lane| lane.delivered_bytes());
+        let delivered =
+            |ends| self.directions.get(&ends).map_or(0, |direction| direction.delivered_bytes());
         Stats {
             a_to_b_bytes: delivered((Place::A, Place::B)),
             b_to_a_bytes: delivered((Place::B, Place::A)),
@@ -66,15 +67,20 @@ impl Link {
     }
 
     fn way(&mut self, from: &End, to: &End) -> io::Result<Way> {
-        let lane = match self.lanes.entry((from.place, to.place)) {
+        let direction = match self.directions.entry((from.place, to.place)) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let name = format!("{}>{}", from.place.name(), to.place.name());
                 let delay = self.shape.round_trip(from.place, to.place) / 2;
                 let jitter = self.shape.jitter(from.place, to.place) / 2;
-                entry.insert(Arc::new(Lane::start(&name, delay, jitter, self.shape.bandwidth)?))
+                entry.insert(Arc::new(Direction::start(
+                    &name,
+                    delay,
+                    jitter,
+                    self.shape.bandwidth,
+                )?))
             }
         };
-        Ok(Way { lane: lane.clone(), gate: self.gates.between(from, to) })
+        Ok(Way { direction: direction.clone(), gate: self.gates.between(from, to) })
     }
 }

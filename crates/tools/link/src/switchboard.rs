@@ -1,4 +1,4 @@
-//! Answers connections, plays out their handshake and hands them to the lanes.
+//! Answers connections, plays out their handshake and hands them to the directions.
 
 use std::io;
 use std::net::SocketAddr;
@@ -10,8 +10,8 @@ use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
+use crate::direction::{Direction, Flow};
 use crate::gate::Gate;
-use crate::lane::{Flow, Lane};
 
 /// When Linux gives up on a handshake that nobody answers.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(127);
@@ -29,13 +29,13 @@ pub(crate) struct Line {
 }
 
 pub(crate) struct Way {
-    pub(crate) lane: Arc<Lane>,
+    pub(crate) direction: Arc<Direction>,
     pub(crate) gate: Gate,
 }
 
 impl Way {
     fn carry(&self, source: std::net::TcpStream, sink: std::net::TcpStream) {
-        self.lane.carry(Flow { source, sink, gate: self.gate.clone() });
+        self.direction.carry(Flow { source, sink, gate: self.gate.clone() });
     }
 }
 
@@ -54,9 +54,9 @@ fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_nodelay(true)?;
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-    // Both only sharpen the timing: a default such as BBR would pace what the lane has timed.
+    // Both only sharpen the timing: a default such as BBR would pace what the direction has timed.
     let _ = sockopt::set_tcp_congestion(&socket, "reno");
-    let _ = crate::lane::stamp_arrivals(&socket);
+    let _ = crate::direction::stamp_arrivals(&socket);
     Ok(socket)
 }
 

@@ -150,7 +150,7 @@ pub(crate) enum Fault {
     Flapping,
     Reset,
     Lag,
-    StuckDataLane,
+    StuckDataChannel,
     /// Writes are held up between the sites, and arrive after their hosts have been given errors.
     Stragglers,
     WallClockJump,
@@ -200,7 +200,7 @@ impl Fault {
         Fault::Isolation,
         Fault::Flapping,
         Fault::Reset,
-        Fault::StuckDataLane,
+        Fault::StuckDataChannel,
         Fault::Stragglers,
         Fault::WallClockJump,
         Fault::GatewayKill,
@@ -353,7 +353,7 @@ impl Scenario {
     /// No fault here calls for a promotion, which would take the stamp back.
     fn failovers(rng: &mut Rng) -> Scenario {
         use Fault::*;
-        let others = [LinkCut, PairCut, NodeKill, GatewayKill, Stragglers, Lag, StuckDataLane];
+        let others = [LinkCut, PairCut, NodeKill, GatewayKill, Stragglers, Lag, StuckDataChannel];
         let faults = others.into_iter().filter(|_| rng.chance(0.4)).chain([Pause]).collect();
         Scenario { failovers: true, ..Scenario::under(rng, faults) }
     }

@@ -15,7 +15,7 @@ use twinsite_net::wire::{ConnectionId, Hello, Outbox};
 use twinsite_protocol::types::config::{Config, ConfigInner};
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, Peer, ShardIndex, Site, WitnessId};
 use twinsite_protocol::types::layout::Placement;
-use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
+use twinsite_protocol::wire::message::{Channel, GroupMessage, Message};
 
 use crate::harness::*;
 
@@ -46,35 +46,35 @@ fn group_record(lab: &Lab) -> Value {
 
 /// A connection made with somebody else's credential.
 struct Thief {
-    lanes: [StreamOwned<ClientConnection, TcpStream>; 2],
+    channels: [StreamOwned<ClientConnection, TcpStream>; 2],
 }
 
 impl Thief {
     fn connect(lab: &Lab, stolen_from: &str, target: &str) -> io::Result<Thief> {
         let (from, to) = (peer(lab, stolen_from), peer(lab, target));
         let connection = ConnectionId(rand::random());
-        let open = |lane| {
+        let open = |channel| {
             let socket = TcpStream::connect(lab.setting(target, "listen"))?;
             socket.set_read_timeout(Some(PATIENCE))?;
             let tls = ClientConnection::new(credential(lab, stolen_from).client(), server_name());
             let mut stream = StreamOwned::new(tls.unwrap(), socket);
-            stream.write_all(&Hello { from, to, lane, connection, compress: false }.encode())?;
+            stream.write_all(&Hello { from, to, channel, connection, compress: false }.encode())?;
             stream.read_exact(&mut [0; Hello::LEN])?;
             stream.write_all(b"!")?;
             io::Result::Ok(stream)
         };
-        Ok(Thief { lanes: [open(Lane::Heartbeat)?, open(Lane::Data)?] })
+        Ok(Thief { channels: [open(Channel::Heartbeat)?, open(Channel::Data)?] })
     }
 
     fn send(&mut self, message: &Message) -> io::Result<()> {
         let mut outbox = Outbox::default();
         outbox.push(message);
-        let stream = &mut self.lanes[usize::from(message.lane() == Lane::Data)];
+        let stream = &mut self.channels[usize::from(message.channel() == Channel::Data)];
         outbox.chunks().try_for_each(|chunk| stream.write_all(chunk))
     }
 
     fn wait_until_closed(mut self) {
-        let end = io::copy(&mut self.lanes[1], &mut io::sink());
+        let end = io::copy(&mut self.channels[1], &mut io::sink());
         assert!(!end.is_err_and(|error| error.kind() == ErrorKind::WouldBlock));
     }
 }

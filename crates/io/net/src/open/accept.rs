@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_protocol::types::ids::Peer;
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 
 use super::{
     AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
@@ -21,8 +21,8 @@ use crate::wire::{ConnectionId, Hello};
 /// Longer than the dialler's timeout, so that the dialler gives up first.
 const ACCEPT_TIMEOUT: Duration = HANDSHAKE_TIMEOUT.saturating_add(Duration::from_secs(1));
 
-/// The most confirmed lanes that may wait for their connection's other lane.
-const UNPAIRED_LANES_MAX: usize = 2048;
+/// The most confirmed channels that may wait for their connection's other channel.
+const UNPAIRED_CHANNELS_MAX: usize = 2048;
 
 /// How long to stop accepting when the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -58,8 +58,8 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
     }
 }
 
-/// A lane whose handshake is complete, but which is not yet part of a connection.
-struct ConfirmedLane {
+/// A channel whose handshake is complete, but which is not yet part of a connection.
+struct ConfirmedChannel {
     proven: AuthenticatedPeer,
     hello: Hello,
     answered: Instant,
@@ -70,7 +70,7 @@ async fn answer(
     endpoint: Endpoint,
     stream: TcpStream,
     slot: &Slot,
-) -> Result<ConfirmedLane, Error> {
+) -> Result<ConfirmedChannel, Error> {
     slot.wait_until_started(&stream).await?;
     let (mut socket, proven) = endpoint.tls.accept(stream).await?;
     if endpoint.revocations.contains(proven.peer) {
@@ -82,7 +82,7 @@ async fn answer(
     let answered = Instant::now();
     send(&mut socket, &hello.answer(endpoint.me).encode()).await?;
     match socket.read_u8().await? {
-        CONFIRMATION => Ok(ConfirmedLane { proven, hello, answered, socket }),
+        CONFIRMATION => Ok(ConfirmedChannel { proven, hello, answered, socket }),
         _ => Err(Error::Handshake),
     }
 }
@@ -96,29 +96,29 @@ fn check(hello: &Hello, proven: Peer, me: Peer) -> Result<(), Error> {
     }
 }
 
-/// Joins lanes into connections, and drops those that were overtaken by newer ones.
+/// Joins channels into connections, and drops those that were overtaken by newer ones.
 ///
 /// A dialler confirms an attempt, if ever, before it starts the next. So confirmed attempts were
 /// answered in the order they were made, even if their confirmations arrive in another.
 #[derive(Default)]
 struct Pairing {
-    unpaired: HashMap<(Peer, ConnectionId), ConfirmedLane>,
+    unpaired: HashMap<(Peer, ConnectionId), ConfirmedChannel>,
     newest_answered: HashMap<Peer, Instant>,
 }
 
 impl Pairing {
-    fn add(&mut self, confirmed: ConfirmedLane) -> Option<Opened> {
+    fn add(&mut self, confirmed: ConfirmedChannel) -> Option<Opened> {
         let Hello { from: peer, connection, compress, .. } = confirmed.hello;
         let Some(other) = self.unpaired.remove(&(peer, connection)) else {
-            if self.unpaired.len() == UNPAIRED_LANES_MAX {
+            if self.unpaired.len() == UNPAIRED_CHANNELS_MAX {
                 self.drop_oldest();
             }
             self.unpaired.insert((peer, connection), confirmed);
             return None;
         };
-        let (heartbeat, data) = match (confirmed.hello.lane, other.hello.lane) {
-            (Lane::Heartbeat, Lane::Data) => (confirmed, other),
-            (Lane::Data, Lane::Heartbeat) => (other, confirmed),
+        let (heartbeat, data) = match (confirmed.hello.channel, other.hello.channel) {
+            (Channel::Heartbeat, Channel::Data) => (confirmed, other),
+            (Channel::Data, Channel::Heartbeat) => (other, confirmed),
             _ => return None,
         };
         let newest = self.newest_answered.entry(peer).or_insert(heartbeat.answered);
@@ -130,7 +130,7 @@ impl Pairing {
         Some(Opened { proven, heartbeat, data, compress, in_use: None })
     }
 
-    /// Waits until the oldest unpaired lane times out, and drops it.
+    /// Waits until the oldest unpaired channel times out, and drops it.
     async fn expire(&mut self) {
         let Some(oldest) = self.unpaired.values().map(|confirmed| confirmed.answered).min() else {
             return std::future::pending().await;

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 
 use super::{
     AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
@@ -102,10 +102,10 @@ async fn dial(
     eager: bool,
 ) -> Result<(AuthenticatedPeer, Socket, Socket), Error> {
     let (from, connection) = (endpoint.me, ConnectionId(rand::random()));
-    let hello = |lane| Hello { from, to: peer, lane, connection, compress };
-    let lane = |lane| greet(endpoint, address, hello(lane), eager);
+    let hello = |channel| Hello { from, to: peer, channel, connection, compress };
+    let channel = |channel| greet(endpoint, address, hello(channel), eager);
     let ((mut heartbeat, proven), (mut data, _)) =
-        tokio::try_join!(lane(Lane::Heartbeat), lane(Lane::Data))?;
+        tokio::try_join!(channel(Channel::Heartbeat), channel(Channel::Data))?;
     endpoint.mutes.lifted(peer).await;
     send(&mut heartbeat, &[CONFIRMATION]).await?;
     send(&mut data, &[CONFIRMATION]).await?;

@@ -1,8 +1,8 @@
 //! Opens connections.
 //!
-//! Each of the two lanes begins with mutual TLS. The dialler then sends a hello, which must agree
+//! Each of the two channels begins with mutual TLS. The dialler then sends a hello, which must agree
 //! with its certificate, and the acceptor answers with its own. Once it has both answers, the
-//! dialler sends a confirmation on both lanes. An attempt that the dialler gave up is never
+//! dialler sends a confirmation on both channels. An attempt that the dialler gave up is never
 //! confirmed, so however late its hellos arrive, it cannot replace a newer connection.
 
 mod accept;

@@ -13,7 +13,7 @@ use twinsite_protocol::types::ids::{Peer, Site};
 
 use crate::Error;
 
-/// A lane's TLS stream. Encryption and decryption run on the thread that polls it.
+/// A channel's TLS stream. Encryption and decryption run on the thread that polls it.
 pub(crate) type Socket = TlsStream<BufReader<TcpStream>>;
 
 /// The size of the read buffer in bytes. Without it, rustls reads only 4 KiB per system call.

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use bytes::{Buf, BufMut, BytesMut};
 use postcard::ser_flavors::Flavor;
 use twinsite_protocol::util::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
-use twinsite_protocol::wire::message::{Lane, Message};
+use twinsite_protocol::wire::message::{Channel, Message};
 use twox_hash::XxHash3_64;
 
 use super::Payload;
@@ -44,8 +44,8 @@ pub enum FrameError {
     Compression,
     #[error("a message is malformed: {0}")]
     Message(#[from] postcard::Error),
-    #[error("a message came on the wrong lane")]
-    WrongLane,
+    #[error("a message came on the wrong channel")]
+    WrongChannel,
 }
 
 /// Turns messages into bytes, and keeps them until a socket has taken them.
@@ -162,15 +162,15 @@ impl Flavor for Appender<'_> {
 /// Decodes received bytes into messages. Its memory grows with the bytes that arrive and not with
 /// the lengths that they claim, except for up to 1 MiB to decompress a frame.
 pub struct Inbox {
-    lane: Lane,
+    channel: Channel,
     buffer: BytesMut,
     decompressed: Vec<u8>,
     outgrown: bool,
 }
 
 impl Inbox {
-    pub fn new(lane: Lane) -> Inbox {
-        Inbox { lane, buffer: BytesMut::new(), decompressed: Vec::new(), outgrown: false }
+    pub fn new(channel: Channel) -> Inbox {
+        Inbox { channel, buffer: BytesMut::new(), decompressed: Vec::new(), outgrown: false }
     }
 
     /// Room for the next `len` bytes of the stream.
@@ -199,14 +199,14 @@ impl Inbox {
                 ..=UNMETERED_LEN_MAX => postcard::take_from_bytes(plain)?,
                 _ => budget::take(plain, MESSAGE_MEMORY_MAX)?,
             };
-            if message.lane() != self.lane {
-                return Err(FrameError::WrongLane);
+            if message.channel() != self.channel {
+                return Err(FrameError::WrongChannel);
             }
             deliver(message);
         }
         self.buffer.advance(frame_len);
         if self.outgrown && self.buffer.is_empty() {
-            *self = Inbox::new(self.lane);
+            *self = Inbox::new(self.channel);
         }
         Ok(Some(plain_len))
     }

@@ -3,23 +3,23 @@
 use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc32c;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, WitnessId};
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 
 const MAGIC: [u8; 8] = *b"twinsite";
 
 /// Raised with every change to the hello, the frames or the messages.
 const VERSION: u16 = 16;
 
-/// Drawn at random for each attempt to dial. It pairs the two lanes.
+/// Drawn at random for each attempt to dial. It pairs the two channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// The message that identifies a lane and its two ends.
+/// The message that identifies a channel and its two ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
     pub from: Peer,
     pub to: Peer,
-    pub lane: Lane,
+    pub channel: Channel,
     pub connection: ConnectionId,
     /// The dialler asks for data to be compressed, since the connection joins two sites.
     pub compress: bool,
@@ -47,7 +47,7 @@ impl Hello {
         fields.put_u16_le(VERSION);
         put_peer(&mut fields, self.from);
         put_peer(&mut fields, self.to);
-        fields.put_u8(u8::from(self.lane == Lane::Data));
+        fields.put_u8(u8::from(self.channel == Channel::Data));
         fields.put_u64_le(self.connection.0);
         fields.put_u8(self.compress.into());
         let (checked, mut checksum) = bytes.split_at_mut(Hello::CHECKED_LEN);
@@ -66,7 +66,7 @@ impl Hello {
         Ok(Hello {
             from: get_peer(&mut fields)?,
             to: get_peer(&mut fields)?,
-            lane: if get_flag(&mut fields)? { Lane::Data } else { Lane::Heartbeat },
+            channel: if get_flag(&mut fields)? { Channel::Data } else { Channel::Heartbeat },
             connection: ConnectionId(fields.get_u64_le()),
             compress: get_flag(&mut fields)?,
         })

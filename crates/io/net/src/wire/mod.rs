@@ -10,11 +10,11 @@ pub use hello::{ConnectionId, Hello, HelloError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::ids::{GroupId, GroupKey, Site};
-use twinsite_protocol::wire::message::{GroupMessage, Lane, Message};
+use twinsite_protocol::wire::message::{Channel, GroupMessage, Message};
 
 /// A message that can be sent in a frame.
 pub trait Payload: Serialize + DeserializeOwned {
-    fn lane(&self) -> Lane;
+    fn channel(&self) -> Channel;
 
     /// Whether it must be delivered as it arrives, without waiting for those sent after it.
     fn ends_frame(&self) -> bool {
@@ -39,8 +39,8 @@ impl Payload for Message {
         matches!(self, Message::Group(_, GroupMessage::Resync(..) | GroupMessage::Probe))
     }
 
-    fn lane(&self) -> Lane {
-        Message::lane(self)
+    fn channel(&self) -> Channel {
+        Message::channel(self)
     }
 
     fn claimed_site(&self) -> Option<Site> {

@@ -1,4 +1,4 @@
-//! Writes the next snapshot. It flushes the frozen generation, then folds a bounded number of index
+//! Writes the next root. It flushes the frozen generation, then folds a bounded number of index
 //! entries into lower layers, and frees a bounded number of dropped leaves.
 
 use std::collections::BTreeSet;
@@ -17,16 +17,16 @@ use super::leak_search::Leaks;
 use super::lookup::Lookup;
 use super::overlay::{Overlays, Room};
 use super::patches::Patches;
-use super::snapshot::{Layers, Snapshot};
+use super::root::{Layers, Root};
 use super::stacks::LayerId;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, Patience};
 use crate::geometry::Shape;
 
-/// A new snapshot whose blocks are durable, with the layers that it folded away and the segments
+/// A new root whose blocks are durable, with the layers that it folded away and the segments
 /// whose space can be returned.
-pub(crate) struct NewSnapshot {
-    pub(crate) snapshot: Arc<Snapshot>,
+pub(crate) struct NewRoot {
+    pub(crate) root: Arc<Root>,
     pub(super) folded_away: Vec<(ImageId, LayerId)>,
     pub(super) to_punch: SegmentsToPunch,
     /// The groups in which it has found blocks damaged.
@@ -50,12 +50,9 @@ pub(super) struct CheckpointContext<'a, D> {
     kept_pages: BTreeSet<Address>,
 }
 
-impl NewSnapshot {
-    pub(super) fn write(
-        disk: &mut impl Disk,
-        frozen: &FrozenStore,
-    ) -> Result<NewSnapshot, DiskError> {
-        let FrozenStore { stacks, snapshot: old, .. } = frozen;
+impl NewRoot {
+    pub(super) fn write(disk: &mut impl Disk, frozen: &FrozenStore) -> Result<NewRoot, DiskError> {
+        let FrozenStore { stacks, root: old, .. } = frozen;
         let (data, index) =
             (BlockWriter::new(old.data.clone()), BlockWriter::new(old.index.clone()));
         let mut leaks = Leaks::after(old);
@@ -117,16 +114,10 @@ impl NewSnapshot {
         data.spare(&kept.blocks());
         let mut to_punch = SegmentsToPunch::new();
         let (data, index) = (data.finish(disk, &mut to_punch)?, index.finish(disk, &mut to_punch)?);
-        let snapshot = Snapshot { stacks, layers, to_free, data, index, leaks, kept };
+        let root = Root { stacks, layers, to_free, data, index, leaks, kept };
         // The last checkpoint and the journal are still whole if the process ends here.
-        assert!(snapshot.is_valid(), "recovery would refuse this checkpoint");
-        Ok(NewSnapshot {
-            snapshot: Arc::new(snapshot),
-            folded_away,
-            to_punch,
-            losses,
-            omits_unreadable,
-        })
+        assert!(root.is_valid(), "recovery would refuse this checkpoint");
+        Ok(NewRoot { root: Arc::new(root), folded_away, to_punch, losses, omits_unreadable })
     }
 }
 
@@ -172,8 +163,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
     ) -> Result<u64, DiskError> {
         let top = stack[stack.len() - 1];
         let Some(patches) = frozen.generation.get(&top) else { return Ok(0) };
-        let mut lookup =
-            Lookup::new(stack, &[&frozen.generation], &frozen.snapshot, Patience::Normal);
+        let mut lookup = Lookup::new(stack, &[&frozen.generation], &frozen.root, Patience::Normal);
         let layer = layer_mut(layers, top);
         let edits = self.write_blocks(patches, &mut lookup, &mut layer.overlays)?;
         layer.edit(self, &edits, Cause::Rewritten, level)?;

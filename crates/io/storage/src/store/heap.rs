@@ -253,7 +253,7 @@ impl BlockWriter {
         Ok(())
     }
 
-    /// Syncs the written blocks, applies the frees, and returns the new snapshot's heap.
+    /// Syncs the written blocks, applies the frees, and returns the new root's heap.
     pub(super) fn finish(
         mut self,
         disk: &mut impl Disk,

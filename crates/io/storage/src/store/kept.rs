@@ -1,6 +1,6 @@
 //! Sectors that could not be read, and are kept for later reads while their volume moves on.
 //!
-//! The first checkpoint after a [`Change::Keep`] notes where the previous snapshot has those sectors.
+//! The first checkpoint after a [`Change::Keep`] notes where the previous root has those sectors.
 //! It takes them out of no layer. From then on, no checkpoint frees a data block that is noted here.
 //! An index page that could not be read is noted in place of its entries, and is not freed either,
 //! unless a checkpoint has read it and has noted the entries.
@@ -23,7 +23,7 @@ use super::layer;
 use super::leaf::{Entry, Leaf};
 use super::leak_search::Leaks;
 use super::lookup::Lookup;
-use super::snapshot::Snapshot;
+use super::root::Root;
 use super::stacks::LayerId;
 use crate::disk::{DiskError, Patience, ReadDisk};
 use crate::geometry::Shape;
@@ -62,7 +62,7 @@ impl Kept {
     /// What the checkpoint after `old` keeps.
     pub(super) fn after(
         disk: &mut impl ReadDisk,
-        old: &Snapshot,
+        old: &Root,
         requests: &Requests,
         leaks: &mut Leaks,
     ) -> Result<Kept, DiskError> {

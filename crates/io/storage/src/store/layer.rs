@@ -20,7 +20,7 @@ const BLOCKS_MAX: u64 = 1 << 50;
 /// How many pages' worth of entries are laid out together.
 const PAGES_AT_ONCE: usize = 8;
 
-/// A layer as it is saved in a snapshot. A block has an entry in a leaf, or is zero, or is lost. If
+/// A layer as it is saved in a root. A block has an entry in a leaf, or is zero, or is lost. If
 /// it is none of these, its contents come from the layer below. The overlays come before all three.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Layer {

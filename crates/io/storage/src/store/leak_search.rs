@@ -1,7 +1,7 @@
 //! Finds the data blocks that a damaged index page referred to, so that they can be freed.
 //!
 //! Nothing else says which blocks those were. A search starts from all the data blocks and pages
-//! that one snapshot uses. It reads some of those pages at each checkpoint, is shown those that are
+//! that one root uses. It reads some of those pages at each checkpoint, is shown those that are
 //! freed first, and strikes out the blocks that they refer to. What is left at the end belongs to no
 //! page. A search is not saved, so a restart begins it again.
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use super::heap::{BlockWriter, Cause, Heap};
 use super::leaf::{Entry, Leaf};
-use super::snapshot::Snapshot;
+use super::root::Root;
 use crate::disk::{DiskError, Patience, ReadDisk};
 
 /// The most checkpoints between two tries of the page that has postponed a search. A try may have to
@@ -41,12 +41,12 @@ pub(super) enum Leaks {
 }
 
 impl Leaks {
-    /// The state with which the checkpoint after `snapshot` begins.
-    pub(super) fn after(snapshot: &Snapshot) -> Leaks {
-        match &snapshot.leaks {
+    /// The state with which the checkpoint after `root` begins.
+    pub(super) fn after(root: &Root) -> Leaks {
+        match &root.leaks {
             Leaks::SearchDue => Leaks::Searching(Box::new(LeakSearch {
-                suspects: snapshot.data.clone(),
-                unread: snapshot.index.clone(),
+                suspects: root.data.clone(),
+                unread: root.index.clone(),
                 must_repeat: false,
             })),
             other => other.clone(),

@@ -12,7 +12,7 @@ use super::layer::Layer;
 use super::leaf::{Block, Entry, Leaf};
 use super::overlay::Overlay;
 use super::patches::Patches;
-use super::snapshot::Snapshot;
+use super::root::Root;
 use super::stacks::LayerId;
 use crate::checksum;
 use crate::disk::{DiskError, Patience, ReadDisk, salvage};
@@ -22,7 +22,7 @@ use crate::ranges::Ranges;
 pub(super) struct Lookup<'a> {
     /// The places to search, with the topmost and newest first.
     sources: Vec<LayerSource<'a>>,
-    snapshot: &'a Snapshot,
+    root: &'a Root,
     patience: Patience,
     /// What was wrong with the blocks and index pages that it has read. Sectors that were already
     /// recorded as lost do not count.
@@ -47,7 +47,7 @@ impl Damage {
     }
 }
 
-/// The part of one layer that is in a generation or in the snapshot.
+/// The part of one layer that is in a generation or in the root.
 enum LayerSource<'a> {
     Patches(&'a Patches),
     KeptPage {
@@ -96,14 +96,14 @@ impl<'a> Lookup<'a> {
     pub(super) fn new(
         stack: &[LayerId],
         generations: &[&'a Generation],
-        snapshot: &'a Snapshot,
+        root: &'a Root,
         patience: Patience,
     ) -> Lookup<'a> {
         let mut sources = Vec::new();
         for id in stack.iter().rev() {
             sources
                 .extend(generations.iter().filter_map(|it| it.get(id)).map(LayerSource::Patches));
-            let Some(layer) = snapshot.layers.get(id) else { continue };
+            let Some(layer) = root.layers.get(id) else { continue };
             sources.extend(layer.overlays.iter().map(|overlay| match overlay {
                 Overlay::Page { leaf, blocks } => {
                     LayerSource::KeptPage { leaf, blocks, open: None }
@@ -112,16 +112,16 @@ impl<'a> Lookup<'a> {
             }));
             sources.push(LayerSource::Saved { layer, open: None });
         }
-        Lookup { sources, snapshot, patience, damage: None, lost_sums: None }
+        Lookup { sources, root, patience, damage: None, lost_sums: None }
     }
 
     pub(super) fn of_kept(
         key: (ImageId, KeptId),
-        snapshot: &'a Snapshot,
+        root: &'a Root,
         patience: Patience,
     ) -> Lookup<'a> {
-        let sources = vec![LayerSource::Places { places: snapshot.kept.places(key), open: None }];
-        Lookup { sources, snapshot, patience, damage: None, lost_sums: None }
+        let sources = vec![LayerSource::Places { places: root.kept.places(key), open: None }];
+        Lookup { sources, root, patience, damage: None, lost_sums: None }
     }
 
     pub(super) fn damage(&self) -> Option<Damage> {
@@ -143,7 +143,7 @@ impl<'a> Lookup<'a> {
         mut bytes: Range<u64>,
     ) -> Result<Span, DiskError> {
         for source in &mut self.sources {
-            if let Some(found) = source.probe(disk, self.snapshot, self.patience, &mut bytes)? {
+            if let Some(found) = source.probe(disk, self.root, self.patience, &mut bytes)? {
                 if let Found::DamagedPage(_, damage) = found {
                     self.damage = self.damage.max(Some(damage));
                 }
@@ -162,7 +162,7 @@ impl<'a> Lookup<'a> {
     ) -> Result<Place, DiskError> {
         let (mut sources, mut last) = (Vec::new(), None);
         for source in &mut self.sources {
-            match source.probe(disk, self.snapshot, self.patience, &mut bytes)? {
+            match source.probe(disk, self.root, self.patience, &mut bytes)? {
                 None => continue,
                 Some(Found::DamagedPage(leaf, _)) => {
                     sources.push(Source::Page(leaf));
@@ -269,7 +269,7 @@ impl<'a> Lookup<'a> {
         for source in &self.sources {
             let LayerSource::Saved { layer, .. } = source else { continue };
             for leaf in blocks.iter().filter_map(|block| layer.leaf_from(*block)) {
-                self.snapshot.index.prefetch(disk, leaf.page);
+                self.root.index.prefetch(disk, leaf.page);
             }
         }
         for block in blocks {
@@ -277,7 +277,7 @@ impl<'a> Lookup<'a> {
             while offset < end {
                 let Span { bytes, found } = self.span(disk, offset..end)?;
                 if let Found::Blocks(entries) = found {
-                    self.snapshot.data.prefetch(disk, entries[0].address);
+                    self.root.data.prefetch(disk, entries[0].address);
                     break;
                 }
                 offset = bytes.end;
@@ -292,7 +292,7 @@ impl<'a> Lookup<'a> {
         disk: &mut impl ReadDisk,
         entries: &mut [Entry],
     ) -> Result<Bytes, DiskError> {
-        let (file, position) = self.snapshot.data.locate(entries[0].address);
+        let (file, position) = self.root.data.locate(entries[0].address);
         let mut data = vec![0; entries.len() * BLOCK as usize];
         let failed_reads = disk.failed_reads();
         // What cannot be read is left as zeros, which pass the checksum only if the block had zeros.
@@ -313,7 +313,7 @@ impl LayerSource<'_> {
     fn probe(
         &mut self,
         disk: &mut impl ReadDisk,
-        snapshot: &Snapshot,
+        root: &Root,
         patience: Patience,
         bytes: &mut Range<u64>,
     ) -> Result<Option<Found>, DiskError> {
@@ -321,7 +321,7 @@ impl LayerSource<'_> {
         let (leaf, open) = match self {
             LayerSource::Patches(patches) => return Ok(probe_patches(patches, bytes)),
             LayerSource::Places { places, open } => {
-                return probe_places(places, open, disk, snapshot, patience, bytes).map(Some);
+                return probe_places(places, open, disk, root, patience, bytes).map(Some);
             }
             LayerSource::KeptPage { leaf, blocks, open } => {
                 (reaches(blocks.run_from(first), bytes).then_some(*leaf), open)
@@ -337,15 +337,15 @@ impl LayerSource<'_> {
             }
         };
         let Some(leaf) = leaf else { return Ok(None) };
-        Ok(OpenLeaf::of(open, disk, snapshot, patience, leaf)?.probe(snapshot, bytes))
+        Ok(OpenLeaf::of(open, disk, root, patience, leaf)?.probe(root, bytes))
     }
 }
 
-fn probe_entries(entries: &[Entry], snapshot: &Snapshot, bytes: &mut Range<u64>) -> Option<Found> {
+fn probe_entries(entries: &[Entry], root: &Root, bytes: &mut Range<u64>) -> Option<Found> {
     let from = entries.partition_point(|entry| entry.block < bytes.start / BLOCK);
     let to = entries.partition_point(|entry| entry.block * BLOCK < bytes.end);
     let mut runs = entries[from..to].chunk_by(|one, next| {
-        one.block + 1 == next.block && snapshot.data.adjoin(one.address, next.address)
+        one.block + 1 == next.block && root.data.adjoin(one.address, next.address)
     });
     let run = runs.next();
     let blocks = run.map(|run| run[0].block..run[0].block + run.len() as u64);
@@ -356,7 +356,7 @@ fn probe_places(
     places: &[Place],
     open: &mut Option<OpenLeaf>,
     disk: &mut impl ReadDisk,
-    snapshot: &Snapshot,
+    root: &Root,
     patience: Patience,
     bytes: &mut Range<u64>,
 ) -> Result<Found, DiskError> {
@@ -366,9 +366,9 @@ fn probe_places(
         for source in sources {
             let found = match source {
                 Source::Page(leaf) => {
-                    OpenLeaf::of(open, disk, snapshot, patience, leaf)?.probe(snapshot, bytes)
+                    OpenLeaf::of(open, disk, root, patience, leaf)?.probe(root, bytes)
                 }
-                Source::Entries(entries) => probe_entries(entries, snapshot, bytes),
+                Source::Entries(entries) => probe_entries(entries, root, bytes),
                 Source::Content(content) => {
                     let part = bytes.start - extent.offset..bytes.end - extent.offset;
                     Some(Found::Content(content.slice(part)))
@@ -385,9 +385,9 @@ fn probe_places(
 }
 
 impl OpenLeaf {
-    fn probe(&self, snapshot: &Snapshot, bytes: &mut Range<u64>) -> Option<Found> {
+    fn probe(&self, root: &Root, bytes: &mut Range<u64>) -> Option<Found> {
         match &self.entries {
-            Ok(entries) => probe_entries(entries, snapshot, bytes),
+            Ok(entries) => probe_entries(entries, root, bytes),
             Err(damage) => Some(Found::DamagedPage(self.leaf, *damage)),
         }
     }
@@ -395,7 +395,7 @@ impl OpenLeaf {
     fn of<'a>(
         open: &'a mut Option<OpenLeaf>,
         disk: &mut impl ReadDisk,
-        snapshot: &Snapshot,
+        root: &Root,
         patience: Patience,
         leaf: &Leaf,
     ) -> Result<&'a OpenLeaf, DiskError> {
@@ -405,7 +405,7 @@ impl OpenLeaf {
             None => OpenLeaf {
                 leaf: *leaf,
                 entries: leaf
-                    .read(disk, &snapshot.index, patience)?
+                    .read(disk, &root.index, patience)?
                     .ok_or_else(|| Damage::since(disk, failed_reads)),
             },
         };

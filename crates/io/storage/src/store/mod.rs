@@ -2,10 +2,10 @@
 //!
 //! Changes accumulate in memory, in a **generation**, where rewriting a block replaces its earlier
 //! contents. The journal is what makes them durable. A checkpoint freezes the generation and writes
-//! it to free space, sorted and in long runs. That turns one [`Snapshot`] into the next.
+//! it to free space, sorted and in long runs. That turns one [`Root`] into the next.
 //!
-//! Nothing that a snapshot refers to is ever overwritten. A crash therefore leaves the last
-//! checkpoint intact, and a read needs no lock, only references to the snapshot and the generations
+//! Nothing that a root refers to is ever overwritten. A crash therefore leaves the last
+//! checkpoint intact, and a read needs no lock, only references to the root and the generations
 //! above it.
 //!
 //! A volume is a stack of **layers**, and a read takes each block from the topmost layer that has
@@ -14,7 +14,7 @@
 //! None of these steps moves any data.
 //!
 //! On disk, `heap` allocates blocks, and `leaf` defines the index pages that map a layer's blocks
-//! to addresses. `edit` writes a new snapshot, and `lookup` reads through the layers. `overlay` keeps
+//! to addresses. `edit` writes a new root, and `lookup` reads through the layers. `overlay` keeps
 //! what a checkpoint could not read, and `kept` what a resync could not.
 
 mod edit;
@@ -29,9 +29,9 @@ mod mask;
 mod overlay;
 mod patches;
 mod query;
+mod root;
 #[cfg(test)]
 mod scale;
-mod snapshot;
 mod stacks;
 mod steps;
 
@@ -41,14 +41,14 @@ use std::sync::{Arc, Weak};
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::store::{Change, Query};
 
-pub(crate) use self::edit::NewSnapshot;
+pub(crate) use self::edit::NewRoot;
 use self::flushed::FlushedGeneration;
 pub use self::heap::Hole;
 use self::heap::SegmentsToPunch;
 use self::kept::{Request, Requests};
 use self::patches::Patches;
 pub use self::query::PendingRead;
-pub(crate) use self::snapshot::Snapshot;
+pub(crate) use self::root::Root;
 use self::stacks::{LayerId, Stacks};
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskError, Patience, with_shared_wait};
@@ -70,13 +70,13 @@ pub struct Store {
     keeping: Requests,
     frozen_keeping: Arc<Requests>,
     flushed: FlushedGeneration,
-    snapshot: Arc<Snapshot>,
-    /// Where the snapshot's map is stored, if it is not in the checkpoint file itself.
+    root: Arc<Root>,
+    /// Where the root's map is stored, if it is not in the checkpoint file itself.
     chain: Option<Chain>,
-    /// The parts of the durable state that the snapshot's checkpoint has outside its file.
+    /// The parts of the durable state that the root's checkpoint has outside its file.
     pub(crate) filed_parts: Arc<FiledParts>,
-    /// The previous snapshot, whose blocks a slow read may still need.
-    former: Weak<Snapshot>,
+    /// The previous root, whose blocks a slow read may still need.
+    former: Weak<Root>,
     to_punch: SegmentsToPunch,
 }
 
@@ -87,15 +87,15 @@ pub(crate) struct FrozenStore {
     stacks: Arc<Stacks>,
     generation: Arc<Generation>,
     keeping: Arc<Requests>,
-    pub(crate) snapshot: Arc<Snapshot>,
+    pub(crate) root: Arc<Root>,
     pub(crate) chain: Option<Chain>,
     pub(crate) filed_parts: Arc<FiledParts>,
 }
 
 impl Store {
-    pub(crate) fn restore(snapshot: Snapshot, chain: Option<Chain>) -> Store {
+    pub(crate) fn restore(root: Root, chain: Option<Chain>) -> Store {
         Store {
-            stacks: snapshot.stacks.clone(),
+            stacks: root.stacks.clone(),
             active: Generation::new(),
             unsaved: 0,
             unsaved_drop: false,
@@ -104,8 +104,8 @@ impl Store {
             frozen_keeping: Arc::default(),
             flushed: FlushedGeneration::default(),
             former: Weak::new(),
-            to_punch: snapshot.empty_segments(),
-            snapshot: Arc::new(snapshot),
+            to_punch: root.empty_segments(),
+            root: Arc::new(root),
             chain,
             filed_parts: Arc::default(),
         }
@@ -161,10 +161,10 @@ impl Store {
 
     /// Whether a checkpoint would fold a layer or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
-        self.snapshot.has_cleanup_work()
+        self.root.has_cleanup_work()
     }
 
-    /// Whether a read still uses the previous snapshot. No checkpoint may be saved meanwhile,
+    /// Whether a read still uses the previous root. No checkpoint may be saved meanwhile,
     /// because it could reuse blocks that are being read.
     pub fn has_stale_reads(&self) -> bool {
         self.former.strong_count() > 0
@@ -178,7 +178,7 @@ impl Store {
     /// punched before the next checkpoint is saved, or not at all.
     pub fn take_hole(&mut self) -> Option<Hole> {
         let (kind, segment) = self.has_holes().then(|| self.to_punch.pop_first())??;
-        Some(self.snapshot.heap(kind).hole(segment))
+        Some(self.root.heap(kind).hole(segment))
     }
 
     /// Takes what remains of the last flushed generation, so that the caller can free it outside
@@ -192,26 +192,26 @@ impl Store {
         assert!(self.frozen.replace(generation.clone()).is_none(), "one checkpoint at a time");
         (self.unsaved, self.unsaved_drop) = (0, false);
         self.frozen_keeping = Arc::new(std::mem::take(&mut self.keeping));
-        let (stacks, snapshot) = (self.stacks.clone(), self.snapshot.clone());
+        let (stacks, root) = (self.stacks.clone(), self.root.clone());
         FrozenStore {
             stacks,
             generation,
             keeping: self.frozen_keeping.clone(),
-            snapshot,
+            root,
             chain: self.chain,
             filed_parts: self.filed_parts.clone(),
         }
     }
 
-    /// Switches to the new snapshot. Both copies of the checkpoint must be durable.
-    pub(crate) fn finish_checkpoint(&mut self, new_snapshot: &NewSnapshot, chain: Option<Chain>) {
+    /// Switches to the new root. Both copies of the checkpoint must be durable.
+    pub(crate) fn finish_checkpoint(&mut self, new_root: &NewRoot, chain: Option<Chain>) {
         self.chain = chain;
         self.flushed = FlushedGeneration::new(self.frozen.take());
         self.frozen_keeping = Arc::default();
-        self.former = Arc::downgrade(&self.snapshot);
-        self.snapshot = new_snapshot.snapshot.clone();
-        self.to_punch.extend(&new_snapshot.to_punch);
-        for (volume, layer) in &new_snapshot.folded_away {
+        self.former = Arc::downgrade(&self.root);
+        self.root = new_root.root.clone();
+        self.to_punch.extend(&new_root.to_punch);
+        for (volume, layer) in &new_root.folded_away {
             self.stacks_mut().remove(*volume, *layer);
         }
     }
@@ -243,8 +243,8 @@ impl FrozenStore {
     }
 
     /// Writes the generation out, and makes it durable. It may be repeated if the disk is full.
-    pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<NewSnapshot, DiskError> {
-        let new = with_shared_wait(disk, Patience::Normal, |disk| NewSnapshot::write(disk, self))?;
+    pub(crate) fn save(&self, disk: &mut impl Disk) -> Result<NewRoot, DiskError> {
+        let new = with_shared_wait(disk, Patience::Normal, |disk| NewRoot::write(disk, self))?;
         if new.omits_unreadable {
             let reason = std::io::Error::other(
                 "over a thousand places of one volume fail, and nothing has been given up; \

@@ -12,7 +12,7 @@ use twinsite_protocol::types::validate::PART_MAX;
 
 use super::lookup::{Damage, Lookup};
 use super::patches::Patches;
-use super::snapshot::Snapshot;
+use super::root::Root;
 use super::stacks::LayerId;
 use super::{Generation, Store};
 use crate::disk::{DiskError, Patience, ReadDisk, with_shared_wait, without_wait};
@@ -33,8 +33,8 @@ pub struct PendingRead {
     /// A copy of the part of the active generation that lies in `extents`.
     active: Generation,
     frozen: Option<Arc<Generation>>,
-    snapshot: Arc<Snapshot>,
-    /// Set if it reads kept sectors that the snapshot has, in place of `stack`.
+    root: Arc<Root>,
+    /// Set if it reads kept sectors that the root has, in place of `stack`.
     kept: Option<(ImageId, KeptId)>,
     asker: Asker,
 }
@@ -78,8 +78,8 @@ impl PendingRead {
         }
         let gathered = stack.iter().filter_map(|id| patches.get_key_value(id));
         let active = gathered.map(|(id, all)| (*id, copy_patches(all, &mut extents))).collect();
-        let snapshot = store.snapshot.clone();
-        PendingRead { kind, extents, stack, active, frozen, snapshot, kept, asker: Asker::Node }
+        let root = store.root.clone();
+        PendingRead { kind, extents, stack, active, frozen, root, kept, asker: Asker::Node }
     }
 
     /// Says whom the answer is for. A host's read gives up sooner on a block that cannot be read.
@@ -118,8 +118,8 @@ impl PendingRead {
         let generations: Vec<_> =
             [&self.active].into_iter().chain(self.frozen.as_deref()).collect();
         let lookup = &mut match self.kept {
-            Some(key) => Lookup::of_kept(key, &self.snapshot, self.patience()),
-            None => Lookup::new(&self.stack, &generations, &self.snapshot, self.patience()),
+            Some(key) => Lookup::of_kept(key, &self.root, self.patience()),
+            None => Lookup::new(&self.stack, &generations, &self.root, self.patience()),
         };
         match self.kind {
             QueryKind::Read { budget } => {

@@ -1,4 +1,4 @@
-//! What checkpoints cost a large store, whose snapshot is made up. Only the map is read and written.
+//! What checkpoints cost a large store, whose root is made up. Only the map is read and written.
 //!
 //! `STORE_GB=8000 cargo test --release -p twinsite-storage --lib scale -- --nocapture`
 
@@ -10,7 +10,7 @@ use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::store::ImageId;
 
-use super::Snapshot;
+use super::Root;
 use super::heap::{Address, BlockWriter, Cause, SegmentsToPunch};
 use super::layer::Layer;
 use super::leaf::Leaf;
@@ -52,22 +52,22 @@ fn scattered(blocks: u64) -> Vec<Mask> {
     (0..blocks / 224).map(mask).collect()
 }
 
-fn made_up(leaves: u64) -> Snapshot {
-    let mut snapshot = Snapshot::empty(Geometry::PRODUCTION.store);
+fn made_up(leaves: u64) -> Root {
+    let mut root = Root::empty(Geometry::PRODUCTION.store);
     for (first, volume) in (0..leaves).step_by(VOLUME_LEAVES as usize).zip(0..) {
-        let id = Arc::make_mut(&mut snapshot.stacks)
+        let id = Arc::make_mut(&mut root.stacks)
             .begin_image(ImageId { group: GroupId(0), volume: VolumeId(volume) });
         let leaves = (first..leaves.min(first + VOLUME_LEAVES)).map(|it| leaf(it, 0)).collect();
-        snapshot.layers.insert(id, Arc::new(Layer { leaves, ..Layer::default() }));
+        root.layers.insert(id, Arc::new(Layer { leaves, ..Layer::default() }));
     }
-    (snapshot.data.used, snapshot.index.used) = (scattered(leaves * ENTRIES), scattered(leaves));
-    snapshot
+    (root.data.used, root.index.used) = (scattered(leaves * ENTRIES), scattered(leaves));
+    root
 }
 
 /// Changes the map as a generation does, and copies as much of it.
-fn rewritten(old: &Snapshot, leaves: u64, round: u64) -> Snapshot {
+fn rewritten(old: &Root, leaves: u64, round: u64) -> Root {
     let picks = || (0..WRITES).map(|write| mix(round * WRITES + write));
-    let mut new = Snapshot { layers: old.layers.clone(), ..old.without_map() };
+    let mut new = Root { layers: old.layers.clone(), ..old.without_map() };
     let mut layers: Vec<_> = new.layers.values_mut().map(Arc::make_mut).collect();
     for number in picks().map(|pick| pick % leaves) {
         let layer = &mut layers[(number / VOLUME_LEAVES) as usize];
@@ -90,8 +90,8 @@ fn memory(field: &str) -> u64 {
     size.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }
 
-fn encoded(snapshot: &Snapshot) -> Bytes {
-    postcard::to_stdvec(snapshot).unwrap().into()
+fn encoded(root: &Root) -> Bytes {
+    postcard::to_stdvec(root).unwrap().into()
 }
 
 #[test]
@@ -100,22 +100,22 @@ fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
     let leaves = gigabytes * 1_000_000_000 / BLOCK / ENTRIES;
     let dir = tempfile::tempdir().unwrap();
     let disk = &mut FileDisk::new(dir.path());
-    let mut snapshot = made_up(leaves);
+    let mut root = made_up(leaves);
     println!("{gigabytes} GB in {leaves} leaves: {} MiB at rest", memory("VmRSS:"));
 
-    let (new, began) = (rewritten(&snapshot, leaves, 0), Instant::now());
-    let mut chain = Chain::save(disk, None, &snapshot, &new).unwrap();
+    let (new, began) = (rewritten(&root, leaves, 0), Instant::now());
+    let mut chain = Chain::save(disk, None, &root, &new).unwrap();
     println!("the whole map: twice {} MB in {:.2?}", chain.len / 1_000_000, began.elapsed());
-    snapshot = new;
+    root = new;
     for round in 1..=5 {
         let began = Instant::now();
-        let new = rewritten(&snapshot, leaves, round);
+        let new = rewritten(&root, leaves, round);
         let edited = began.elapsed();
-        let next = Chain::save(disk, Some(chain), &snapshot, &new).unwrap();
+        let next = Chain::save(disk, Some(chain), &root, &new).unwrap();
         let (added, saved) = (next.len - chain.len, began.elapsed() - edited);
         println!("a change: made in {edited:.2?}, twice {} kB in {saved:.2?}", added / 1000);
         assert!(added < 64 * WRITES);
-        (snapshot, chain) = (new, next);
+        (root, chain) = (new, next);
     }
     let peak = memory("VmHWM:");
     println!("{peak} MiB at the peak");
@@ -123,7 +123,7 @@ fn a_checkpoint_writes_a_fraction_of_the_map_and_memory_stays_in_its_budget() {
 
     let began = Instant::now();
     let steps = chain.load(disk).unwrap();
-    let loaded = snapshot.without_map().with_map(&steps).unwrap();
+    let loaded = root.without_map().with_map(&steps).unwrap();
     println!("the chain is loaded in {:.2?}", began.elapsed());
-    assert!(encoded(&loaded) == encoded(&snapshot));
+    assert!(encoded(&loaded) == encoded(&root));
 }

@@ -1,5 +1,5 @@
-//! Encodes a snapshot's **map** (its layers, dropped leaves and allocation bitmaps) as a list of
-//! changes to an earlier snapshot's.
+//! Encodes a root's **map** (its layers, dropped leaves and allocation bitmaps) as a list of
+//! changes to an earlier root's.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use super::layer::Layer;
 use super::leaf::Leaf;
 use super::mask::Mask;
 use super::overlay::Overlays;
-use super::snapshot::Snapshot;
+use super::root::Root;
 use super::stacks::LayerId;
 use crate::geometry::Shape;
 use crate::ranges::Ranges;
@@ -35,7 +35,7 @@ enum Step {
     Flip(usize, Mask),
 }
 
-impl Snapshot {
+impl Root {
     /// Whether the map is small enough to be stored in the checkpoint file instead of a chain.
     pub(crate) fn is_small(&self) -> bool {
         let leaves: usize =
@@ -47,13 +47,13 @@ impl Snapshot {
         self.index.shape
     }
 
-    pub(crate) fn without_map(&self) -> Snapshot {
+    pub(crate) fn without_map(&self) -> Root {
         let (leaks, kept) = (self.leaks.are_possible().into(), self.kept.clone());
-        Snapshot { stacks: self.stacks.clone(), leaks, kept, ..Snapshot::empty(self.index.shape) }
+        Root { stacks: self.stacks.clone(), leaks, kept, ..Root::empty(self.index.shape) }
     }
 
     /// Passes `sink` each encoded step that leads from the map of `old` to this one.
-    pub(crate) fn steps_from(&self, old: &Snapshot, mut sink: impl FnMut(&[u8])) {
+    pub(crate) fn steps_from(&self, old: &Root, mut sink: impl FnMut(&[u8])) {
         let mut encoded = Vec::new();
         let mut emit = |step: Step| {
             let room = std::mem::take(&mut encoded);
@@ -81,9 +81,9 @@ impl Snapshot {
         }
     }
 
-    /// Adds the map that `steps` describe to a snapshot [without one](Snapshot::without_map).
+    /// Adds the map that `steps` describe to a root [without one](Root::without_map).
     /// Returns `None` if they are invalid. They may be the concatenated steps of many checkpoints.
-    pub(crate) fn with_map(mut self, mut steps: &[u8]) -> Option<Snapshot> {
+    pub(crate) fn with_map(mut self, mut steps: &[u8]) -> Option<Root> {
         let mut layers = BTreeMap::<LayerId, Layer>::new();
         let (mut layer, mut heap, mut segment) = (None, &mut self.data.used, 0usize);
         while !steps.is_empty() {

@@ -16,7 +16,6 @@ mod wanted;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::sessions::validate_hosts;
 pub use self::sessions::{ANY_GATEWAY, Ending, LostSession, RECALLS_MAX, SessionChange};
 use self::sessions::{Rank, SessionTable};
 pub(crate) use self::wanted::WantedFences;

@@ -14,9 +14,8 @@ use crate::types::fence::{
     Writer, WriterStamp,
 };
 use crate::types::ids::{GatewayId, Incarnation};
-use crate::types::validate::{Validate, Validity, at_most, counters, require};
-
-pub(super) const SESSIONS_MAX: usize = 256;
+use crate::types::validate::{SESSIONS_MAX, validate_hosts};
+use crate::types::validate::{Validate, Validity, at_most, counters};
 
 /// One gateway cannot fill the table, so that another can still take over when it has died.
 pub(super) const GATEWAY_SESSIONS_MAX: usize = 64;
@@ -30,8 +29,6 @@ pub const RECALLS_MAX: usize = 32;
 /// How many ended sessions are remembered. A gateway's share covers all that it may recall at a restart.
 const ENDED_MAX: usize = 2 * SESSIONS_MAX;
 pub(super) const GATEWAY_ENDED_MAX: usize = 2 * GATEWAY_SESSIONS_MAX;
-
-const HOST_NAME_MAX: usize = 255;
 
 /// Name the session that stands for those clients of a shared volume, through one run of a gateway,
 /// which have no room for their own. Once one of them is lost, any client there may be that one.
@@ -658,15 +655,6 @@ impl SessionTable {
         clients.dedup();
         clients
     }
-}
-
-/// Validates the hosts of a list of sessions.
-pub(crate) fn validate_hosts<'a>(
-    mut hosts: impl ExactSizeIterator<Item = &'a Option<String>>,
-) -> Validity {
-    at_most(hosts.len(), SESSIONS_MAX + 1)?;
-    let are_short = hosts.all(|host| host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX));
-    require(are_short, "a host's name is too long")
 }
 
 impl Validate for SessionTable {

@@ -2,13 +2,14 @@
 
 mod random;
 
-use super::sessions::{GATEWAY_ENDED_MAX, GATEWAY_SESSIONS_MAX, SESSIONS_MAX, UNLISTED_MAX};
+use super::sessions::{GATEWAY_ENDED_MAX, GATEWAY_SESSIONS_MAX, UNLISTED_MAX};
 use super::*;
 use crate::log::{Applied, Entry, Log, SessionUpdate, Write};
 use crate::types::extent::{Content, Piece};
 use crate::types::fence::{Attachment, AttachmentEpoch, Detachment, Revocations, SessionNumber};
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
 use crate::types::position::{RequestId, View};
+use crate::types::validate::SESSIONS_MAX;
 
 const VOLUME: VolumeId = VolumeId(1);
 const A: usize = 0;

@@ -350,8 +350,8 @@ impl Joiner {
             ResyncMessage::MapPart(part) => {
                 (StagingStep::MapPart(part), ResyncMessage::MapPartStored)
             }
-            ResyncMessage::Seal(seal, snapshot) if current.unstaged.is_empty() => {
-                (StagingStep::Seal(seal, snapshot), ResyncMessage::Sealed(seal))
+            ResyncMessage::Seal(seal, state) if current.unstaged.is_empty() => {
+                (StagingStep::Seal(seal, state), ResyncMessage::Sealed(seal))
             }
             _ => return,
         };

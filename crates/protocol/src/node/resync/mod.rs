@@ -12,9 +12,9 @@
 //!    beside its old image. If hosts dirty blocks too quickly, [`auto_converge`] slows them down.
 //! 3. When little remains in every shard of the group, the source **freezes** its shard, so that
 //!    the log stops changing and hosts wait. It sends the rest, and **seals** the layer by sending
-//!    a snapshot of its log.
+//!    a sealed state of its log.
 //! 4. The witness proposes a configuration that includes the joiner. When that becomes active, the
-//!    joiner adopts the layer and the snapshot. This is the one commit point for the whole group.
+//!    joiner adopts the layer and the sealed state. This is the one commit point for the whole group.
 //!    If it takes too long, the source thaws the shard and tries again later.
 //!
 //! The [`scheduler`] orders a node's resyncs, a [`throttle`] limits their share of the link, and

@@ -337,8 +337,8 @@ impl Source {
         if self.urgency == Urgency::Frozen && is_complete {
             let seal = Seal(cx.shared.rng.next_u64());
             self.phase = Phase::Sealing(seal);
-            let snapshot = cx.durable.snapshot_after(self.joiner, &self.map_transfer);
-            self.send(cx, ResyncMessage::Seal(seal, Box::new(snapshot)));
+            let state = cx.durable.sealed_state_after(self.joiner, &self.map_transfer);
+            self.send(cx, ResyncMessage::Seal(seal, Box::new(state)));
         }
         self.rank(cx)
     }

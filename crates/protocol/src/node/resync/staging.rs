@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::map_transfer::{MapTransfer, SEALED_MAP_MAX};
 use crate::dirty::blocks::DirtyBlocks;
-use crate::dirty::{DirtyMap, MapPart, ReplicaSnapshot};
+use crate::dirty::{DirtyMap, MapPart, SealedState};
 use crate::mutants::{self, Mutant};
 use crate::node::durable_state::DurableReplica;
 use crate::node::lacking::Lacking;
@@ -39,8 +39,8 @@ pub enum StagingStep {
     Chunk { source: NodeId, at: ResumePoint, volume: VolumeId, pieces: Vec<Piece> },
     /// Stores part of the dirty map of another absent replica.
     MapPart(Box<MapPart>),
-    /// Marks the layer as complete, as of the source's snapshot.
-    Seal(Seal, Box<ReplicaSnapshot>),
+    /// Marks the layer as complete, as of the source's sealed state.
+    Seal(Seal, Box<SealedState>),
     /// Frees a volume that the members have deleted, in the old image as well as in the layer.
     Delete(VolumeId),
     /// Frees a layer that a promotion has abandoned.
@@ -74,7 +74,7 @@ pub(in crate::node) struct Staging {
     pub(super) set_aside_bytes: u64,
     /// The parts of other replicas' dirty maps that have arrived.
     inherited: BTreeMap<NodeId, DirtyBlocks>,
-    sealed: Option<Box<ReplicaSnapshot>>,
+    sealed: Option<Box<SealedState>>,
     /// The sectors of the image that the [search](super::abandoned) of an abandoned layer is reading,
     /// without those that have been written since the read began.
     #[serde(skip)]
@@ -134,7 +134,7 @@ impl DurableReplica {
             StagingStep::Begin { committed, .. } => return self.check_commit(*committed),
             StagingStep::Chunk { pieces, .. } => in_range(pieces.iter().map(Piece::extent))?,
             StagingStep::MapPart(part) => part.validate()?,
-            StagingStep::Seal(_, snapshot) => snapshot.validate()?,
+            StagingStep::Seal(_, state) => state.validate()?,
             StagingStep::Delete(_) | StagingStep::Discard => {}
         }
         require(self.staging.is_some(), "staging has not begun")
@@ -178,8 +178,8 @@ impl DurableReplica {
                 }
                 staging.inherited.entry(part.absent).and_modify(|it| it.extend(&part.blocks));
             }
-            (StagingStep::Seal(seal, snapshot), Some(staging)) => {
-                staging.sealed = Some(snapshot.clone());
+            (StagingStep::Seal(seal, state), Some(staging)) => {
+                staging.sealed = Some(state.clone());
                 self.acceptor.take_seal(*seal);
             }
             (StagingStep::Delete(volume), Some(staging)) => {
@@ -211,7 +211,7 @@ impl DurableReplica {
     }
 
     pub(in crate::node) fn sealed_log_point(&self) -> Option<(Seal, LogPoint)> {
-        let ReplicaSnapshot { timeline, log, .. } = &**self.staging.as_ref()?.sealed.as_ref()?;
+        let SealedState { timeline, log, .. } = &**self.staging.as_ref()?.sealed.as_ref()?;
         Some((self.acceptor.seal?, LogPoint { timeline: *timeline, index: log.end().index }))
     }
 
@@ -251,14 +251,14 @@ impl DurableReplica {
         }
     }
 
-    /// Makes the sealed layer part of the image, and replaces the log with the source's snapshot.
+    /// Makes the sealed layer part of the image, and replaces the log with the source's sealed state.
     pub(in crate::node) fn admit_staged(&mut self, changes: &mut Vec<Change>) {
-        let Some(Staging { mut volumes, lacking, mut inherited, sealed: Some(snapshot), .. }) =
+        let Some(Staging { mut volumes, lacking, mut inherited, sealed: Some(state), .. }) =
             self.staging.take()
         else {
             unreachable!("a seal without a sealed layer");
         };
-        let ReplicaSnapshot { timeline, log, at_risk, mut dirty_logs, partial } = *snapshot;
+        let SealedState { timeline, log, at_risk, mut dirty_logs, partial } = *state;
         for absent in partial {
             let both = dirty_logs.remove(&absent).zip(inherited.remove(&absent));
             let Some((mut dirty_log, mut blocks)) = both else { continue };
@@ -282,14 +282,14 @@ impl DurableReplica {
         }
     }
 
-    /// The snapshot for a joiner that has been sent no [`MapPart`].
+    /// The sealed state for a joiner that has been sent no [`MapPart`].
     #[cfg(test)]
-    pub(in crate::node) fn snapshot(&self, joiner: NodeId) -> ReplicaSnapshot {
-        self.snapshot_after(joiner, &MapTransfer::default())
+    pub(in crate::node) fn sealed_state(&self, joiner: NodeId) -> SealedState {
+        self.sealed_state_after(joiner, &MapTransfer::default())
     }
 
-    /// The snapshot for a joiner that has stored all the parts of `transfer`.
-    pub(super) fn snapshot_after(&self, joiner: NodeId, transfer: &MapTransfer) -> ReplicaSnapshot {
+    /// The sealed state for a joiner that has stored all the parts of `transfer`.
+    pub(super) fn sealed_state_after(&self, joiner: NodeId, transfer: &MapTransfer) -> SealedState {
         let (mut dirty_logs, mut partial) = (self.dirty_logs.clone(), Vec::new());
         dirty_logs
             .retain(|node, it| *node != joiner && it.bad_sectors.encoded_len() <= SEALED_MAP_MAX);
@@ -300,6 +300,6 @@ impl DurableReplica {
             }
         }
         let (timeline, log, at_risk) = (self.timeline, self.log.clone(), self.at_risk.clone());
-        ReplicaSnapshot { timeline, log, at_risk, dirty_logs, partial }
+        SealedState { timeline, log, at_risk, dirty_logs, partial }
     }
 }

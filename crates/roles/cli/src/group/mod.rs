@@ -72,7 +72,6 @@ enum Command {
     Promote(promote::Args),
     /// Show, export or discard the data that a former survivor saved when it returned after a
     /// promotion.
-    #[command(alias = "given-up")]
     Diverged(diverged::Args),
     /// Let the hosts of a site that lost use a `--resume manual` group again.
     Resume {

@@ -15,7 +15,7 @@ use twinsite_api::admin::{Client, ErrorBody, OVERVIEW_PATH};
 
 use crate::error::Error;
 use crate::manager::{Manager, joined};
-use crate::monitoring::{Overview, OverviewQuery, SnapshotCache};
+use crate::monitoring::{CaptureCache, Overview, OverviewQuery};
 use crate::ops::inspect;
 
 /// The content security policy, which makes the browser refuse other origins, inline scripts and
@@ -57,8 +57,8 @@ pub(super) fn files() -> Router {
     })
 }
 
-pub(super) fn routes(snapshots: Arc<SnapshotCache>) -> Router<Manager> {
-    Router::new().route(OVERVIEW_PATH, get(overview)).with_state(snapshots)
+pub(super) fn routes(captures: Arc<CaptureCache>) -> Router<Manager> {
+    Router::new().route(OVERVIEW_PATH, get(overview)).with_state(captures)
 }
 
 /// Forwards only the overview route, so that the browser cannot use the operator's credential for
@@ -78,15 +78,15 @@ pub(super) fn relayed_routes(manager: Client) -> Router {
 }
 
 async fn overview(
-    State(snapshots): State<Arc<SnapshotCache>>,
+    State(captures): State<Arc<CaptureCache>>,
     query: Result<Query<OverviewQuery>, QueryRejection>,
 ) -> Result<Response, Error> {
     let Query(query) = query?;
-    inspect::await_first_reports(&snapshots.manager).await;
-    // Building a snapshot is slow, so it must not occupy a thread that handles reports.
+    inspect::await_first_reports(&captures.manager).await;
+    // Building a capture is slow, so it must not occupy a thread that handles reports.
     let look = move || {
-        let points = snapshots.manager.state().metrics.traffic_history.after(query.after);
-        Json(Overview::new(&snapshots.snapshot(), points, &query)).into_response()
+        let points = captures.manager.state().metrics.traffic_history.after(query.after);
+        Json(Overview::new(&captures.capture(), points, &query)).into_response()
     };
     Ok(joined(tokio::task::spawn_blocking(look)).await)
 }

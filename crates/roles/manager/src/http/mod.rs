@@ -25,7 +25,7 @@ use twinsite_api::admin::{Client, ErrorBody};
 use crate::error::Error;
 use crate::leadership::Leadership;
 use crate::manager::Manager;
-use crate::monitoring::SnapshotCache;
+use crate::monitoring::CaptureCache;
 
 /// The most bytes of a request's headers.
 const HEAD_LEN_MAX: usize = 16 << 10;
@@ -43,8 +43,8 @@ pub(crate) fn local_service(leadership: Leadership, tokens: Tokens) -> Router {
         .merge(console::files())
 }
 
-pub(crate) fn router(manager: Manager, snapshots: Arc<SnapshotCache>) -> Router {
-    console::routes(snapshots)
+pub(crate) fn router(manager: Manager, captures: Arc<CaptureCache>) -> Router {
+    console::routes(captures)
         .nest("/v1", admin::routes(&manager))
         .layer(map_request(auth::operators_only))
         .merge(sync::routes().route_layer(map_request(auth::peers_only)))
@@ -52,8 +52,8 @@ pub(crate) fn router(manager: Manager, snapshots: Arc<SnapshotCache>) -> Router 
         .with_state(manager)
 }
 
-pub(crate) fn local_router(manager: Manager, snapshots: Arc<SnapshotCache>) -> Router {
-    console::routes(snapshots)
+pub(crate) fn local_router(manager: Manager, captures: Arc<CaptureCache>) -> Router {
+    console::routes(captures)
         .nest("/v1", admin::routes(&manager))
         .layer(DefaultBodyLimit::max(twinsite_api::BODY_BYTES_MAX))
         .with_state(manager)

@@ -27,10 +27,10 @@ impl MetricsSource for Leadership {
         let Some(leader) = self.leader().filter(|it| it.manager.now() >= REPORT_TTL) else {
             return;
         };
-        let snapshot = leader.snapshots.snapshot();
-        if leader_state.is_active() || snapshot.status.roles.nodes.iter().any(|node| node.reachable)
+        let capture = leader.captures.capture();
+        if leader_state.is_active() || capture.status.roles.nodes.iter().any(|node| node.reachable)
         {
-            snapshot.describe(page);
+            capture.describe(page);
         }
     }
 }

@@ -18,13 +18,13 @@ use twinsite_api::LeaderState;
 use twinsite_api::admin::CatalogState;
 
 use crate::manager::Manager;
-use crate::monitoring::SnapshotCache;
+use crate::monitoring::CaptureCache;
 
 /// Everything that exists only while this process leads. Dropping it ends the background tasks and
 /// the requests in progress.
 pub(crate) struct Leader {
     pub manager: Manager,
-    pub snapshots: Arc<SnapshotCache>,
+    pub captures: Arc<CaptureCache>,
     /// The routes for callers that have a certificate.
     pub routes: Router,
     /// The routes for callers on loopback that have shown a token.

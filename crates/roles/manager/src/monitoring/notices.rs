@@ -5,8 +5,8 @@ use twinsite_api::admin::GroupState;
 use twinsite_api::advice::{self, Advice, ClusterContext};
 use twinsite_api::words::count;
 
+use super::capture::StatusCapture;
 use super::map::PathState;
-use super::snapshot::StatusSnapshot;
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Notice {
@@ -24,15 +24,15 @@ enum Severity {
 }
 
 /// Returns at least one notice, with the most urgent first.
-pub(super) fn of(snapshot: &StatusSnapshot) -> Vec<Notice> {
-    let mut all = advice::of(&snapshot.status, ClusterContext::of(&snapshot.status));
+pub(super) fn of(capture: &StatusCapture) -> Vec<Notice> {
+    let mut all = advice::of(&capture.status, ClusterContext::of(&capture.status));
     // A cause comes before its effect.
     let effect = all.iter().position(|it| it.headline == advice::WITNESS_NOT_READY);
     let place = effect.unwrap_or(all.len());
-    all.splice(place..place, witness_path(snapshot));
-    all.extend(exposure(snapshot));
+    all.splice(place..place, witness_path(capture));
+    all.extend(exposure(capture));
     if all.is_empty() {
-        all.extend(lack_of_copies(snapshot));
+        all.extend(lack_of_copies(capture));
     }
     let mut notices = Vec::from_iter(all.into_iter().map(|advice| Notice {
         severity: if advice.urgent { Severity::Critical } else { Severity::Warning },
@@ -41,7 +41,7 @@ pub(super) fn of(snapshot: &StatusSnapshot) -> Vec<Notice> {
     }));
     notices.sort_by_key(|notice| notice.severity);
     if notices.is_empty() {
-        let advice = match snapshot.totals.groups {
+        let advice = match capture.totals.groups {
             0 => "There are no groups yet. `twinsite group create` makes one.",
             _ => "Every group is in sync, and could survive the loss of either site.",
         };
@@ -51,7 +51,7 @@ pub(super) fn of(snapshot: &StatusSnapshot) -> Vec<Notice> {
     notices
 }
 
-fn witness_path(StatusSnapshot { map, status, .. }: &StatusSnapshot) -> Option<Advice> {
+fn witness_path(StatusCapture { map, status, .. }: &StatusCapture) -> Option<Advice> {
     let cut_off = map.sites.iter().find(|site| site.to_witness.state == PathState::Down)?;
     status.roles.witnesses.iter().any(|witness| witness.reachable).then(|| {
         Advice::non_urgent(
@@ -61,7 +61,7 @@ fn witness_path(StatusSnapshot { map, status, .. }: &StatusSnapshot) -> Option<A
     })
 }
 
-fn exposure(StatusSnapshot { status, .. }: &StatusSnapshot) -> Option<Advice> {
+fn exposure(StatusCapture { status, .. }: &StatusCapture) -> Option<Advice> {
     let exposed = status.groups.iter().filter(|group| group.at_risk.is_some()).count();
     (exposed > 0).then(|| {
         Advice::non_urgent(
@@ -71,7 +71,7 @@ fn exposure(StatusSnapshot { status, .. }: &StatusSnapshot) -> Option<Advice> {
     })
 }
 
-fn lack_of_copies(StatusSnapshot { totals, .. }: &StatusSnapshot) -> Option<Advice> {
+fn lack_of_copies(StatusCapture { totals, .. }: &StatusCapture) -> Option<Advice> {
     let lacking = (totals.groups - totals.states[&GroupState::InSync]) as u64;
     let headline = format!("A copy is missing or behind in {}", count(lacking, "group"));
     (lacking > 0).then(|| Advice::non_urgent(headline, "The list below says why."))

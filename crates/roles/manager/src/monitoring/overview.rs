@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use twinsite_api::admin::{GroupState, GroupView, ResyncControl};
 use twinsite_protocol::types::time::WallTime;
 
+use super::capture::{StatusCapture, Totals};
 use super::map::Map;
-use super::snapshot::{StatusSnapshot, Totals};
 use super::{digest, notices};
 use crate::clock;
 use crate::state::Point;
@@ -49,19 +49,19 @@ struct GroupPage<'a> {
 
 impl<'a> Overview<'a> {
     pub(crate) fn new(
-        snapshot: &'a StatusSnapshot,
+        capture: &'a StatusCapture,
         points: Vec<Point>,
         query: &OverviewQuery,
     ) -> Overview<'a> {
         Overview {
             now: clock::wall_time(),
-            notices: &snapshot.notices,
-            map: &snapshot.map,
-            totals: &snapshot.totals,
-            resync_control: snapshot.status.resync,
+            notices: &capture.notices,
+            map: &capture.map,
+            totals: &capture.totals,
+            resync_control: capture.status.resync,
             points,
-            page: page(&snapshot.status.groups, query),
-            events: &snapshot.events,
+            page: page(&capture.status.groups, query),
+            events: &capture.events,
         }
     }
 }

@@ -6,9 +6,9 @@ use twinsite_api::advice::{self, ClusterContext};
 use twinsite_metrics::Page;
 use twinsite_protocol::types::ids::Site;
 
-use super::snapshot::{StatusSnapshot, Totals};
+use super::capture::{StatusCapture, Totals};
 
-impl StatusSnapshot {
+impl StatusCapture {
     pub(crate) fn describe(&self, page: &mut Page) {
         groups(page, &self.totals);
         exposure(page, &self.totals);
@@ -76,18 +76,18 @@ fn resync(page: &mut Page, Totals { resync, .. }: &Totals) {
         .set(&[], resync.bytes_per_second as f64);
 }
 
-fn processes(page: &mut Page, snapshot: &StatusSnapshot) {
-    let advice = advice::of(&snapshot.status, ClusterContext::of(&snapshot.status));
+fn processes(page: &mut Page, capture: &StatusCapture) {
+    let advice = advice::of(&capture.status, ClusterContext::of(&capture.status));
     page.gauge("advice", "The pieces of advice in `status`, which is not OK while there are any.")
         .set(&[], advice.len() as f64);
-    let roles = &snapshot.status.roles;
+    let roles = &capture.status.roles;
     let lists =
         [("node", &roles.nodes), ("gateway", &roles.gateways), ("witness", &roles.witnesses)];
     for (role, process) in lists.iter().flat_map(|(role, all)| all.iter().map(|it| (*role, it))) {
         page.gauge("reporting", "Whether the manager has heard from the process just now.")
             .set(&[("role", role), ("name", &process.name)], process.reachable.into());
     }
-    for node in &snapshot.nodes {
+    for node in &capture.nodes {
         let Some((free, capacity)) = node.free_bytes.zip(node.capacity_bytes) else { continue };
         let labels = [("name", &*node.name), ("site", &node.site.to_string())];
         page.gauge("node_free_bytes", "What the node may yet take.").set(&labels, free as f64);

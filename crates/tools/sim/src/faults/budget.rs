@@ -23,7 +23,7 @@ use std::time::Duration;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
-use super::harm::Snapshot;
+use super::harm::Capture;
 use crate::agenda::ms;
 use crate::evidence::{Evidence, Image};
 use crate::world::{Route, World};
@@ -122,37 +122,36 @@ pub(super) fn may_destroy_site(evidence: &Evidence) -> bool {
     evidence.groups().all(|group| evidence.membership(group).newest().sole_site().is_some())
 }
 
-/// Whether the witness should be able to see that `site` has gone back to `snapshot`.
+/// Whether the witness should be able to see that `site` has gone back to `capture`.
 pub(super) fn rollback_shows(
     world: &World,
     evidence: &Evidence,
     site: Site,
-    snapshot: &Snapshot,
+    capture: &Capture,
 ) -> bool {
     evidence.groups().all(|group| {
         let members = &evidence.membership(group).newest().members;
         members.iter().filter(|placement| placement.site == site).all(|placement| {
             let undone = || {
                 let writes = evidence.history.writes(group);
-                writes
-                    .filter(|it| it.address.shard == placement.shard && it.issued > snapshot.taken)
+                writes.filter(|it| it.address.shard == placement.shard && it.issued > capture.taken)
             };
             let reported = world.now.saturating_sub(REPORTING_TIME);
             undone().any(|write| evidence.watermarks.is_owed_for(evidence, write))
                 || undone().any(|write| write.acknowledged_before(reported))
-                    && knows_better(world, evidence, group, placement.node, snapshot)
+                    && knows_better(world, evidence, group, placement.node, capture)
         })
     })
 }
 
 /// Whether the witness has been hearing from a copy that serves, or else happens to have saved more
-/// than the copy's log in `snapshot` holds.
+/// than the copy's log in `capture` holds.
 fn knows_better(
     world: &World,
     evidence: &Evidence,
     group: GroupId,
     node: NodeId,
-    snapshot: &Snapshot,
+    capture: &Capture,
 ) -> bool {
     let (witness, timeline) = (WitnessId(0), evidence.membership(group).newest().id.timeline);
     let route = Route { from: Peer::Node(node), to: Peer::Witness(witness) };
@@ -160,7 +159,7 @@ fn knows_better(
         let group_record = world
             .saved_group_record(witness, group)
             .filter(|it| it.active_config().id.timeline == timeline);
-        let disk = &snapshot.nodes[node.0 as usize];
+        let disk = &capture.nodes[node.0 as usize];
         group_record.and_then(|it| it.watermark(node)) > world.log_end_on(disk, node, group)
     };
     world.is_awake(route.to)

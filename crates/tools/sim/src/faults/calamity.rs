@@ -55,10 +55,10 @@ impl Nemesis {
         }
         evidence.calamity = Some(world.now);
         let shows = |index: &usize| {
-            let snapshot = &self.snapshots[*index];
-            Site::BOTH.into_iter().all(|site| rollback_shows(world, evidence, site, snapshot))
+            let capture = &self.captures[*index];
+            Site::BOTH.into_iter().all(|site| rollback_shows(world, evidence, site, capture))
         };
-        let backups: Vec<_> = (0..self.snapshots.len()).filter(shows).collect();
+        let backups: Vec<_> = (0..self.captures.len()).filter(shows).collect();
         let common = world.rng.one_of(&Fate::RUINS);
         for node in world.topology.nodes() {
             let fate = match world.rng.within(0..=9) {
@@ -73,7 +73,7 @@ impl Nemesis {
                 let until = self.within_storm(world.now + world.rng.spread(ms(10)..=ms(2000)));
                 self.fell(world, [Peer::Node(node)], Death::PowerLoss, until);
             }
-            let backup = world.rng.pick(&backups).map(|index| &self.snapshots[*index]);
+            let backup = world.rng.pick(&backups).map(|index| &self.captures[*index]);
             let backup = backup.map(|it| &it.nodes[node.0 as usize]);
             let damage = self.draw_damage(world, node);
             if befall(world, evidence, node, fate, backup, damage) {

@@ -73,9 +73,9 @@ impl Nemesis {
     }
 
     pub(super) fn draw_damage(&self, world: &mut World, node: NodeId) -> FileDamage {
-        let snapshot = world.rng.pick(&self.snapshots);
-        let (taken, old) = snapshot.map_or((Time::ZERO, SimDisk::new()), |snapshot| {
-            (snapshot.taken, snapshot.nodes[node.0 as usize].clone())
+        let capture = world.rng.pick(&self.captures);
+        let (taken, old) = capture.map_or((Time::ZERO, SimDisk::new()), |capture| {
+            (capture.taken, capture.nodes[node.0 as usize].clone())
         });
         let fault = match world.rng.chance(0.3) {
             true => FileFault::RolledBack,

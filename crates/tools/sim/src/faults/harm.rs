@@ -16,9 +16,9 @@ use crate::world::{Death, GroupRecords, World};
 const DECAY_FLIPS: usize = 40;
 
 /// Copies of every disk, oldest first.
-pub(super) type Snapshots = Vec<Snapshot>;
+pub(super) type Captures = Vec<Capture>;
 
-pub(super) struct Snapshot {
+pub(super) struct Capture {
     pub(super) taken: Time,
     pub(super) nodes: Vec<SimDisk>,
     witnesses: Vec<GroupRecords>,
@@ -26,10 +26,10 @@ pub(super) struct Snapshot {
     pub(super) was_in_sync: bool,
 }
 
-impl Snapshot {
-    fn of(world: &mut World, evidence: &Evidence) -> Snapshot {
+impl Capture {
+    fn of(world: &mut World, evidence: &Evidence) -> Capture {
         let topology = world.topology;
-        Snapshot {
+        Capture {
             was_in_sync: evidence.is_all_in_sync(),
             taken: world.now,
             nodes: topology.nodes().map(|node| world.copy_disk(node)).collect(),
@@ -39,7 +39,7 @@ impl Snapshot {
 }
 
 impl Nemesis {
-    pub(super) fn snapshot(&mut self, world: &mut World, evidence: &Evidence) {
+    pub(super) fn capture(&mut self, world: &mut World, evidence: &Evidence) {
         let Weather::Stormy { faults, .. } = &self.scenario.weather else { return };
         let uses = [
             Fault::OldNodeDisk,
@@ -53,12 +53,12 @@ impl Nemesis {
             return;
         }
         let next = self.within_storm(world.now + world.rng.within(ms(500)..=ms(6000)));
-        self.agenda.add(next, Step::Snapshot);
+        self.agenda.add(next, Step::Capture);
         // Only a node that has a spare may go back to a disk that was harmed at the time.
         if self.budget.is_free(world, evidence) {
-            self.take_snapshot(world, evidence);
+            self.take_capture(world, evidence);
         } else {
-            self.during_repair = Some(Snapshot::of(world, evidence));
+            self.during_repair = Some(Capture::of(world, evidence));
         }
     }
 
@@ -75,8 +75,8 @@ impl Nemesis {
         let longest = if blow.fault == Fault::LastBatchRot { ms(100) } else { ms(1000) };
         let at = world.now + world.rng.spread(ms(1)..=longest);
         self.agenda
-            .add(at, Step::Undo(Blow { until: blow.until.max(at), ..blow }, self.snapshots.len()));
-        self.take_snapshot(world, evidence);
+            .add(at, Step::Undo(Blow { until: blow.until.max(at), ..blow }, self.captures.len()));
+        self.take_capture(world, evidence);
         true
     }
 
@@ -85,10 +85,10 @@ impl Nemesis {
         world: &mut World,
         evidence: &mut Evidence,
         blow: Blow,
-        snapshot: usize,
+        capture: usize,
     ) {
         if may_destroy_site(evidence) && world.rng.chance(0.8) {
-            self.lay_siege(world, evidence, blow, Some(snapshot));
+            self.lay_siege(world, evidence, blow, Some(capture));
             return;
         }
         let node = blow.node(world);
@@ -97,24 +97,24 @@ impl Nemesis {
         if self.budget.spend(harm, world, evidence) {
             let death = world.rng.one_of(&[Death::Kill, Death::PowerLoss]);
             self.fell(world, [Peer::Node(node)], death, blow.until);
-            self.undo_at(world, evidence, blow.fault, node, snapshot);
+            self.undo_at(world, evidence, blow.fault, node, capture);
             self.harm_witness_too(world, evidence, blow);
         }
     }
 
-    /// Harms what a stopped node has written since the snapshot.
+    /// Harms what a stopped node has written since the capture.
     pub(super) fn undo_at(
         &self,
         world: &mut World,
         evidence: &mut Evidence,
         fault: Fault,
         node: NodeId,
-        snapshot: usize,
+        capture: usize,
     ) {
-        let snapshot = &self.snapshots[snapshot];
+        let capture = &self.captures[capture];
         if fault != Fault::LastBatchRot {
-            swap_disk(world, evidence, node, Some(snapshot));
-        } else if world.rot_newest_batches(node, &snapshot.nodes[node.0 as usize]) {
+            swap_disk(world, evidence, node, Some(capture));
+        } else if world.rot_newest_batches(node, &capture.nodes[node.0 as usize]) {
             evidence.rot.push((world.now, node));
             evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
         }
@@ -140,21 +140,21 @@ impl Nemesis {
         true
     }
 
-    pub(super) fn take_snapshot(&mut self, world: &mut World, evidence: &Evidence) {
-        self.snapshots.push(Snapshot::of(world, evidence));
+    pub(super) fn take_capture(&mut self, world: &mut World, evidence: &Evidence) {
+        self.captures.push(Capture::of(world, evidence));
     }
 
-    /// Gives a stopped witness its disk from a snapshot, or an empty one.
+    /// Gives a stopped witness its disk from a capture, or an empty one.
     pub(super) fn swap_witness_disk(
         &self,
         world: &mut World,
         evidence: &mut Evidence,
         witness: WitnessId,
-        snapshot: Option<usize>,
+        capture: Option<usize>,
     ) {
-        let snapshot = snapshot.map(|index| &self.snapshots[index]);
-        trace!(world, "fault", "{witness:?} gets the disk of {:?}", snapshot.map(|it| it.taken));
-        let old = snapshot.map(|it| &it.witnesses[usize::from(witness.0)]);
+        let capture = capture.map(|index| &self.captures[index]);
+        trace!(world, "fault", "{witness:?} gets the disk of {:?}", capture.map(|it| it.taken));
+        let old = capture.map(|it| &it.witnesses[usize::from(witness.0)]);
         *world.group_records(witness) = old.cloned().unwrap_or_default();
         evidence.watermarks.forget();
         evidence.harmed_witnesses.insert(witness);
@@ -173,7 +173,7 @@ impl Nemesis {
             return false;
         }
         let old = matches!(blow.fault, Fault::OldNodeDisk | Fault::OldWitnessDisk);
-        let snapshot = world.rng.pick(0..self.snapshots.len()).filter(|_| old);
+        let capture = world.rng.pick(0..self.captures.len()).filter(|_| old);
         match harm {
             Harm::Rot(_) if blow.fault == Fault::Decay => {
                 evidence.rot.push((world.now, node));
@@ -187,13 +187,13 @@ impl Nemesis {
                 if during_repair.is_some() && evidence.has_rotted(node) {
                     evidence.rot.push((world.now, node));
                 }
-                let disk = during_repair.or(snapshot.map(|index| &self.snapshots[index]));
+                let disk = during_repair.or(capture.map(|index| &self.captures[index]));
                 swap_disk(world, evidence, node, disk);
                 self.harm_witness_too(world, evidence, blow);
             }
             Harm::WitnessDisk(_) | Harm::Promotion | Harm::Calamity => {
                 self.fell(world, [Peer::Witness(witness)], Death::Kill, blow.until);
-                self.swap_witness_disk(world, evidence, witness, snapshot);
+                self.swap_witness_disk(world, evidence, witness, capture);
             }
         }
         true
@@ -220,15 +220,15 @@ impl Nemesis {
     }
 }
 
-/// Gives a stopped node its disk from a snapshot, or an empty one.
+/// Gives a stopped node its disk from a capture, or an empty one.
 pub(super) fn swap_disk(
     world: &mut World,
     evidence: &mut Evidence,
     node: NodeId,
-    snapshot: Option<&Snapshot>,
+    capture: Option<&Capture>,
 ) {
-    let taken = snapshot.map(|snapshot| snapshot.taken);
+    let taken = capture.map(|capture| capture.taken);
     trace!(world, "fault", "{} gets the disk of {taken:?}", Name::from(node));
-    world.swap_disk(node, snapshot.map(|snapshot| &snapshot.nodes[node.0 as usize]));
+    world.swap_disk(node, capture.map(|capture| &capture.nodes[node.0 as usize]));
     evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
 }

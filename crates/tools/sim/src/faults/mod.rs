@@ -16,7 +16,7 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 
 use self::budget::Budget;
-use self::harm::{Snapshot, Snapshots};
+use self::harm::{Capture, Captures};
 use self::promotion::Promotions;
 use self::siege::Siege;
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
@@ -35,9 +35,9 @@ pub(crate) struct Nemesis {
     agenda: Agenda<Step>,
     scenario: Scenario,
     budget: Budget,
-    snapshots: Snapshots,
+    captures: Captures,
     /// The latest one that was taken while some harm was being repaired.
-    during_repair: Option<Snapshot>,
+    during_repair: Option<Capture>,
     siege: Option<Siege>,
     pub(crate) promotions: Promotions,
     ambushes: u32,
@@ -61,8 +61,8 @@ enum Step {
     SeeOff(NodeId, Time, Time),
     Resume(Peer),
     Cure(Peer),
-    Snapshot,
-    /// Harms what has been written since the snapshot with this index.
+    Capture,
+    /// Harms what has been written since the capture with this index.
     Undo(Blow, usize),
     Besiege,
     Rescue(Site),
@@ -92,12 +92,12 @@ impl Nemesis {
             agenda.add(scenario.storm.end, Step::Review);
         }
         agenda.add(scenario.storm.start + world.rng.within(ms(0)..=ms(500)), Step::Plot);
-        agenda.add(world.rng.within(ms(0)..=ms(4000)), Step::Snapshot);
+        agenda.add(world.rng.within(ms(0)..=ms(4000)), Step::Capture);
         Nemesis {
             agenda,
             scenario: scenario.clone(),
             budget: Budget::default(),
-            snapshots: Snapshots::default(),
+            captures: Captures::default(),
             during_repair: None,
             siege: None,
             promotions: Promotions::default(),
@@ -153,10 +153,8 @@ impl Nemesis {
                 trace!(world, "heal", "{} has a good disk again", Name(peer));
                 world.set_disk_health(peer, DiskHealth::Good);
             }
-            Some(Step::Snapshot) if stormy => self.snapshot(world, evidence),
-            Some(Step::Undo(blow, snapshot)) if stormy => {
-                self.undo(world, evidence, blow, snapshot)
-            }
+            Some(Step::Capture) if stormy => self.capture(world, evidence),
+            Some(Step::Undo(blow, capture)) if stormy => self.undo(world, evidence, blow, capture),
             Some(Step::Scripted(action)) => {
                 self.act(world, evidence, action);
                 return world.rng.chance(0.5);

@@ -28,7 +28,9 @@ impl Nemesis {
             }
             Fault::WitnessCut => (some_ways(to_witness, world), Obstacle::Cut),
             Fault::Isolation => (some_ways([link, to_witness].concat(), world), Obstacle::Cut),
-            Fault::StuckDataLane => (some_ways(pair(world, blow), world), Obstacle::StuckDataLane),
+            Fault::StuckDataChannel => {
+                (some_ways(pair(world, blow), world), Obstacle::StuckDataChannel)
+            }
             Fault::Lag => {
                 let longest = if self.scenario.is_stormy() { ms(1000) } else { ms(100) };
                 let lag = Obstacle::Lag(world.rng.spread(ms(10)..=longest));
@@ -53,11 +55,11 @@ impl Nemesis {
     /// For longer than a write lives, but not so long that the connection is given up.
     fn hold_up_writes(&mut self, world: &mut World, mut routes: Vec<Route>, site: Site) {
         routes.retain(|route| is_node(route.from) && is_node(route.to));
-        obstruct(world, &routes, Obstacle::StuckDataLane);
+        obstruct(world, &routes, Obstacle::StuckDataChannel);
         let [desertion, end] = [ms(100)..=ms(600), ms(1800)..=ms(2900)]
             .map(|span| self.within_storm(world.now + world.rng.within(span)));
         self.agenda.add(desertion, Step::Desert(site));
-        self.agenda.add(end, Step::Clear(routes, Obstacle::StuckDataLane));
+        self.agenda.add(end, Step::Clear(routes, Obstacle::StuckDataChannel));
     }
 
     fn flap(&mut self, world: &mut World, routes: &[Route], until: Time) {

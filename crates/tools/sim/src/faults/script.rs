@@ -24,20 +24,20 @@ impl Nemesis {
             Action::Reset(from, to) => {
                 world.reset(Route { from: Peer::Node(from), to: Peer::Node(to) });
             }
-            Action::Snapshot => self.take_snapshot(world, evidence),
+            Action::Capture => self.take_capture(world, evidence),
             Action::ReplaceSpareDisk(node, disk) => {
                 if evidence.groups().all(|group| is_spare(world, evidence, group, node)) {
                     world.coverage.count(Mark::new("script", "NodeDiskReplaced"));
                     world.stop(Peer::Node(node), Death::Kill);
-                    let snapshot = self.snapshots.last().filter(|_| disk == Disk::Old);
-                    swap_disk(world, evidence, node, snapshot);
+                    let capture = self.captures.last().filter(|_| disk == Disk::Old);
+                    swap_disk(world, evidence, node, capture);
                 }
             }
-            Action::RollBack(node) => swap_disk(world, evidence, node, self.snapshots.last()),
+            Action::RollBack(node) => swap_disk(world, evidence, node, self.captures.last()),
             Action::Wipe(node) => swap_disk(world, evidence, node, None),
             Action::ReplaceWitnessDisk(disk) => {
-                let snapshot = self.snapshots.len().checked_sub(1).filter(|_| disk == Disk::Old);
-                self.swap_witness_disk(world, evidence, WitnessId(0), snapshot);
+                let capture = self.captures.len().checked_sub(1).filter(|_| disk == Disk::Old);
+                self.swap_witness_disk(world, evidence, WitnessId(0), capture);
             }
             Action::PauseResync(node, paused) => {
                 let limit = ResyncLimit { paused, bytes_per_second: None };

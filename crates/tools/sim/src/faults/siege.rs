@@ -27,7 +27,7 @@ pub(super) struct Siege {
 }
 
 impl Nemesis {
-    /// Says whether there was a survivor, and the budget allowed it. If a `recent` snapshot is given,
+    /// Says whether there was a survivor, and the budget allowed it. If a `recent` capture is given,
     /// what the survivor has written since then is harmed.
     pub(super) fn lay_siege(
         &mut self,
@@ -61,31 +61,31 @@ impl Nemesis {
         if self.siege.is_some() || !self.budget.spend(Harm::Promotion, world, evidence) {
             return false;
         }
-        let snapshot = recent
-            .or_else(|| world.rng.pick(0..self.snapshots.len()).filter(|_| world.rng.chance(0.8)));
+        let capture = recent
+            .or_else(|| world.rng.pick(0..self.captures.len()).filter(|_| world.rng.chance(0.8)));
         self.switch_off(world, site);
         let mut next = world.rng.spread(ms(50)..=ms(3000));
         if may_destroy_site(evidence) && (recent.is_some() || world.rng.chance(0.6)) {
-            let ruin = match snapshot {
+            let ruin = match capture {
                 _ if blow.fault == Fault::LastBatchRot => "SurvivorRotten",
                 Some(_) => "SurvivorRolledBack",
                 None => "SurvivorWiped",
             };
             world.coverage.count(Mark::new("fault", ruin));
             for node in world.topology.nodes_at(site) {
-                match snapshot {
-                    Some(snapshot) => self.undo_at(world, evidence, blow.fault, node, snapshot),
+                match capture {
+                    Some(capture) => self.undo_at(world, evidence, blow.fault, node, capture),
                     None => swap_disk(world, evidence, node, None),
                 }
             }
             let forgets_split =
-                recent.is_none() && snapshot.is_none_or(|it| self.snapshots[it].was_in_sync);
+                recent.is_none() && capture.is_none_or(|it| self.captures[it].was_in_sync);
             if forgets_split && self.scenario.recalls && world.rng.chance(0.6) {
                 world.coverage.count(Mark::new("fault", "SurvivorAndWitnessDisks"));
                 self.fell(world, [Peer::Witness(WitnessId(0))], Death::PowerLoss, world.now);
-                let old = world.rng.pick(0..self.snapshots.len()).filter(|_| world.rng.chance(0.7));
+                let old = world.rng.pick(0..self.captures.len()).filter(|_| world.rng.chance(0.7));
                 self.swap_witness_disk(world, evidence, WitnessId(0), old);
-            } else if snapshot.is_some() {
+            } else if capture.is_some() {
                 self.jog_witness(world);
             }
             self.siege = Some(Siege { site, off_since: None });
@@ -117,21 +117,21 @@ impl Nemesis {
     fn roll_candidates_back(&mut self, world: &mut World, evidence: &mut Evidence, site: Site) {
         let splits = evidence.groups().map(|group| evidence.membership(group).out_since(site));
         let Some(splits) = splits.collect::<Option<Vec<_>>>() else { return };
-        let Some(index) = world.rng.pick(0..self.snapshots.len()) else { return };
+        let Some(index) = world.rng.pick(0..self.captures.len()) else { return };
         for node in world.topology.nodes_at(site) {
             self.fell(world, [Peer::Node(node)], Death::PowerLoss, world.now);
-            let snapshot = &self.snapshots[index];
-            let held = world.groups_on(&snapshot.nodes[node.0 as usize], node);
+            let capture = &self.captures[index];
+            let held = world.groups_on(&capture.nodes[node.0 as usize], node);
             if !evidence.groups().all(|group| held.contains(&group)) || world.rng.chance(0.2) {
                 continue;
             }
-            swap_disk(world, evidence, node, Some(snapshot));
+            swap_disk(world, evidence, node, Some(capture));
             world.coverage.count(Mark::new("fault", "CandidateRolledBack"));
             for (group, split) in evidence.groups().zip(&splits) {
                 let shard = evidence.placement(group, node).shard;
                 let shows = evidence.history.writes(group).any(|write| {
                     write.address.shard == shard
-                        && write.issued > snapshot.taken
+                        && write.issued > capture.taken
                         && write.acknowledged_before(*split)
                         && evidence.watermarks.is_owed_for(evidence, write)
                 });

@@ -38,7 +38,7 @@ pub(crate) fn draw(rng: &mut Rng) -> Scenario {
 fn witness_then_nodes(rng: &mut Rng) -> Scenario {
     let mut script = Writer::with_two_copies(rng);
     let since = script.now;
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.lose_witness_until_noticed();
     for _ in 0..script.rng.within(1..=2) {
         // The first node opens a view when the logs are level.
@@ -267,7 +267,7 @@ fn three_of_four_in_turn(rng: &mut Rng) -> Scenario {
 fn shards_cross_at_once(rng: &mut Rng) -> Scenario {
     let copies = rng.one_of(&[1, 1, 2]);
     let mut script = Writer::new(rng, 2, copies);
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.wait(0..=2000);
     let (since, site) = (script.now, script.any_site());
     let mut outages = Vec::new();

@@ -38,10 +38,10 @@ pub(crate) enum Action {
     /// Resets the connection between two nodes.
     Reset(NodeId, NodeId),
     /// Copies every disk, for a later action to roll one back to.
-    Snapshot,
+    Capture,
     /// Stops a node and gives it another disk, unless it holds a shard's only current copy.
     ReplaceSpareDisk(NodeId, Disk),
-    /// Gives a stopped node its disk from the latest snapshot, whatever that loses.
+    /// Gives a stopped node its disk from the latest capture, whatever that loses.
     RollBack(NodeId),
     /// Stops a node and empties its disk, whatever that loses.
     Wipe(NodeId),
@@ -94,7 +94,7 @@ pub(crate) enum Outage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Disk {
     Empty,
-    /// The latest snapshot.
+    /// The latest capture.
     Old,
 }
 

@@ -36,7 +36,7 @@ pub(crate) fn counterexample(rng: &mut Rng) -> Scenario {
 /// Counterexample A. Few members are left, then the witness is rolled back and the others return.
 fn witness_forgets_a_survivor(rng: &mut Rng) -> Scenario {
     let mut script = Writer::new(rng, 1, 2);
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     let (survivor, mut outages) = (script.any_node(), Vec::new());
     let gap = script.rng.one_of(&[0, 0, 2000]);
     for node in script.topology.nodes().filter(|node| *node != survivor) {
@@ -55,7 +55,7 @@ fn witness_forgets_a_survivor(rng: &mut Rng) -> Scenario {
 fn witness_forgets_a_split(rng: &mut Rng) -> Scenario {
     let mut script = Writer::with_two_copies(rng);
     let loser = script.any_site();
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.begin(Outage::LinkCut);
     let cut = script.begin(Outage::WitnessCut(loser));
     script.wait(1000..=4000);
@@ -76,7 +76,7 @@ fn site_returns_with_an_old_disk(rng: &mut Rng) -> Scenario {
     let old = nodes.swap_remove(script.rng.within(0..=nodes.len() - 1));
     let mut outages = vec![script.lose(WITNESS)];
     script.wait_any_time();
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     outages.extend(nodes.pop().map(|node| script.lose(Peer::Node(node))));
     script.wait(2000..=4000);
     if script.rng.chance(0.5) {
@@ -104,7 +104,7 @@ fn witness_returns_after_a_standby(rng: &mut Rng) -> Scenario {
     let old = nodes.swap_remove(script.rng.within(0..=1));
     let mut outages = vec![script.begin(Outage::Isolated(WITNESS))];
     script.wait(300..=850);
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     outages.push(script.begin(Outage::Isolated(Peer::Node(nodes[0]))));
     script.wait(2500..=4000);
     script.cut_power(site.other());
@@ -141,7 +141,7 @@ fn omitted_member_meets_an_old_disk(rng: &mut Rng) -> Scenario {
         false => script.begin(Outage::Isolated(WITNESS)),
     };
     let cut = script.begin(Outage::Isolated(Peer::Node(omitted)));
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.wait(2500..=4000);
     script.cut_power(site.other());
     let outage = script.stop(Peer::Node(old));
@@ -176,7 +176,7 @@ fn removed_site_meets_an_old_disk(rng: &mut Rng) -> Scenario {
     script.begin(Outage::WitnessCut(loser));
     script.wait(1300..=2000);
     let cut = script.begin(Outage::LinkCut);
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.wait(2500..=4000);
     script.lose(WITNESS);
     script.stop(Peer::Node(other));
@@ -292,7 +292,7 @@ fn survivor_forgets_the_standby(rng: &mut Rng) -> Scenario {
     script.wait(3000..=3500);
     let witness = script.stop(WITNESS);
     script.wait(50..=500);
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.wait(2000..=3000);
     let node = script.stop(Peer::Node(survivor));
     script.act(Action::RollBack(survivor));
@@ -328,7 +328,7 @@ fn survivor_is_rolled_back(rng: &mut Rng) -> Scenario {
         }
         script.wait(500..=2500);
     }
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.now += script.rng.spread(ms(1)..=ms(3000));
     outages.extend(survivors.iter().map(|node| script.stop(Peer::Node(*node))).collect::<Vec<_>>());
     survivors.iter().for_each(|node| script.act(Action::RollBack(*node)));
@@ -355,7 +355,7 @@ fn survivor_is_rolled_back(rng: &mut Rng) -> Scenario {
 fn one_site_returns_without_its_last_writes(rng: &mut Rng) -> Scenario {
     let mut script = Writer::new(rng, 1, 2);
     let site = script.any_site();
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.wait(1..=500);
     let outages = script.cut_power(site);
     script.cut_power(site.other());
@@ -432,7 +432,7 @@ pub(crate) fn writes_outlive_their_errors(rng: &mut Rng) -> Scenario {
         let pairs = peers.iter().flat_map(|from| peers.iter().map(|to| (*from, *to)));
         let held = pairs.filter(|(from, to)| is_held(*from, *to));
         let held = held
-            .map(|(from, to)| script.begin(Outage::BadPath(from, to, Obstacle::StuckDataLane)))
+            .map(|(from, to)| script.begin(Outage::BadPath(from, to, Obstacle::StuckDataChannel)))
             .collect();
         script.wait(100..=1000);
         let length = script.rng.within(ms(2000)..=ms(3000));
@@ -459,7 +459,7 @@ fn survivor_and_witness_forget_a_split(rng: &mut Rng) -> Scenario {
     let copies = rng.one_of(&[1, 1, 2]);
     let mut script = Writer::new(rng, 1, copies);
     let loser = script.any_site();
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.wait(1..=500);
     let mut outages = vec![script.begin(Outage::LinkCut), script.begin(Outage::WitnessCut(loser))];
     script.wait(2500..=4000);
@@ -485,7 +485,7 @@ fn site_is_promoted_without_its_last_writes(rng: &mut Rng) -> Scenario {
     let copies = rng.one_of(&[1, 2]);
     let mut script = Writer::new(rng, 1, copies);
     let site = script.any_site();
-    script.act(Action::Snapshot);
+    script.act(Action::Capture);
     script.now += script.rng.spread(ms(20)..=ms(3000));
     let outages = script.cut_power(site);
     script.cut_power(site.other());
@@ -503,11 +503,11 @@ pub(crate) fn witness_outages(rng: &mut Rng) -> Scenario {
     let mut script = Writer::with_two_copies(rng);
     let steps = script.rng.within(5..=16);
     let harm_at = script.rng.within(1..=steps);
-    let snapshot_at = script.rng.within(0..=harm_at - 1);
+    let capture_at = script.rng.within(0..=harm_at - 1);
     let mut witness = None;
     for step in 0..steps {
-        if step == snapshot_at {
-            script.act(Action::Snapshot);
+        if step == capture_at {
+            script.act(Action::Capture);
         }
         if step == harm_at {
             script.replace_any_disk();

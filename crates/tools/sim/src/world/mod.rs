@@ -26,7 +26,7 @@ use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::WallTime;
-use twinsite_protocol::wire::message::Lane;
+use twinsite_protocol::wire::message::Channel;
 use twinsite_protocol::witness::PromotionRefused;
 
 pub(crate) use self::cabinet::GroupRecords;
@@ -135,7 +135,7 @@ enum Happening {
     Disk(NodeId, u32, engine::Worker),
     Save(WitnessId, u32),
     Handshake(Route),
-    Arrival(Route, Lane),
+    Arrival(Route, Channel),
 }
 
 impl World {
@@ -192,7 +192,7 @@ impl World {
                 self.save(witness);
             }
             Some(Happening::Handshake(route)) => self.handshake(route),
-            Some(Happening::Arrival(route, lane)) => self.arrive(route, lane),
+            Some(Happening::Arrival(route, channel)) => self.arrive(route, channel),
             _ => {}
         }
     }

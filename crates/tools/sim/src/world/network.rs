@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use twinsite_protocol::Event;
 use twinsite_protocol::types::ids::Peer;
-use twinsite_protocol::wire::message::{Lane, Message};
+use twinsite_protocol::wire::message::{Channel, Message};
 
 use super::wire::{Medium, Wire};
 use super::{Happening, World};
@@ -16,7 +16,7 @@ use crate::agenda::{Time, ms, us};
 use crate::topology::{Name, Topology, site_of};
 use crate::trace::trace;
 
-const LANES: [Lane; 2] = [Lane::Heartbeat, Lane::Data];
+const CHANNELS: [Channel; 2] = [Channel::Heartbeat, Channel::Data];
 
 /// One direction between two processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,11 +35,11 @@ impl Route {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Obstacle {
     Cut,
-    StuckDataLane,
+    StuckDataChannel,
     /// A message with over a kilobyte of data never arrives, and nor does anything behind it on its
-    /// lane, as when a path drops full-sized packets.
+    /// channel, as when a path drops full-sized packets.
     DropsLarge,
-    /// The data lane carries this many bytes a second.
+    /// The data channel carries this many bytes a second.
     Trickle(u64),
     /// Each message takes up to this much longer.
     Lag(Duration),
@@ -67,7 +67,7 @@ struct Path {
     disturbed: Time,
     /// When the newest message to have arrived was sent.
     delivered: Time,
-    lanes: [Pipe; 2],
+    channels: [Pipe; 2],
 }
 
 #[derive(Default)]
@@ -105,12 +105,12 @@ impl Network {
 }
 
 impl Path {
-    fn blocks(&self, lane: Lane) -> bool {
+    fn blocks(&self, channel: Channel) -> bool {
         self.obstacles.iter().any(|obstacle| match obstacle {
             Obstacle::Cut => true,
-            Obstacle::StuckDataLane => lane == Lane::Data,
+            Obstacle::StuckDataChannel => channel == Channel::Data,
             Obstacle::DropsLarge => {
-                let first = self.lanes[lane as usize].packets.front();
+                let first = self.channels[channel as usize].packets.front();
                 first.is_some_and(|packet| payload(packet.message.as_ref()) > 1024)
             }
             Obstacle::Lag(_) | Obstacle::Trickle(_) => false,
@@ -118,7 +118,7 @@ impl Path {
     }
 
     fn blocks_handshakes(&self) -> bool {
-        self.obstacles.iter().any(|it| matches!(it, Obstacle::Cut | Obstacle::StuckDataLane))
+        self.obstacles.iter().any(|it| matches!(it, Obstacle::Cut | Obstacle::StuckDataChannel))
     }
 
     fn trickle(&self) -> Option<u64> {
@@ -162,18 +162,18 @@ impl World {
         {
             self.after(lag, Happening::Handshake(route));
         }
-        for lane in LANES {
-            let pipe = &mut self.network.path(route).lanes[lane as usize];
+        for channel in CHANNELS {
+            let pipe = &mut self.network.path(route).channels[channel as usize];
             if !pipe.moving && !pipe.packets.is_empty() {
                 pipe.moving = true;
                 let retransmission = self.rng.spread(us(100)..=ms(200));
-                self.after(retransmission, Happening::Arrival(route, lane));
+                self.after(retransmission, Happening::Arrival(route, channel));
             }
         }
     }
 
     pub(crate) fn is_cut(&self, route: Route) -> bool {
-        self.network.paths[self.network.index(route)].blocks(Lane::Heartbeat)
+        self.network.paths[self.network.index(route)].blocks(Channel::Heartbeat)
     }
 
     pub(crate) fn first_drop(&self) -> Option<Time> {
@@ -218,7 +218,7 @@ impl World {
 
     pub(super) fn send(&mut self, route: Route, message: Message) {
         if let Some(connection) = self.network.path(route).connection {
-            self.transmit(route, message.lane(), connection, Some(message));
+            self.transmit(route, message.channel(), connection, Some(message));
         }
     }
 
@@ -226,13 +226,13 @@ impl World {
     pub(super) fn hang_up(&mut self, route: Route, tell: bool) {
         let path = self.network.path(route);
         let Some(connection) = path.connection.take() else { return };
-        for pipe in &mut path.lanes {
+        for pipe in &mut path.channels {
             pipe.packets.truncate(self.rng.within(0..=2 * pipe.packets.len()));
         }
         trace!(self, "net", "{} closes {}", Name(route.from), Name(route.to));
         if tell {
-            let lane = self.rng.one_of(&LANES);
-            self.transmit(route, lane, connection, None);
+            let channel = self.rng.one_of(&CHANNELS);
+            self.transmit(route, channel, connection, None);
         }
         let pause = self.rng.spread(ms(2)..=ms(100));
         self.dial_after(route, pause);
@@ -282,7 +282,7 @@ impl World {
         for way in ways {
             let path = self.network.path(way);
             (path.connection, path.disturbed) = (connection, self.now);
-            for pipe in &mut path.lanes {
+            for pipe in &mut path.channels {
                 pipe.packets.clear();
                 // The new connection does not wait for what the old one had yet to trickle.
                 pipe.moving &= std::mem::take(&mut pipe.busy_until) <= self.now;
@@ -293,21 +293,27 @@ impl World {
         }
     }
 
-    fn transmit(&mut self, route: Route, lane: Lane, connection: u64, message: Option<Message>) {
+    fn transmit(
+        &mut self,
+        route: Route,
+        channel: Channel,
+        connection: u64,
+        message: Option<Message>,
+    ) {
         let carry = |message| self.network.wire.carry(self.now, route, message);
         let (message, sent) = message.map(carry).unzip();
         let mut sent = sent.unwrap_or(self.now);
         let path = self.network.path(route);
-        if let Some(rate) = path.trickle().filter(|_| lane == Lane::Data) {
-            let busy_until = &mut path.lanes[lane as usize].busy_until;
+        if let Some(rate) = path.trickle().filter(|_| channel == Channel::Data) {
+            let busy_until = &mut path.channels[channel as usize].busy_until;
             sent = sent.max(*busy_until) + us((64 + payload(message.as_ref())) * 1_000_000 / rate);
             *busy_until = sent;
         }
         let due = sent + self.latency(route);
-        let pipe = &mut self.network.path(route).lanes[lane as usize];
+        let pipe = &mut self.network.path(route).channels[channel as usize];
         pipe.packets.push_back(Packet { sent: self.now, due, connection, message });
         if !std::mem::replace(&mut pipe.moving, true) {
-            self.agenda.add(due, Happening::Arrival(route, lane));
+            self.agenda.add(due, Happening::Arrival(route, channel));
         }
     }
 
@@ -322,18 +328,18 @@ impl World {
         us(self.rng.within(base..=base * 3 / 2 + hiccup + lag))
     }
 
-    pub(super) fn arrive(&mut self, route: Route, lane: Lane) {
+    pub(super) fn arrive(&mut self, route: Route, channel: Channel) {
         let path = self.network.path(route);
-        let blocked = path.blocks(lane);
-        let pipe = &mut path.lanes[lane as usize];
+        let blocked = path.blocks(channel);
+        let pipe = &mut path.channels[channel as usize];
         let ready = !blocked && pipe.packets.front().is_some_and(|packet| packet.due <= self.now);
         let packet = if ready { pipe.packets.pop_front() } else { None };
-        let blocked = path.blocks(lane);
-        let pipe = &mut path.lanes[lane as usize];
+        let blocked = path.blocks(channel);
+        let pipe = &mut path.channels[channel as usize];
         let next = pipe.packets.front().filter(|_| !blocked);
         pipe.moving = next.is_some();
         if let Some(next) = next {
-            self.agenda.add(next.due, Happening::Arrival(route, lane));
+            self.agenda.add(next.due, Happening::Arrival(route, channel));
         }
         if blocked
             && path.obstacles.contains(&Obstacle::DropsLarge)
@@ -342,17 +348,17 @@ impl World {
             self.network.first_drop.get_or_insert(self.now);
         }
         if let Some(packet) = packet {
-            self.receive(route, lane, packet);
+            self.receive(route, channel, packet);
         }
     }
 
-    fn receive(&mut self, route: Route, lane: Lane, packet: Packet) {
+    fn receive(&mut self, route: Route, channel: Channel, packet: Packet) {
         let known = self.network.path(route.back()).connection == Some(packet.connection);
         match packet.message {
             Some(message) if known => {
                 let delivered = &mut self.network.path(route).delivered;
                 *delivered = packet.sent.max(*delivered);
-                if lane == Lane::Data {
+                if channel == Channel::Data {
                     trace!(self, "recv", "{}>{} {message:?}", Name(route.from), Name(route.to));
                 } else if self.trace_heartbeats {
                     trace!(
@@ -366,7 +372,7 @@ impl World {
                 self.deliver(route.to, Event::Message(route.from, message));
             }
             Some(_) if self.is_up(route.to) => {
-                self.transmit(route.back(), lane, packet.connection, None);
+                self.transmit(route.back(), channel, packet.connection, None);
             }
             None if known => {
                 self.hang_up(route.back(), false);

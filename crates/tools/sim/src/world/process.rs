@@ -8,7 +8,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Peer};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{
-    GroupMessage, Lane, Message, Reply, Request, ResyncMessage,
+    Channel, GroupMessage, Message, Reply, Request, ResyncMessage,
 };
 use twinsite_protocol::witness::WitnessInput;
 use twinsite_protocol::{Effect, Event};
@@ -273,7 +273,7 @@ impl World {
                 self.hang_up(Route { from, to }, true);
             }
             (Effect::Send(to, message), _) => {
-                if message.lane() == Lane::Data {
+                if message.channel() == Channel::Data {
                     trace!(self, "send", "{}>{} {message:?}", Name(from), Name(to));
                     self.notices.push_back(Notice::Did(from, Mark::of("message", &message)));
                 }
@@ -332,11 +332,11 @@ impl Batch {
         self.events += 1;
         self.eventful |= match event {
             Event::Tick => false,
-            Event::Message(_, message) => message.lane() == Lane::Data,
+            Event::Message(_, message) => message.channel() == Channel::Data,
             Event::Connected(_) | Event::Disconnected(_) | Event::Local(_) => true,
         };
         self.last_sender = match event {
-            Event::Message(Peer::Node(node), message) if message.lane() == Lane::Data => {
+            Event::Message(Peer::Node(node), message) if message.channel() == Channel::Data => {
                 Some(*node)
             }
             _ => None,
@@ -345,7 +345,7 @@ impl Batch {
 }
 
 fn is_eventful(effect: &Effect<Output>) -> bool {
-    !matches!(effect, Effect::Send(_, message) if message.lane() == Lane::Heartbeat)
+    !matches!(effect, Effect::Send(_, message) if message.channel() == Channel::Heartbeat)
 }
 
 fn concerns(event: &Event<Input>, peer: Peer) -> bool {

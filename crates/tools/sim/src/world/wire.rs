@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::wire::message::{Lane, Message};
+use twinsite_protocol::wire::message::{Channel, Message};
 
 use super::Route;
 use crate::agenda::Time;
@@ -36,8 +36,8 @@ impl Wire {
         let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
         assert!(bytes.len() <= Message::LEN_MAX, "a message is too long for a frame");
         let decoded = postcard::from_bytes(&bytes).expect("a message can be decoded");
-        match (self.medium, message.lane(), site_of(route.from), site_of(route.to)) {
-            (Medium::Narrow(rate), Lane::Data, Some(from), Some(to)) if from != to => {
+        match (self.medium, message.channel(), site_of(route.from), site_of(route.to)) {
+            (Medium::Narrow(rate), Channel::Data, Some(from), Some(to)) if from != to => {
                 let sending = Duration::from_nanos(bytes.len() as u64 * 1_000_000_000 / rate);
                 let busy_until = &mut self.busy_until[from.index()];
                 *busy_until = now.max(*busy_until) + sending;

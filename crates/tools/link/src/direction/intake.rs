@@ -1,4 +1,4 @@
-//! The near end of a lane: senders take turns at the queue, one packet each.
+//! The near end of a direction: senders take turns at the queue, one packet each.
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};

@@ -1,4 +1,4 @@
-//! The far end of a lane: packets are written to their sinks on time, unless a cut holds them.
+//! The far end of a direction: packets are written to their sinks on time, unless a cut holds them.
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind, IoSlice, Write};
@@ -29,7 +29,7 @@ pub(super) enum Order {
 }
 
 pub(super) struct Outlet {
-    /// Among those of its lane.
+    /// Among those of its direction.
     number: usize,
     poll: Poll,
     alarm: EarlyRiser,

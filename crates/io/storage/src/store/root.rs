@@ -21,7 +21,7 @@ pub(super) type Layers = BTreeMap<LayerId, Arc<Layer>>;
 /// The store's state at a checkpoint: its layers, index leaves and allocation bitmaps. Neither it
 /// nor any block that it refers to is ever modified.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Snapshot {
+pub(crate) struct Root {
     pub(super) stacks: Arc<Stacks>,
     /// An empty layer has no entry.
     pub(super) layers: Layers,
@@ -34,9 +34,9 @@ pub(crate) struct Snapshot {
     pub(super) kept: Kept,
 }
 
-impl Snapshot {
-    pub(crate) fn empty(shape: Shape) -> Snapshot {
-        Snapshot {
+impl Root {
+    pub(crate) fn empty(shape: Shape) -> Root {
+        Root {
             stacks: Arc::default(),
             layers: Layers::new(),
             to_free: Vec::new(),

@@ -45,7 +45,7 @@ pub(crate) struct Flow {
     pub(crate) gate: Gate,
 }
 
-pub(crate) struct Lane {
+pub(crate) struct Direction {
     shared: Arc<Shared>,
     /// Tokens are never reused, so the packets of a flow that is over find nobody.
     next_token: AtomicUsize,
@@ -84,13 +84,13 @@ fn outlet_count() -> usize {
     (std::thread::available_parallelism().map_or(1, usize::from) / 8).min(4) | 1
 }
 
-impl Lane {
+impl Direction {
     pub(crate) fn start(
         name: &str,
         delay: Duration,
         jitter: Duration,
         bandwidth: Bandwidth,
-    ) -> io::Result<Lane> {
+    ) -> io::Result<Direction> {
         let wire = Wire::new(delay, jitter, bandwidth);
         let intake_poll = Poll::new()?;
         let outlet_polls: Vec<_> =
@@ -107,7 +107,7 @@ impl Lane {
             let outlet = Outlet::new(number, poll, shared.clone())?;
             threads.push(spawn(format!("{name} out"), || outlet.run())?);
         }
-        Ok(Lane { shared, next_token: AtomicUsize::new(FIRST_FLOW.0), threads })
+        Ok(Direction { shared, next_token: AtomicUsize::new(FIRST_FLOW.0), threads })
     }
 
     pub(crate) fn carry(&self, flow: Flow) {
@@ -124,7 +124,7 @@ impl Lane {
     }
 }
 
-impl Drop for Lane {
+impl Drop for Direction {
     fn drop(&mut self) {
         self.shared.intake.post(intake::Order::Stop);
         self.shared.outlets.iter().for_each(|it| it.orders.post(outlet::Order::Stop));
@@ -138,6 +138,6 @@ fn spawn(
 ) -> io::Result<JoinHandle<()>> {
     std::thread::Builder::new().name(name).spawn(move || {
         alarm::ask_for_prompt_wakeups();
-        run().expect("a lane's own poller and timer work");
+        run().expect("a direction's own poller and timer work");
     })
 }

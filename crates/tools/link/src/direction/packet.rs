@@ -1,4 +1,4 @@
-//! What crosses a lane, and the reuse of its buffers.
+//! What crosses a direction, and the reuse of its buffers.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;

@@ -1,4 +1,4 @@
-//! A cached snapshot of the cluster's status, which all scrapes and console sessions share.
+//! A cached capture of the cluster's status, which all scrapes and console sessions share.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,15 +14,15 @@ use super::{digest, notices};
 use crate::manager::Manager;
 use crate::ops::{inspect, nodes};
 
-/// How long a snapshot is reused. Building one holds the state's lock and so delays reports.
-const SNAPSHOT_TTL: Duration = Duration::from_millis(900);
+/// How long a capture is reused. Building one holds the state's lock and so delays reports.
+const CAPTURE_TTL: Duration = Duration::from_millis(900);
 
 const STATES: [GroupState; 5] = {
     use GroupState::*;
     [Unavailable, SingleSite, Resyncing, Degraded, InSync]
 };
 
-pub(crate) struct StatusSnapshot {
+pub(crate) struct StatusCapture {
     /// The status, with the least healthy groups first.
     pub status: Status,
     pub totals: Totals,
@@ -70,30 +70,30 @@ pub(crate) struct Resyncs {
     pub seconds_left: Option<u64>,
 }
 
-/// Holds the latest [`StatusSnapshot`] of one manager.
-pub(crate) struct SnapshotCache {
+/// Holds the latest [`StatusCapture`] of one manager.
+pub(crate) struct CaptureCache {
     pub manager: Manager,
     /// This lock must be taken before the manager's state.
-    kept: Mutex<Option<(Instant, Arc<StatusSnapshot>)>>,
+    kept: Mutex<Option<(Instant, Arc<StatusCapture>)>>,
 }
 
-impl SnapshotCache {
-    pub(crate) fn new(manager: Manager) -> Arc<SnapshotCache> {
-        Arc::new(SnapshotCache { manager, kept: Mutex::default() })
+impl CaptureCache {
+    pub(crate) fn new(manager: Manager) -> Arc<CaptureCache> {
+        Arc::new(CaptureCache { manager, kept: Mutex::default() })
     }
 
-    /// Returns a snapshot that is less than a second old.
-    pub(crate) fn snapshot(&self) -> Arc<StatusSnapshot> {
-        let mut kept = self.kept.lock().expect("nothing panics while it holds the snapshot");
-        kept.take_if(|(taken, _)| taken.elapsed() > SNAPSHOT_TTL);
-        kept.get_or_insert_with(|| (Instant::now(), StatusSnapshot::take(&self.manager).into()))
+    /// Returns a capture that is less than a second old.
+    pub(crate) fn capture(&self) -> Arc<StatusCapture> {
+        let mut kept = self.kept.lock().expect("nothing panics while it holds the capture");
+        kept.take_if(|(taken, _)| taken.elapsed() > CAPTURE_TTL);
+        kept.get_or_insert_with(|| (Instant::now(), StatusCapture::take(&self.manager).into()))
             .1
             .clone()
     }
 }
 
-impl StatusSnapshot {
-    fn take(manager: &Manager) -> StatusSnapshot {
+impl StatusCapture {
+    fn take(manager: &Manager) -> StatusCapture {
         let state = manager.state();
         let (mut status, metrics) = (inspect::status(&state), inspect::metrics(&state));
         let nodes = nodes::list(&state).nodes;
@@ -108,8 +108,8 @@ impl StatusSnapshot {
         status.groups.iter().for_each(|group| totals.add(group));
         totals.resync.seconds_left = seconds_left(&totals.resync, &status.groups);
         let map = Map::draw(&nodes, &metrics);
-        let snapshot = StatusSnapshot { status, totals, nodes, map, notices: Vec::new(), events };
-        StatusSnapshot { notices: notices::of(&snapshot), ..snapshot }
+        let capture = StatusCapture { status, totals, nodes, map, notices: Vec::new(), events };
+        StatusCapture { notices: notices::of(&capture), ..capture }
     }
 }
 
