@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinsite_api::sync::wire::RunId;
 use twinsite_api::sync::{self, Contact, Directory, Listing, SyncThread};
 use twinsite_settings::GatewaySettings;
 
@@ -25,8 +24,6 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
     refresh_wait_until: Instant,
-    /// The directory has every change that this manager had made by this time.
-    current_at: watch::Receiver<Option<(Instant, RunId)>>,
 }
 
 impl Volumes {
@@ -38,9 +35,6 @@ impl Volumes {
         let (dir, saver) = (settings.dir.clone(), Saver::start("save-directory")?);
         let cached = cache::load(&dir);
         let (publisher, directory) = watch::channel(cached.clone());
-        let (confirmer, current_at) = watch::channel(None);
-        let confirm =
-            move |(at, manager)| _ = confirmer.send_replace(Some((Instant::from_std(at), manager)));
         let publish = move |directory: &Directory| {
             publisher.send_replace(directory.clone());
             let (dir, directory) = (dir.clone(), directory.clone());
@@ -48,15 +42,12 @@ impl Volumes {
                 tracing::warn!(%error, "cannot cache the directory");
             }
         };
-        let thread = sync::gateway(manager, settings.id, cached, publish, confirm);
-        Ok((Volumes::new(directory, current_at), thread))
+        let thread = sync::gateway(manager, settings.id, cached, publish, |_| {});
+        Ok((Volumes::new(directory), thread))
     }
 
-    pub(super) fn new(
-        directory: watch::Receiver<Directory>,
-        current_at: watch::Receiver<Option<(Instant, RunId)>>,
-    ) -> Volumes {
-        Volumes { directory, refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT, current_at }
+    pub(super) fn new(directory: watch::Receiver<Directory>) -> Volumes {
+        Volumes { directory, refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT }
     }
 
     pub(super) fn current(&self) -> watch::Ref<'_, Directory> {
@@ -77,13 +68,6 @@ impl Volumes {
         let listed =
             directory.wait_for(|directory| directory.volumes.get(name).is_some_and(&allowed));
         timeout(LOOKUP_TIMEOUT, listed).await.ok()?.ok()?.volumes.get(name).cloned()
-    }
-
-    /// The manager that soon shows that the directory has every change made before `since`.
-    pub(super) async fn vouching_manager(&self, since: Instant) -> Option<RunId> {
-        let mut current_at = self.current_at.clone();
-        let confirmed = current_at.wait_for(|it| it.is_some_and(|(at, _)| at >= since));
-        timeout(LOOKUP_TIMEOUT, confirmed).await.ok()?.ok()?.map(|(_, manager)| manager)
     }
 
     /// Waits for the next change. Returns false if there will be none.
@@ -124,7 +108,7 @@ pub(super) mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_lookup_gives_the_manager_a_moment_but_works_without_it() {
         let (publisher, directory) = watch::channel(directory_of(&[("v", 1, 512)]));
-        let volumes = Volumes::new(directory, watch::channel(None).1);
+        let volumes = Volumes::new(directory);
         let size_after = async |name, news| {
             let publish = async {
                 tokio::time::sleep(Duration::from_millis(50)).await;
@@ -137,6 +121,6 @@ pub(super) mod tests {
         assert_eq!(volumes.find("v", |_| true).await, None);
 
         let (_silent, cached) = watch::channel(directory_of(&[("v", 1, 512)]));
-        assert!(Volumes::new(cached, watch::channel(None).1).find("v", |_| true).await.is_some());
+        assert!(Volumes::new(cached).find("v", |_| true).await.is_some());
     }
 }

@@ -2,27 +2,21 @@
 //!
 //! A write takes these steps, all but one on the same thread:
 //!
-//! 1. The NBD server (`twinsite_nbd`) reads the header and asks the `backend` module for a permit.
-//! 2. The `admission_queue` issues the permit once the request fits in the `memory_budget` and in
-//!    its flow's `inflight_limit`.
-//! 3. The NBD server reads the payload, and the backend queues the command for the [`Gateway`]
-//!    state machine.
+//! 1. The NBD server (`twinsite_nbd`) reads the header, and the `backend` module announces the write
+//!    to the [`Gateway`] state machine.
+//! 2. That admits it once its connection has a seat or a stamp, and there is room for it.
+//! 3. The NBD server reads the payload, and the backend passes it on.
 //! 4. [`drive`] runs the state machine, which sends the write to a node and waits for the result.
 //! 5. Two other threads write and sync the `points` at which writes have committed.
-//! 6. The backend answers the NBD request and drops the permit.
+//! 6. The backend answers the NBD request.
 //!
 //! The `directory` says which nodes hold each volume, and `listen` which hosts may use it.
 
-mod admission_queue;
-mod aging;
 mod backend;
 mod cache;
 mod directory;
-mod inflight_limit;
 mod listen;
-mod memory_budget;
 mod points;
-mod queue_timeout;
 mod saved;
 mod saver;
 mod translate;
@@ -32,12 +26,13 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::rc::Rc;
 
+use tokio::sync::watch;
 use tokio::task::spawn_local;
 use twinsite_api::sync::Contact;
 use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
 use twinsite_net::{Compression, Network, Options, clock, drive};
-use twinsite_protocol::gateway::Gateway;
+use twinsite_protocol::gateway::{Gateway, Saved};
 use twinsite_settings::GatewaySettings;
 use twinsite_storage::{Folder, Owner};
 
@@ -91,25 +86,22 @@ async fn serve(
     }));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
-    let backend =
-        Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
+    let (cuts, (points_file, points)) = (watch::Sender::default(), PointsFile::open(&settings.dir)?);
+    let saved = Saved {
+        points: points.clone(),
+        cuts: saved::keep(&settings.dir, saved::CUTS, cuts.subscribe()),
+    };
+    let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now(), saved);
+    let busy_poll = process::busy_poll(settings.poll);
+    let backend = Rc::new(NbdBackend::new(gateway, cuts, volumes, acl, monitor, busy_poll));
     started.get_or_init(|| backend.clone());
-    let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
-    let unclosed = saved::keep(&settings.dir, saved::SESSIONS, backend.unclosed_sessions());
-    backend.recall(gateway.incarnation(), unclosed);
+    backend.keep_points(points_file);
+    backend.follow_groups_of(&points);
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
-    let (points_file, points) = PointsFile::open(&settings.dir)?;
-    backend.keep_points(points_file);
-    backend.follow_groups_of(&points);
-    let gateway = gateway.with_host_checks().with_acknowledged(points).with_cuts(saved::keep(
-        &settings.dir,
-        saved::CUTS,
-        backend.cuts(),
-    ));
-    match drive(gateway, network, &*backend).await? {}
+    match drive(backend.machine(), network, &*backend).await? {}
 }
 
 fn compression(settings: &GatewaySettings) -> Compression {

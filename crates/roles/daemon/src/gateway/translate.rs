@@ -1,18 +1,16 @@
 //! Converts commands, answers and errors between the NBD server's types and the protocol's.
 
 use twinsite_nbd as nbd;
-use twinsite_protocol::gateway::Command;
+use twinsite_protocol::gateway::{Failure, HostRequest, Outcome};
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
-use twinsite_protocol::types::fence::{Fenced, FencingToken};
-use twinsite_protocol::types::outcome::{Failure, Outcome};
 
-pub(super) fn command(command: nbd::Command, token: FencingToken) -> Command {
-    let write = |offset, content| Command::Write(Piece { offset, content }, token);
+pub(super) fn request(command: nbd::Command) -> HostRequest {
+    let write = |offset, content| HostRequest::Write(Piece { offset, content });
     match command {
-        nbd::Command::Read { offset, len } => Command::Read(Extent { offset, len }),
+        nbd::Command::Read { offset, len } => HostRequest::Read(Extent { offset, len }),
         nbd::Command::Write { offset, data } => write(offset, Content::Data(data)),
         nbd::Command::Zero { offset, len } => write(offset, Content::Zero(len)),
-        nbd::Command::Map { offset, len } => Command::Map(Extent { offset, len }),
+        nbd::Command::Map { offset, len } => HostRequest::Map(Extent { offset, len }),
     }
 }
 
@@ -28,7 +26,7 @@ pub(super) fn work(command: &nbd::Command) -> (bool, u64) {
 
 pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nbd::Failure> {
     Ok(match result.map_err(failure)? {
-        Outcome::Described(_) => unreachable!("no request of a host asks for that"),
+        Outcome::Described(_) | Outcome::Opened { .. } => unreachable!("no request of a host asks for that"),
         Outcome::Written => nbd::Answer::Written,
         Outcome::Read(pieces) => {
             nbd::Answer::Read(pieces.into_iter().map(chunk).collect::<Result<_, _>>()?)
@@ -61,23 +59,21 @@ pub(super) fn reason(failure: Failure) -> &'static str {
         // The NBD server has checked the range already.
         Failure::OutOfRange => "the volume has been deleted",
         Failure::NoSpace => "the node's disk is nearly full",
-        Failure::Fenced(Fenced::Detached) => "the volume has been detached from this host",
-        Failure::Fenced(Fenced::Replaced) => {
-            "another connection has taken over as the writer of this exclusive volume"
-        }
-        Failure::Fenced(Fenced::Reconnected) => {
-            "this host lost a connection that was fenced; stop the old client, run `twinsite \
-             volume unfence` and connect again"
-        }
+        Failure::Fenced(fenced) => fenced.reason(),
         Failure::OldStamp(_) => {
             "another connection has begun to write, and this host could not be shown to be waiting"
         }
         Failure::StampHeld(..) => "other connections' writes keep this one from beginning to write",
         Failure::NotReserved => "the write has lost its place in the log",
         Failure::IdReused => "the gateway has been restored from a snapshot; try again",
-        Failure::TooManySessions => {
-            "this exclusive volume has too many connections; close some, or drop the dead ones \
-             with `twinsite volume unfence`"
+        Failure::Held => "another writer holds this volume; stop it, or run `twinsite claim`",
+        Failure::NeedsSeat => "a shared volume is claimed by seat: give it as VOLUME/SEAT",
+        Failure::NotShared => {
+            "only a shared volume has seats: leave the seat out of the name, or run `twinsite volume \
+             set --access shared`"
+        }
+        Failure::TooManySeats => {
+            "this volume has too many seats; free one with `twinsite volume release`"
         }
     }
 }

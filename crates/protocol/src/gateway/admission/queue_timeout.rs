@@ -4,9 +4,10 @@
 //! little time to finish, the link is spent on requests that all fail. A flow in which this happens
 //! therefore uses a shorter timeout for a while, so that the requests that it admits can finish.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use twinsite_protocol::gateway::SEND_DEADLINE;
+use crate::types::time::Instant;
+use crate::gateway::router::SEND_DEADLINE;
 
 /// The longest wait for admission. 8 s leaves 700 ms before the 8.7 s send deadline, about twice
 /// the in-flight limit's target delay of 300 ms.
@@ -25,13 +26,13 @@ pub(super) struct QueueTimeout {
 impl QueueTimeout {
     pub(super) fn has_expired(&self, now: Instant, since: Instant) -> bool {
         let short = self.short_until.is_some_and(|until| now < until);
-        now - since > if short { SHORT } else { NORMAL }
+        now.since(since) > if short { SHORT } else { NORMAL }
     }
 
     /// Records that a request has been answered, which arrived at `since` and got its permit at
     /// `admitted`.
     pub(super) fn learn(&mut self, now: Instant, since: Instant, admitted: Instant) {
-        if now - since >= SEND_DEADLINE && admitted - since > SHORT {
+        if now.since(since) >= SEND_DEADLINE && admitted.since(since) > SHORT {
             self.short_until = Some(now + SHORT_FOR);
         }
     }
@@ -43,7 +44,7 @@ mod tests {
 
     #[test]
     fn only_a_late_admission_shortens_the_timeout_and_only_for_a_while() {
-        let (start, mut queue_timeout) = (Instant::now(), QueueTimeout::default());
+        let (start, mut queue_timeout) = (Instant(0), QueueTimeout::default());
         let at = |seconds| start + Duration::from_secs(seconds);
         queue_timeout.learn(at(9), at(0), at(1));
         queue_timeout.learn(at(9), at(1), at(8));

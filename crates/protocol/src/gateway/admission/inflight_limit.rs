@@ -3,7 +3,9 @@
 //! A request must be answered within ten seconds, so a longer queue inside the gateway would only
 //! produce errors. Requests beyond the limit stay in their sockets, which slows their hosts down.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::types::time::Instant;
 
 /// The queueing delay to aim for. A flow can suddenly become 25 times slower before a request times
 /// out.
@@ -73,7 +75,7 @@ impl InflightLimit {
     /// the flow completed while this request was in flight, so a request that overtook others does
     /// not inflate it.
     pub(super) fn release(&mut self, now: Instant, bytes: u64, admitted: AdmissionStamp) {
-        let took = now - admitted.at;
+        let took = now.since(admitted.at);
         if took < TARGET_DELAY + admitted.peer_wait {
             self.target_delay = TARGET_DELAY;
         } else if admitted.at_min_limit {
@@ -100,20 +102,20 @@ mod tests {
     /// and none before `trip` has passed. Returns its answers in the second half, and the longest stay.
     fn flood(flows: usize, trip: Duration, gap: fn(Duration) -> Duration) -> (u64, Duration) {
         let mut limits: Vec<InflightLimit> = (0..flows).map(|_| InflightLimit::default()).collect();
-        let (start, mut queue) = (Instant::now(), VecDeque::new());
+        let (start, mut queue) = (Instant(0), VecDeque::new());
         let (mut now, mut answered, mut longest) = (start, 0, Duration::ZERO);
-        while now - start < Duration::from_secs(30) {
+        while now.since(start) < Duration::from_secs(30) {
             // A socket gives up a few at a time.
             for (flow, inflight_limit) in limits.iter_mut().enumerate() {
                 if inflight_limit.has_room() {
                     queue.push_back((flow, inflight_limit.take(now, REQUEST)));
                 }
             }
-            now += gap(now - start);
+            now = now + gap(now.since(start));
             if let Some((flow, stamp)) = queue.pop_front_if(|(_, stamp)| stamp.at + trip <= now) {
                 limits[flow].release(now, REQUEST, stamp);
-                answered += u64::from((now - start).as_secs() >= 15);
-                longest = longest.max(now - stamp.at);
+                answered += u64::from(now.since(start).as_secs() >= 15);
+                longest = longest.max(now.since(stamp.at));
             }
         }
         (answered, longest)
@@ -135,13 +137,13 @@ mod tests {
     fn a_wait_for_a_distant_witness_does_not_hold_the_limit_down() {
         const MIB: u64 = 1 << 20;
         let peer_wait = Duration::from_millis(320);
-        let (mut inflight_limit, mut now) = (InflightLimit::default(), Instant::now());
+        let (mut inflight_limit, mut now) = (InflightLimit::default(), Instant(0));
         for _ in 0..8 {
             let mut stamps = Vec::new();
             while inflight_limit.has_room() {
                 stamps.push(inflight_limit.take(now, MIB));
             }
-            now += peer_wait + Duration::from_millis(5);
+            now = now + peer_wait + Duration::from_millis(5);
             for stamp in stamps {
                 inflight_limit.release(now, MIB, AdmissionStamp { peer_wait, ..stamp });
             }

@@ -5,7 +5,9 @@
 //! writing 32 MiB would let another connection admit only one small write every few seconds, and
 //! that connection's queue would time out.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::types::time::Instant;
 
 /// A request counts as much older than another if it arrived more than this much earlier.
 const AGE_MARGIN: Duration = Duration::from_millis(500);

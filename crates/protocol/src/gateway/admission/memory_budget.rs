@@ -6,10 +6,9 @@
 //! stalled group therefore takes about half the pool, a second takes half of the rest, and so on. A
 //! group's large and small requests are counted separately, so the large cannot block the small.
 
-use std::collections::HashMap;
-
-use twinsite_protocol::types::class::Class;
-use twinsite_protocol::types::ids::GroupId;
+use crate::types::class::Class;
+use crate::types::ids::GroupId;
+use crate::util::tables::Map;
 
 /// The size of the common pool in bytes. It keeps a 10 Gb/s link busy for 50 ms, and a 100 Mb/s
 /// link can drain it before any request times out.
@@ -21,7 +20,7 @@ const OWN_SHARE: u64 = 256 << 10;
 #[derive(Default)]
 pub(super) struct MemoryBudget {
     lent: u64,
-    held: HashMap<(GroupId, Class), u64>,
+    held: Map<(GroupId, Class), u64>,
 }
 
 impl MemoryBudget {
@@ -44,7 +43,7 @@ impl MemoryBudget {
         self.lent -= borrowed(*held) - borrowed(*held - bytes);
         *held -= bytes;
         if *held == 0 {
-            self.held.remove(&(group, Class::of(bytes)));
+            self.held.swap_remove(&(group, Class::of(bytes)));
         }
     }
 }

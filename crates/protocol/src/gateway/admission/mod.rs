@@ -1,0 +1,258 @@
+//! Admission control: decides when a request's payload may be read and sent to the
+//! router.
+//!
+//! Requests are divided into flows by [`FlowKey`]. A request waits for its [`Permit`] while any of
+//! these is true:
+//!
+//! - The [`MemoryBudget`] or the flow's [`InflightLimit`] is full.
+//! - The request alone would fill the flow's limit, and the flow has a much older request
+//!   ([`Aging`]).
+//! - The request is a write, and its volume has abandoned writes.
+//!
+//! An **abandoned write** is still in the router although its connection has dropped, or may
+//! have. The host will reconnect and write the same blocks again. Holding new writes back until
+//! every abandoned one has been answered ensures that old data never overwrites new.
+//!
+//! A write whose host is slow to answer a check is **set aside**. It counts against neither limit
+//! meanwhile, so a host that has died does not keep the others out.
+//!
+//! A request that waits for longer than its flow's [`QueueTimeout`] fails.
+
+mod aging;
+mod inflight_limit;
+mod memory_budget;
+mod queue_timeout;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use self::aging::Aging;
+use self::inflight_limit::{AdmissionStamp, InflightLimit};
+use self::memory_budget::MemoryBudget;
+use self::queue_timeout::QueueTimeout;
+use super::VolumeAddress;
+use super::interface::{ConnectionId, Demand};
+use crate::types::class::Class;
+use crate::types::extent::BLOCK;
+use crate::types::ids::{GroupId, ShardIndex, VolumeId};
+use crate::types::time::Instant;
+use crate::util::tables::Map;
+
+/// The most bytes that may be set aside. It is more than the [`MemoryBudget`] lends at one time.
+const SET_ASIDE_MAX: u64 = 128 << 20;
+
+/// The requests that wait for a permit, and the resources that admitted requests hold.
+#[derive(Default)]
+pub(super) struct Admission {
+    memory_budget: MemoryBudget,
+    flows: Map<FlowKey, FlowState>,
+    /// The bytes of the writes that are set aside.
+    set_aside: u64,
+    resuming: bool,
+    /// The number of abandoned writes of each volume that has any.
+    abandoned_writes: Map<VolumeId, usize>,
+    /// Ordered by when each request reached the head of its connection. A connection has at most
+    /// one request here, so connections are served in round robin.
+    waiting: Vec<Waiter>,
+}
+
+struct Waiter {
+    connection: ConnectionId,
+    request: Request,
+    at_head: Instant,
+}
+
+/// The admission state of one flow.
+#[derive(Default)]
+struct FlowState {
+    inflight_limit: InflightLimit,
+    queue_timeout: QueueTimeout,
+    aging: Aging,
+}
+
+impl FlowState {
+    fn has_room(&self, now: Instant, request: Request) -> bool {
+        let overtakes = || self.aging.has_much_older(now, request.since);
+        self.inflight_limit.has_room()
+            && !(self.inflight_limit.is_filled_by(request.bytes) && overtakes())
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    address: VolumeAddress,
+    bytes: u64,
+    writes: bool,
+    since: Instant,
+}
+
+/// Identifies a flow: the requests that can be expected to complete at a similar rate.
+#[derive(PartialEq, Eq, Hash)]
+struct FlowKey {
+    group: GroupId,
+    shard: ShardIndex,
+    class: Class,
+    writes: bool,
+}
+
+impl Request {
+    fn new(address: VolumeAddress, Demand { bytes, writes, since }: Demand) -> Request {
+        // A request counts as at least one block, so that a limit on bytes also limits the number
+        // of requests.
+        Request { address, bytes: bytes.max(BLOCK), writes, since }
+    }
+
+    fn flow_key(self) -> FlowKey {
+        let VolumeAddress { group, shard, .. } = self.address;
+        FlowKey { group, shard, class: Class::of(self.bytes), writes: self.writes }
+    }
+}
+
+/// An admitted request's share of the memory budget and of its flow's limit, until it is
+/// [released](Admission::release).
+#[must_use]
+pub(super) struct Permit {
+    request: Request,
+    admitted: AdmissionStamp,
+    abandoned: bool,
+    is_set_aside: bool,
+}
+
+impl Permit {
+    pub(super) fn volume(&self) -> VolumeId {
+        self.request.address.volume
+    }
+
+    pub(super) fn demand(&self) -> Demand {
+        let Request { bytes, writes, since, .. } = self.request;
+        Demand { bytes, writes, since }
+    }
+}
+
+impl Admission {
+    /// Returns a permit, or else queues the request for one. `last_admitted` is when its connection
+    /// last got one.
+    pub(super) fn ask(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        address: VolumeAddress,
+        demand: Demand,
+        last_admitted: Instant,
+    ) -> Option<Permit> {
+        let request = Request::new(address, demand);
+        if self.allows(now, request) {
+            return Some(self.issue(now, request));
+        }
+        let at_head = last_admitted.max(request.since);
+        let place = self.waiting.partition_point(|other| other.at_head <= at_head);
+        self.waiting.insert(place, Waiter { connection, request, at_head });
+        None
+    }
+
+    pub(super) fn leave(&mut self, connection: ConnectionId) {
+        self.waiting.retain(|waiter| waiter.connection != connection);
+    }
+
+    pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {
+        let flow = self.flows.get(&Request::new(address, demand).flow_key());
+        flow.map(|it| it.queue_timeout).unwrap_or_default().has_expired(now, demand.since)
+    }
+
+    /// Suspends the in-flight limits while the gateway resumes from a pause. It must then read its
+    /// sockets to the end, to find out which hosts have hung up.
+    pub(super) fn set_resuming(&mut self, resuming: bool) {
+        self.resuming = resuming;
+    }
+
+    /// Issues permits to the waiting requests that can now be admitted.
+    pub(super) fn advance(&mut self, now: Instant) -> Vec<(ConnectionId, Permit)> {
+        let (mut waiting, mut permits) = (std::mem::take(&mut self.waiting), Vec::new());
+        // Those that an abandoned write blocks are left out, so that they do not delay other volumes.
+        for Waiter { request, .. } in &waiting {
+            if !self.is_blocked(*request) {
+                self.flow_of(*request).aging.see(now, request.since);
+            }
+        }
+        waiting.retain(|waiter| {
+            let is_due = self.allows(now, waiter.request);
+            permits.extend(is_due.then(|| (waiter.connection, self.issue(now, waiter.request))));
+            !is_due
+        });
+        self.waiting = waiting;
+        permits
+    }
+
+    fn flow_of(&mut self, request: Request) -> &mut FlowState {
+        self.flows.entry(request.flow_key()).or_default()
+    }
+
+    fn is_blocked(&self, request: Request) -> bool {
+        request.writes && self.abandoned_writes.contains_key(&request.address.volume)
+    }
+
+    fn allows(&self, now: Instant, request @ Request { address, bytes, .. }: Request) -> bool {
+        !self.is_blocked(request)
+            && self.memory_budget.has_room(address.group, bytes)
+            && (self.resuming
+                || self.flows.get(&request.flow_key()).is_none_or(|it| it.has_room(now, request)))
+    }
+
+    fn issue(&mut self, now: Instant, request: Request) -> Permit {
+        self.memory_budget.take(request.address.group, request.bytes);
+        let flow = self.flow_of(request);
+        let admitted = flow.inflight_limit.take(now, request.bytes);
+        flow.aging.see(now, request.since);
+        Permit { request, admitted, abandoned: false, is_set_aside: false }
+    }
+
+    /// Lets other requests have this one's share of the limits, unless too much is set aside already.
+    pub(super) fn set_aside(&mut self, permit: &mut Permit) {
+        let request = permit.request;
+        if !permit.is_set_aside && self.set_aside + request.bytes <= SET_ASIDE_MAX {
+            permit.is_set_aside = true;
+            self.set_aside += request.bytes;
+            self.memory_budget.release(request.address.group, request.bytes);
+            self.flow_of(request).inflight_limit.set_aside(request.bytes);
+        }
+    }
+
+    /// Undoes [`Admission::set_aside`]. The limits may then be exceeded, until enough has been answered.
+    pub(super) fn take_back(&mut self, permit: &mut Permit) {
+        let request = permit.request;
+        if std::mem::take(&mut permit.is_set_aside) {
+            self.set_aside -= request.bytes;
+            self.memory_budget.take(request.address.group, request.bytes);
+            self.flow_of(request).inflight_limit.take_back(request.bytes);
+        }
+    }
+
+    /// Marks the request as abandoned. If it is a write, new writes to its volume wait until it has
+    /// been answered.
+    pub(super) fn mark_abandoned(&mut self, permit: &mut Permit) {
+        if permit.request.writes && !std::mem::replace(&mut permit.abandoned, true) {
+            *self.abandoned_writes.entry(permit.volume()).or_default() += 1;
+        }
+    }
+
+    /// `peer_wait` is the part of the request's time that was not spent in any queue.
+    pub(super) fn release(&mut self, now: Instant, permit: Permit, peer_wait: Duration) {
+        let Permit { request, admitted, abandoned, is_set_aside } = permit;
+        if is_set_aside {
+            self.set_aside -= request.bytes;
+        } else {
+            self.memory_budget.release(request.address.group, request.bytes);
+            let FlowState { inflight_limit, queue_timeout, .. } = self.flow_of(request);
+            inflight_limit.release(now, request.bytes, AdmissionStamp { peer_wait, ..admitted });
+            queue_timeout.learn(now, request.since, admitted.at);
+        }
+        if abandoned {
+            let count = &mut self.abandoned_writes[&request.address.volume];
+            *count -= 1;
+            if *count == 0 {
+                self.abandoned_writes.swap_remove(&request.address.volume);
+            }
+        }
+    }
+}

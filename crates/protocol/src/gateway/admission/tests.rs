@@ -1,0 +1,137 @@
+use super::*;
+
+/// Bytes, and whether it writes.
+type Kind = (u64, bool);
+
+const WRITE: Kind = (BLOCK, true);
+const READ: Kind = (BLOCK, false);
+const PART: Kind = (128 << 10, false);
+const LARGE: Kind = (32 << 20, false);
+
+const NEVER: Instant = Instant(0);
+const NOW: Instant = Instant(60_000_000);
+
+impl Admission {
+    /// Leaves the queue again if it gets no permit.
+    fn try_now(&mut self, volume: u64, kind: Kind) -> Option<Permit> {
+        let permit = self.ask_aged(u64::MAX, volume, kind, 0, NEVER);
+        self.leave(ConnectionId(u64::MAX));
+        permit
+    }
+
+    /// Volume 23 is in group 2.
+    fn ask_aged(
+        &mut self,
+        connection: u64,
+        volume: u64,
+        (bytes, writes): Kind,
+        seconds: u64,
+        last_admitted: Instant,
+    ) -> Option<Permit> {
+        let demand = Demand { bytes, writes, since: NOW.before(Duration::from_secs(seconds)) };
+        let (group, volume) = (GroupId((volume / 10).into()), VolumeId(volume));
+        let address = VolumeAddress { group, shard: ShardIndex(0), volume };
+        self.ask(NOW, ConnectionId(connection), address, demand, last_admitted)
+    }
+
+    fn finish(&mut self, permit: Permit) {
+        self.release(NOW, permit, Duration::ZERO);
+    }
+}
+
+/// Both find the flow full. Says which of them goes once there is room for one.
+fn first_to_go(askers: [(Kind, u64, Instant); 2]) -> u64 {
+    let mut admission = Admission::default();
+    let full = Vec::from_iter(std::iter::from_fn(|| admission.try_now(10, PART)));
+    for (connection, (kind, age, last)) in (0..).zip(askers) {
+        assert!(admission.ask_aged(connection, 10, kind, age, last).is_none());
+    }
+    // A fresh in-flight limit, with room for one.
+    let mut inflight_limit = InflightLimit::default();
+    inflight_limit.take(NOW, PART.0);
+    admission.flow_of(full[0].request).inflight_limit = inflight_limit;
+    let [(first, _)] = &admission.advance(NOW)[..] else { panic!("there is room for one") };
+    first.0
+}
+
+#[test]
+fn a_host_with_a_long_queue_is_admitted_as_often_as_any_other() {
+    let (light, heavy) = ((PART, 1, NEVER), (PART, 5, NOW));
+    assert_eq!(first_to_go([heavy, light]), 1);
+}
+
+#[test]
+fn a_request_that_was_held_up_elsewhere_keeps_its_place() {
+    assert_eq!(first_to_go([(PART, 0, NEVER), (PART, 3, NEVER)]), 1);
+}
+
+#[test]
+fn a_request_that_would_fill_the_limit_does_not_overtake_a_much_older_one() {
+    assert_eq!(first_to_go([(LARGE, 1, NEVER), (PART, 5, NOW)]), 1);
+}
+
+#[test]
+fn writes_wait_until_every_abandoned_write_of_their_volume_is_answered() {
+    let mut admission = Admission::default();
+    let mut abandoned = [WRITE, WRITE, READ].map(|kind| admission.try_now(10, kind).unwrap());
+    abandoned.iter_mut().for_each(|permit| admission.mark_abandoned(permit));
+    assert!(admission.try_now(10, READ).is_some());
+    assert!(admission.try_now(11, WRITE).is_some());
+
+    let [first, second, _read] = abandoned;
+    assert!(admission.ask_aged(1, 10, WRITE, 0, NEVER).is_none());
+    admission.finish(first);
+    assert!(admission.advance(NOW).is_empty());
+    admission.finish(second);
+    assert_eq!(admission.advance(NOW).len(), 1);
+}
+
+#[test]
+fn writes_that_have_used_up_their_limit_do_not_hold_up_reads() {
+    let (mut admission, write) = (Admission::default(), (1 << 20, true));
+    let _held = admission.try_now(10, write).unwrap();
+    assert!(admission.try_now(11, write).is_none());
+    assert!(admission.try_now(11, (1 << 20, false)).is_some());
+}
+
+#[test]
+fn a_write_that_is_set_aside_leaves_its_room_to_others_up_to_a_bound() {
+    let mut admission = Admission::default();
+    let mut permits = vec![admission.try_now(10, (32 << 20, true)).unwrap()];
+    let request = permits[0].request;
+    admission.set_aside(&mut permits[0]);
+    admission.take_back(&mut permits[0]);
+    assert!(!admission.allows(NOW, request));
+    admission.set_aside(&mut permits[0]);
+    while admission.allows(NOW, request) {
+        permits.push(admission.issue(NOW, request));
+        permits.iter_mut().for_each(|permit| admission.set_aside(permit));
+    }
+    assert_eq!(permits.len() as u64, SET_ASIDE_MAX / request.bytes + 1);
+    permits.into_iter().for_each(|permit| admission.finish(permit));
+    assert!(admission.allows(NOW, request) && admission.set_aside == 0);
+}
+
+#[test]
+fn a_stalled_group_delays_only_itself_and_its_waiters_go_in_order() {
+    let mut admission = Admission::default();
+    // The in-flight limit then does not apply.
+    let huge = admission.try_now(10, (1 << 40, false)).unwrap();
+    admission.finish(huge);
+    let [mut running, _second] = [10, 10].map(|volume| admission.try_now(volume, LARGE).unwrap());
+    for (connection, volume) in [(0, 10), (1, 10), (2, 11)] {
+        assert!(admission.ask_aged(connection, volume, LARGE, 0, NEVER).is_none());
+    }
+    let of_another_group = admission.try_now(20, LARGE).unwrap();
+    admission.finish(of_another_group);
+
+    admission.leave(ConnectionId(0));
+    for expected in [1, 2] {
+        admission.finish(running);
+        let Ok([(next, permit)]) = <[_; 1]>::try_from(admission.advance(NOW)) else {
+            panic!("there is room for one");
+        };
+        assert_eq!(next, ConnectionId(expected));
+        running = permit;
+    }
+}

@@ -1,0 +1,73 @@
+//! Checks that a host still waits, before a write of its own that has been held up is sent.
+
+use std::time::Duration;
+
+use super::shared::{Link, Shared};
+use crate::gateway::Tag;
+use crate::gateway::interface::{CheckId, HostEffect, Proof};
+use crate::types::time::Instant;
+
+/// A host can answer only six checks before its next reply. After this many, the connection's writes
+/// share each further one.
+pub(super) const SEPARATE_CHECKS_MAX: usize = 2;
+
+/// For this long after the host has answered one check, another costs it none.
+const FREE_FOR: Duration = Duration::from_millis(50);
+
+/// One connection's checks. It has one under way at a time, which serves all the writes that wait.
+#[derive(Default)]
+pub(super) struct Checks {
+    unchecked: Vec<Tag>,
+    under_way: Option<CheckId>,
+    /// How many checks of any kind the host has had since its last reply, and when it had the last.
+    used: usize,
+    used_at: Instant,
+}
+
+impl Checks {
+    pub(super) fn used(&self) -> usize {
+        self.used
+    }
+
+    pub(super) fn note_used(&mut self, now: Instant, used: usize) {
+        if used > std::mem::replace(&mut self.used, used) {
+            self.used_at = now;
+        }
+    }
+
+    pub(super) fn add(&mut self, write: Tag) {
+        self.unchecked.push(write);
+    }
+
+    pub(super) fn note_reply(&mut self, tag: Tag) {
+        self.used = 0;
+        self.unchecked.retain(|it| *it != tag);
+    }
+
+    /// `writes` counts the connection's running writes, less those that wait for a stamp.
+    pub(super) fn advance(&mut self, now: Instant, shared: &mut Shared, link: Link, writes: usize) {
+        if self.unchecked.is_empty() {
+            // A check that went on would use up one of those before the next reply.
+            let needless = self.under_way.take();
+            return shared.effects.extend(needless.map(|it| (link.id, HostEffect::DropCheck(it))));
+        }
+        // Each write that is under way will bring a reply, or come to need a check too.
+        let should_wait = writes > self.unchecked.len()
+            && self.used >= SEPARATE_CHECKS_MAX
+            && now.since(self.used_at) > FREE_FOR;
+        if self.under_way.is_none() && !should_wait {
+            self.under_way = Some(shared.ask_for_check(link, Proof::Recent));
+        }
+    }
+
+    pub(super) fn see(&mut self, now: Instant, shared: &mut Shared, check: CheckId, is_there: bool) {
+        if self.under_way.take_if(|it| *it == check).is_some() {
+            for tag in self.unchecked.drain(..) {
+                match is_there {
+                    true => shared.resume(tag, None),
+                    false => shared.abandon(now, tag),
+                }
+            }
+        }
+    }
+}

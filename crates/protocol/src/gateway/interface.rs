@@ -1,0 +1,125 @@
+//! What a gateway's driver says about its hosts, and what the gateway asks of it in return.
+//!
+//! A connection begins with [`HostEvent::Connected`] and ends with [`HostEvent::Gone`], even if it
+//! was refused. Once it has been accepted, its requests take three steps: each is announced, admitted
+//! and sent. The next is announced only after that, so a host that must wait is slowed down by its
+//! own socket. Nothing here depends on the protocol that the host speaks.
+
+use std::time::Duration;
+
+use super::{Failure, Outcome, Tag, VolumeAddress};
+use crate::types::extent::{Extent, Piece};
+use crate::types::fence::{Attachment, Grant};
+use crate::types::ids::newtype;
+use crate::types::time::Instant;
+
+newtype! {
+    /// The driver's id for a host's connection. It is never reused.
+    ConnectionId(u64)
+}
+newtype! {
+    /// The gateway's id for one check of a host.
+    CheckId(u64)
+}
+
+/// Says who a host is, and which volume it wants. The driver has checked that it may use that.
+#[derive(Clone, Debug)]
+pub struct Handshake {
+    pub address: VolumeAddress,
+    /// The name in the host's certificate, or else its address. A local host has none.
+    pub host: Option<String>,
+    pub attachment: Attachment,
+    pub identity: Identity,
+}
+
+/// What tells a writer from the one that replaces it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Identity {
+    /// Nothing does. This adds nothing to the log, so it also suits a question about the size.
+    Anonymous,
+    /// A process on the gateway's machine that has no grant yet. The driver must record the one that
+    /// it gets. It `is_inherited` if it may have used the volume before there were grants.
+    NewProcess { seat: Option<String>, is_inherited: bool },
+    /// Such a process with its recorded grant. Its open connections are one path.
+    Process(Grant),
+    /// A host that shows its grant. The connection is a new path, and ends the earlier ones.
+    Token(Grant),
+    /// Asks for a grant that another connection will show, and sends no request.
+    Claim { seat: Option<String>, is_handover: bool },
+}
+
+/// What a host is told at the end of its handshake. Only the shard names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    /// In bytes.
+    pub size: u64,
+    pub grant: Option<Grant>,
+}
+
+/// What is known of a request before its payload is read.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    /// The number of data bytes that it reads or writes.
+    pub bytes: u64,
+    pub writes: bool,
+    /// When it began to wait for the gateway.
+    pub since: Instant,
+}
+
+/// A host's request, of any size.
+#[derive(Clone, Debug)]
+pub enum HostRequest {
+    Read(Extent),
+    /// Writes data or zeros.
+    Write(Piece),
+    /// Asks which ranges of the extent hold data.
+    Map(Extent),
+}
+
+/// What the driver says about one connection.
+#[derive(Debug)]
+pub enum HostEvent {
+    /// One [`HostEffect::Greet`] answers it within 10 seconds.
+    Connected(Box<Handshake>),
+    /// The next request has begun to arrive. [`HostEffect::Admitted`] follows, unless
+    /// [`Gateway::is_admitted`](super::Gateway::is_admitted) holds at once. The host has been checked
+    /// `checks` times since its last reply.
+    Announced { demand: Demand, checks: usize },
+    /// The announced request gives up its place or its admission. It may be announced again.
+    Withdrawn,
+    /// The admitted request, and how long it has waited. One [`HostEffect::Done`] answers it within
+    /// 10 seconds, including that wait. The tag is below 2^63.
+    Sent(Tag, HostRequest, Duration),
+    /// Answers [`HostEffect::Check`]. `checks` is as above.
+    Seen { check: CheckId, is_there: bool, checks: usize },
+    /// Why the directory no longer lets the host use the volume, if it does not. That fails requests
+    /// early. The shard's log has the last word on the others.
+    Barred(Option<Failure>),
+    /// The connection has ended. It was `answered` if its host is known to have had every reply. Its
+    /// requests are not sent again, and each is done once it can no longer land on a later write.
+    Gone { answered: bool },
+}
+
+/// What the gateway asks of the driver for one connection, which may have gone meanwhile.
+#[derive(Debug)]
+pub enum HostEffect {
+    /// End the handshake so.
+    Greet(Result<Accepted, Failure>),
+    /// The announced request has been admitted after a wait.
+    Admitted,
+    /// Find out whether the host still waits for its replies.
+    Check(CheckId, Proof),
+    /// Nothing waits for that check any more.
+    DropCheck(CheckId),
+    /// A request `is_unserved` if the lack of a serving copy has failed it while its host waited.
+    Done { tag: Tag, result: Result<Outcome, Failure>, is_unserved: bool },
+}
+
+/// What a check must show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    /// That the host is there at some moment after the check was asked for. It fails within seconds.
+    Fresh,
+    /// That the host was there a moment before the answer. It may wait for as long as the host is silent.
+    Recent,
+}

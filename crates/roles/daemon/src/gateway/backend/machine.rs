@@ -1,0 +1,82 @@
+//! The gateway's state machine, which the NBD connections share with the event loop.
+//!
+//! A connection gives it each event at once, and so learns without a turn of the loop that a request
+//! is admitted. Only the loop polls it.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
+use std::task::Waker;
+use std::time::Duration;
+
+use twinsite_net::clock;
+use twinsite_protocol::connections::Rejection;
+use twinsite_protocol::gateway::{ConnectionId, Gateway, GatewayInput, GatewayOutput, HostEvent};
+use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::{Effect, Event, Machine};
+
+pub(in crate::gateway) struct SharedMachine {
+    gateway: RefCell<Gateway>,
+    /// Whether it has had an input since it was last polled.
+    is_stirred: Cell<bool>,
+    event_loop: Cell<Option<Waker>>,
+}
+
+impl SharedMachine {
+    pub(super) fn new(gateway: Gateway) -> SharedMachine {
+        let (is_stirred, event_loop) = Default::default();
+        SharedMachine { gateway: gateway.into(), is_stirred, event_loop }
+    }
+
+    pub(super) fn get(&self) -> Ref<'_, Gateway> {
+        self.gateway.borrow()
+    }
+
+    pub(super) fn tell(&self, input: GatewayInput) {
+        self.tell_at(clock::now(), input);
+    }
+
+    /// `now` must have been read since the caller last awaited anything.
+    pub(super) fn tell_of_host(&self, now: Instant, connection: ConnectionId, event: HostEvent) {
+        self.tell_at(now, GatewayInput::Host(connection, event));
+    }
+
+    fn tell_at(&self, now: Instant, input: GatewayInput) {
+        self.gateway.borrow_mut().handle(now, Event::Local(input));
+        self.is_stirred.set(true);
+        if let Some(event_loop) = self.event_loop.take() {
+            event_loop.wake();
+        }
+    }
+
+    /// The next input wakes `event_loop`.
+    pub(super) fn wake_on_input(&self, event_loop: &Waker) {
+        self.event_loop.set(Some(event_loop.clone()));
+    }
+}
+
+impl Machine for &SharedMachine {
+    type Input = GatewayInput;
+    type Output = GatewayOutput;
+
+    fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
+        self.gateway.borrow_mut().handle(now, event);
+    }
+
+    fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
+        self.is_stirred.set(false);
+        self.gateway.borrow_mut().poll(now, effects);
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.is_stirred.get()
+    }
+
+    fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        self.gateway.borrow_mut().take_rejections()
+    }
+
+    fn round_trip(&self, peer: Peer) -> Option<Duration> {
+        self.get().round_trip(peer)
+    }
+}
