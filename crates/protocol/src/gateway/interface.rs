@@ -7,10 +7,11 @@
 
 use std::time::Duration;
 
-use super::{Failure, Outcome, Tag, VolumeAddress};
+use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece};
-use crate::types::fence::{Attachment, Grant};
+use crate::types::fence::{Attachment, Grant, ProcessRecord};
 use crate::types::ids::newtype;
+use crate::types::outcome::{Failure, Outcome};
 use crate::types::time::Instant;
 
 newtype! {
@@ -28,6 +29,8 @@ pub struct Handshake {
     pub address: VolumeAddress,
     /// The name in the host's certificate, or else its address. A local host has none.
     pub host: Option<String>,
+    /// Whether that is the name in a certificate.
+    pub is_certified: bool,
     pub attachment: Attachment,
     pub identity: Identity,
 }
@@ -37,15 +40,27 @@ pub struct Handshake {
 pub enum Identity {
     /// Nothing does. This adds nothing to the log, so it also suits a question about the size.
     Anonymous,
-    /// A process on the gateway's machine that has no grant yet. The driver must record the one that
-    /// it gets. It `is_inherited` if it may have used the volume before there were grants.
+    /// A process on the gateway's machine that has no grant yet. It `is_inherited` if it may have
+    /// used the volume before there were grants.
     NewProcess { seat: Option<String>, is_inherited: bool },
     /// Such a process with its recorded grant. Its open connections are one path.
-    Process(Grant),
+    Process { seat: Option<String>, record: ProcessRecord },
     /// A host that shows its grant. The connection is a new path, and ends the earlier ones.
-    Token(Grant),
+    Token { seat: Option<String>, grant: Grant },
     /// Asks for a grant that another connection will show, and sends no request.
     Claim { seat: Option<String>, is_handover: bool },
+}
+
+impl Identity {
+    pub(super) fn seat(&self) -> Option<&String> {
+        match self {
+            Identity::Anonymous => None,
+            Identity::NewProcess { seat, .. }
+            | Identity::Process { seat, .. }
+            | Identity::Token { seat, .. }
+            | Identity::Claim { seat, .. } => seat.as_ref(),
+        }
+    }
 }
 
 /// What a host is told at the end of its handshake. Only the shard names it.
@@ -62,6 +77,8 @@ pub struct Demand {
     /// The number of data bytes that it reads or writes.
     pub bytes: u64,
     pub writes: bool,
+    /// Whether it reads sector 0 and no more, as a migration's destination does when it starts.
+    pub is_glance: bool,
     /// When it began to wait for the gateway.
     pub since: Instant,
 }
@@ -92,6 +109,8 @@ pub enum HostEvent {
     Sent(Tag, HostRequest, Duration),
     /// Answers [`HostEffect::Check`]. `checks` is as above.
     Seen { check: CheckId, is_there: bool, checks: usize },
+    /// Answers [`HostEffect::Record`], and says whether that has succeeded.
+    Recorded(bool),
     /// Why the directory no longer lets the host use the volume, if it does not. That fails requests
     /// early. The shard's log has the last word on the others.
     Barred(Option<Failure>),
@@ -105,6 +124,8 @@ pub enum HostEvent {
 pub enum HostEffect {
     /// End the handshake so.
     Greet(Result<Accepted, Failure>),
+    /// Keep this for as long as the process lives, even if the gateway does not.
+    Record(ProcessRecord),
     /// The announced request has been admitted after a wait.
     Admitted,
     /// Find out whether the host still waits for its replies.

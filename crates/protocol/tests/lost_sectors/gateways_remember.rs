@@ -1,6 +1,6 @@
 //! Every disk that knew of a write goes back, but the gateway that acknowledged it still runs.
 
-use twinsite_protocol::gateway::GatewayInput;
+use twinsite_protocol::gateway::RouterInput;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
 use twinsite_protocol::types::status::{ReplicaState, Wait};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
@@ -150,7 +150,7 @@ fn a_write_is_remembered_after_the_removal_of_the_node_that_acknowledged_it() {
         it.write(Site::A, 0..8, 2);
         it.stop(A);
         it.await_members(&[B]);
-        it.tell_gateway(Site::A, GatewayInput::Removed([A].into()));
+        it.tell_gateway(Site::A, RouterInput::Removed([A].into()));
     });
     assert_wait_for_a_promotion(&mut cluster, &[B]);
 }

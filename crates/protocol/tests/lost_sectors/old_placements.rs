@@ -1,6 +1,6 @@
 //! A gateway that cannot reach the manager still looks for a shard where it used to be.
 
-use twinsite_protocol::gateway::GatewayInput;
+use twinsite_protocol::gateway::RouterInput;
 use twinsite_protocol::types::ids::Site;
 
 use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, placement};
@@ -33,7 +33,7 @@ fn known_issue_a_gateway_without_the_manager_loses_a_shard_whose_copies_have_all
         cluster.run_until("the old copy is dropped", |it| it.status(old).is_none());
     }
     let placements = [A, B].map(placement).into();
-    cluster.tell_gateway(Site::A, GatewayInput::Placements(layout().group, placements));
+    cluster.tell_gateway(Site::A, RouterInput::Placements(layout().group, placements));
     let tag = cluster.submit(Site::A, 0..8, 2);
     cluster.run_until("the write is answered", |it| it.outcome(tag).is_some());
     assert!(cluster.outcome(tag) == Some(true), "the write has failed");

@@ -1,7 +1,7 @@
 //! A survivor's reply that is held up until after a promotion. See
 //! `journal/bugs/new-acknowledged-after-a-promotion.md`.
 
-use twinsite_protocol::gateway::GatewayOutput;
+use twinsite_protocol::gateway::RouterOutput;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -29,7 +29,7 @@ fn pause_through_a_promotion(clock_counts_the_pause: bool) {
 
     let now = if clock_counts_the_pause { cluster.now } else { paused_at };
     unread.into_iter().for_each(|it| gateway.handle(now, Event::Message(Peer::Node(A), it)));
-    let is_success = |it: &_| matches!(it, Effect::Local(GatewayOutput::Done(_, Ok(_), _)));
+    let is_success = |it: &_| matches!(it, Effect::Local(RouterOutput::Done(_, Ok(_), _)));
     let effects = poll_and_save(&mut gateway, now, &mut Default::default());
     assert!(!effects.iter().any(is_success), "a lost write is acknowledged");
 }

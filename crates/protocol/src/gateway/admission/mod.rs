@@ -97,7 +97,7 @@ struct FlowKey {
 }
 
 impl Request {
-    fn new(address: VolumeAddress, Demand { bytes, writes, since }: Demand) -> Request {
+    fn new(address: VolumeAddress, Demand { bytes, writes, since, .. }: Demand) -> Request {
         // A request counts as at least one block, so that a limit on bytes also limits the number
         // of requests.
         Request { address, bytes: bytes.max(BLOCK), writes, since }
@@ -124,9 +124,16 @@ impl Permit {
         self.request.address.volume
     }
 
-    pub(super) fn demand(&self) -> Demand {
-        let Request { bytes, writes, since, .. } = self.request;
-        Demand { bytes, writes, since }
+    pub(super) fn bytes(&self) -> u64 {
+        self.request.bytes
+    }
+
+    pub(super) fn writes(&self) -> bool {
+        self.request.writes
+    }
+
+    pub(super) fn since(&self) -> Instant {
+        self.request.since
     }
 }
 

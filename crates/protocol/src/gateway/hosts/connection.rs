@@ -1,33 +1,24 @@
-//! One host's connection, from its handshake until it has gone.
+//! One host's connection, from the shard's answer to its handshake until it has gone.
 
 use std::time::Duration;
 
+use super::Need;
+use super::calls::Question;
 use super::checks::Checks;
-use super::grants::Path;
+use super::grantee::{Grantee, Seat};
 use super::shared::{Link, Shared};
 use super::stamps::Stamps;
+use crate::gateway::Tag;
 use crate::gateway::admission::Permit;
-use crate::gateway::interface::{
-    Accepted, CheckId, ConnectionId, Demand, Handshake, HostEffect, HostRequest, Identity,
-};
+use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
 use crate::gateway::router::{Command, RouterInput};
-use crate::gateway::{Failure, Outcome, Tag};
-use crate::types::fence::{PathId, WriterStamp};
+use crate::types::fence::FencingToken;
+use crate::types::outcome::{Failure, Outcome};
 use crate::types::time::Instant;
-
-/// On what authority a connection uses its volume.
-enum Standing {
-    /// Its handshake waits for the shard, and will open this path, if any.
-    Greeting(Option<Path>),
-    /// It has been refused, or has only claimed a grant.
-    Ended,
-    Anonymous(Stamps),
-    Granted(Path),
-}
 
 /// How far an announced request has got.
 enum Stage {
-    /// A write waits for a seat or a stamp.
+    /// It waits for a record of the first use, a seat or a stamp.
     Preparing,
     Queued,
     /// A write's stamp has become old in the queue. Renewing it saves sending data in vain.
@@ -54,7 +45,12 @@ impl Next {
 pub(super) struct Connection {
     pub(super) link: Link,
     pub(super) barred: Option<Failure>,
-    standing: Standing,
+    /// It has the token, although a connection that has a seat needs no stamp.
+    stamps: Stamps,
+    /// An anonymous connection has none.
+    grantee: Option<Grantee>,
+    /// The writes that the log has refused for lack of a seat.
+    unseated: Vec<Tag>,
     next: Option<Next>,
     last_admitted: Instant,
     has_written: bool,
@@ -64,31 +60,13 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn open(
-        now: Instant,
-        shared: &mut Shared,
-        id: ConnectionId,
-        Handshake { address, host, attachment, identity }: Handshake,
-        open_path: Option<PathId>,
-    ) -> Connection {
-        let link = Link { id, address, attachment };
-        let is_claim = matches!(identity, Identity::Claim { .. });
-        let standing = if identity == Identity::Anonymous {
-            shared.call(link, Command::Describe(attachment));
-            Standing::Greeting(None)
-        } else {
-            match Path::open(now, shared, link, (host, identity), open_path) {
-                Ok(path) => Standing::Greeting((!is_claim).then_some(path)),
-                Err(failure) => {
-                    shared.effects.push((id, HostEffect::Greet(Err(failure))));
-                    Standing::Ended
-                }
-            }
-        };
+    pub(super) fn new(link: Link, stamps: Stamps, grantee: Option<Grantee>) -> Connection {
         Connection {
             link,
             barred: None,
-            standing,
+            stamps,
+            grantee,
+            unseated: Vec::new(),
             next: None,
             last_admitted: Instant::default(),
             has_written: false,
@@ -97,12 +75,19 @@ impl Connection {
         }
     }
 
-    pub(super) fn close(&mut self, now: Instant, shared: &mut Shared) {
+    /// What ends the handshake, or must precede that.
+    pub(super) fn greet(&self, accepted: Accepted) -> HostEffect {
+        let unrecorded = self.grantee.as_ref().and_then(Grantee::unrecorded_grant);
+        unrecorded.map_or(HostEffect::Greet(Ok(accepted)), HostEffect::Record)
+    }
+
+    /// Returns its token, and whether the log may have made a note of its path.
+    pub(super) fn close(mut self, now: Instant, shared: &mut Shared) -> (FencingToken, bool) {
         self.withdraw(now, shared);
-        shared.calls.cancel(&mut shared.to_router, self.link.id, self.link.address.volume);
         for tag in shared.running.orphan(&mut shared.admission, self.link.id) {
             shared.abandon(now, tag);
         }
+        (self.stamps.token(), self.grantee.is_some_and(|it| it.is_noted))
     }
 
     pub(super) fn has_written(&self) -> bool {
@@ -113,58 +98,48 @@ impl Connection {
         matches!(self.next, Some(Next { stage: Stage::Admitted(_), .. }))
     }
 
-    pub(super) fn path(&self) -> Option<&Path> {
-        match &self.standing {
-            Standing::Greeting(Some(path)) | Standing::Granted(path) => Some(path),
-            _ => None,
-        }
-    }
-
-    pub(super) fn path_mut(&mut self) -> Option<&mut Path> {
-        match &mut self.standing {
-            Standing::Greeting(Some(path)) | Standing::Granted(path) => Some(path),
-            _ => None,
-        }
-    }
-
     /// Takes the shard's answer to what the gateway has asked for this connection.
     pub(super) fn take_answer(
         &mut self,
         now: Instant,
         shared: &mut Shared,
+        question: Question,
         answer: Result<Outcome, Failure>,
     ) {
-        let result = match &mut self.standing {
-            Standing::Greeting(path) => {
-                let path = path.take();
-                return self.greet(shared, path, answer);
-            }
-            Standing::Ended => unreachable!("it has asked nothing more"),
-            Standing::Anonymous(stamps) => stamps.take_answer(now, shared, self.link, answer),
-            Standing::Granted(path) => path.take_answer(now, shared, self.link, answer),
+        let link = self.link;
+        let result = match (question, &mut self.grantee) {
+            (Question::FirstUse, Some(it)) => it.take_date(shared, link, answer),
+            (Question::Seat, Some(it)) => it.take_verdict(now, shared, link, answer),
+            (Question::Stamp, _) => self.stamps.take_answer(now, shared, link, answer),
+            _ => unreachable!("the connection has not asked that"),
         };
-        if let Some(next) = self.next.as_mut().filter(|it| it.is_being_prepared()) {
-            next.failure = result.err();
+        let Err(failure) = result else { return };
+        match (question, failure, &mut self.grantee) {
+            (Question::Stamp, Failure::NotSeated, Some(grantee)) => {
+                grantee.revise(Seat::Unasked);
+                return self.unseated.extend(self.stamps.take_refused());
+            }
+            (Question::Stamp, ..) => self.stamps.take_refused().for_each(|it| shared.fail(it, failure)),
+            (Question::Seat, ..) => self.unseated.drain(..).for_each(|it| shared.fail(it, failure)),
+            _ => return self.fail_next(failure),
+        }
+        if self.next.as_ref().is_some_and(|it| it.demand.writes) {
+            self.fail_next(failure);
         }
     }
 
-    fn greet(&mut self, shared: &mut Shared, path: Option<Path>, answer: Result<Outcome, Failure>) {
-        self.standing = Standing::Ended;
-        let greeting = answer.map(|outcome| match outcome {
-            Outcome::Described(description) => {
-                self.standing = Standing::Anonymous(Stamps::new(shared, self.link, &description));
-                Accepted { size: description.size, grant: None }
-            }
-            Outcome::Opened { grant, size } => {
-                if let Some(mut path) = path {
-                    path.note_opened(grant);
-                    self.standing = Standing::Granted(path);
-                }
-                Accepted { size, grant: Some(grant) }
-            }
-            other => unreachable!("the router has let {other:?} pass for the end of a handshake"),
-        });
-        shared.effects.push((self.link.id, HostEffect::Greet(greeting)));
+    pub(super) fn note_recorded(&mut self, shared: &mut Shared, has_succeeded: bool) {
+        let result = has_succeeded.then_some(()).ok_or(Failure::Unrecorded);
+        self.grantee.as_mut().expect("only a grant is recorded").note_recorded(shared, self.link, result);
+        if let Err(failure) = result {
+            self.fail_next(failure);
+        }
+    }
+
+    fn fail_next(&mut self, failure: Failure) {
+        if let Some(next) = self.next.as_mut().filter(|it| it.is_being_prepared()) {
+            next.failure = Some(failure);
+        }
     }
 
     pub(super) fn announce(
@@ -176,6 +151,7 @@ impl Connection {
     ) {
         let next = Next { demand, stage: Stage::Preparing, failure: self.barred, was_probed: false };
         assert!(self.next.replace(next).is_none(), "two requests are announced at once");
+        assert!(!(demand.writes && demand.is_glance), "a write is announced as a glance");
         self.has_written |= demand.writes;
         self.checks.note_used(now, checks);
         self.advance_next(now, shared);
@@ -220,11 +196,7 @@ impl Connection {
             let done = HostEffect::Done { tag, result, is_unserved };
             return shared.effects.push((self.link.id, done));
         }
-        let (token, probes) = match &self.standing {
-            Standing::Anonymous(stamps) => (stamps.token(), stamps.probes()),
-            Standing::Granted(path) => (path.token(), 0),
-            Standing::Greeting(_) | Standing::Ended => panic!("a request precedes the handshake"),
-        };
+        let (token, probes) = (self.stamps.token(), self.stamps.probes());
         let command = match request {
             HostRequest::Read(extent) => Command::Read(extent, token),
             HostRequest::Write(piece) => Command::Write(piece, token),
@@ -238,27 +210,27 @@ impl Connection {
     pub(super) fn note_done(&mut self, shared: &mut Shared, tag: Tag, writes: bool) {
         self.checks.note_reply(tag);
         self.writes -= usize::from(writes);
-        if writes && let Standing::Anonymous(stamps) = &mut self.standing {
-            stamps.note_done(shared, self.link, tag, self.writes == 0);
+        if writes {
+            self.unseated.retain(|it| *it != tag);
+            self.stamps.note_done(shared, self.link, tag, self.writes == 0);
         }
     }
 
-    /// Has the host of a write checked, for a new `stamp` if one is given.
-    pub(super) fn check(
-        &mut self,
-        now: Instant,
-        shared: &mut Shared,
-        tag: Tag,
-        stamp: Option<WriterStamp>,
-    ) {
-        match (&mut self.standing, stamp) {
-            (Standing::Anonymous(stamps), Some(it)) => stamps.refuse(shared, self.link, tag, it),
-            // No honest node refuses a grant's write for its stamp.
-            (_, Some(_)) => shared.abandon(now, tag),
-            // Whatever replaces this host ends its path or its grant. A process on a shared volume has
-            // no such successor, but the kernel says at no cost whether it is still there.
-            (Standing::Granted(path), None) if !path.is_of_process() => shared.resume(tag, None),
-            (_, None) => self.checks.add(tag),
+    /// The router holds a write until it has what it needs.
+    pub(super) fn hold(&mut self, now: Instant, shared: &mut Shared, tag: Tag, need: Need) {
+        match (need, &mut self.grantee) {
+            (Need::Stamp(stamp), grantee) => {
+                grantee.iter_mut().for_each(|it| it.revise(Seat::Shared));
+                self.stamps.refuse(shared, self.link, tag, stamp);
+            }
+            (Need::Seat, Some(grantee)) => {
+                grantee.revise(Seat::Unasked);
+                self.unseated.push(tag);
+            }
+            // No honest node asks an anonymous connection to take a seat.
+            (Need::Seat, None) => shared.abandon(now, tag),
+            (Need::Check, Some(grantee)) if !grantee.needs_checks() => shared.resume(tag, None),
+            (Need::Check, _) => self.checks.add(tag),
         }
     }
 
@@ -272,8 +244,7 @@ impl Connection {
     ) {
         self.checks.note_used(now, checks);
         self.checks.see(now, shared, check, is_there);
-        if let Standing::Anonymous(stamps) = &mut self.standing
-            && stamps.see(now, shared, check, is_there)
+        if self.stamps.see(now, shared, check, is_there)
             && let Some(next) = self.next.as_mut().filter(|it| it.is_being_prepared())
         {
             next.was_probed = true;
@@ -285,13 +256,22 @@ impl Connection {
         if self.advance_next(now, shared) {
             shared.effects.push((self.link.id, HostEffect::Admitted));
         }
-        let mut writes = self.writes;
-        if let Standing::Anonymous(stamps) = &mut self.standing {
-            let is_being_prepared = self.next.as_ref().is_some_and(Next::is_being_prepared);
-            stamps.advance(shared, self.link, self.checks.used(), is_being_prepared);
-            writes -= stamps.refused_writes();
+        if !self.unseated.is_empty() && matches!(self.seat(now, shared), Seat::Taken | Seat::Shared) {
+            for tag in std::mem::take(&mut self.unseated) {
+                self.hold(now, shared, tag, Need::Check);
+            }
         }
+        let is_being_prepared = self.next.as_ref().is_some_and(Next::is_being_prepared);
+        self.stamps.advance(shared, self.link, self.checks.used(), is_being_prepared);
+        let writes = self.writes - self.stamps.refused_writes() - self.unseated.len();
         self.checks.advance(now, shared, self.link, writes);
+    }
+
+    /// Asks for the seat, if that is due.
+    fn seat(&mut self, now: Instant, shared: &mut Shared) -> Seat {
+        let Some(grantee) = &mut self.grantee else { return Seat::Shared };
+        grantee.ask_for_seat(now, shared, self.link, self.stamps.token());
+        grantee.seat
     }
 
     /// Returns whether this has admitted the announced request.
@@ -316,18 +296,22 @@ impl Connection {
         let Some(next) = self.next.as_mut().filter(|it| it.is_being_prepared()) else {
             return false;
         };
-        if !next.demand.writes || next.failure.is_some() || std::mem::take(&mut next.was_probed) {
+        let Demand { writes, is_glance, since, .. } = next.demand;
+        if is_glance || next.failure.is_some() || std::mem::take(&mut next.was_probed) {
             return true;
         }
-        let is_ready = match &mut self.standing {
-            Standing::Anonymous(stamps) => {
-                let wait = (next.demand.since, self.checks.used());
-                stamps.prepare_write(now, shared, self.link, wait)
+        if self.grantee.as_mut().is_some_and(|it| !it.prepare_use(shared, self.link)) {
+            return false;
+        }
+        if !writes {
+            return true;
+        }
+        let is_ready = match self.seat(now, shared) {
+            Seat::Shared => {
+                self.stamps.prepare_write(now, shared, self.link, (since, self.checks.used()))
             }
-            Standing::Granted(path) => Ok(path.prepare_write(now, shared, self.link)),
-            Standing::Greeting(_) | Standing::Ended => panic!("a request precedes the handshake"),
+            seat => Ok(seat == Seat::Taken),
         };
-        next.failure = is_ready.err();
-        is_ready != Ok(false)
+        is_ready.inspect_err(|failure| self.fail_next(*failure)) != Ok(false)
     }
 }

@@ -1,15 +1,18 @@
 //! The hosts' connections: who each host is, and when each of its requests goes to the router.
 //!
-//! - `connection` takes one connection through its handshake, and its requests through admission.
-//! - `grants` opens a grant's path, and takes its seat before the first write.
-//! - `stamps` protects an anonymous connection's volume from the writes of hosts that have gone.
+//! - `greeting` is a connection's handshake, and `paths` orders those of one grant.
+//! - `connection` takes its requests through admission.
+//! - `grantee` records a process's grant, and takes the seat before the first write.
+//! - `stamps` keeps out the late writes of hosts that have no seat.
 //! - `checks` finds out whether the host of a write that was held up still waits.
 //! - `calls` has the gateway's own requests, and `running` those of the hosts.
 
 mod calls;
 mod checks;
 mod connection;
-mod grants;
+mod grantee;
+mod greeting;
+mod paths;
 mod running;
 mod shared;
 mod stamps;
@@ -18,27 +21,46 @@ mod tests;
 
 use std::time::Duration;
 
-use self::calls::Caller;
+use self::calls::{Call, Question};
 use self::connection::Connection;
-use self::grants::Path;
+use self::greeting::Greeting;
+use self::paths::Turn;
 use self::shared::Shared;
-use super::interface::{ConnectionId, Demand, Handshake, HostEffect, HostEvent, Identity};
-use super::router::RouterInput;
-use super::{Failure, Outcome, Tag, VolumeAddress};
-use crate::types::fence::{Authority, FenceChange, FencingToken, WriterStamp};
-use crate::types::ids::GatewayId;
+use super::interface::{ConnectionId, Demand, Handshake, HostEffect, HostEvent};
+use super::router::{Command, RouterInput};
+use super::{Tag, VolumeAddress};
+use crate::types::fence::{Authority, FenceChange, FencingToken, Grant, GrantId, WriterStamp};
+use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::time::Instant;
 use crate::util::tables::Map;
 
+/// What the router holds a write for.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    /// Proof that its host still waits.
+    Check,
+    /// The same, from after the gateway has heard of this stamp.
+    Stamp(WriterStamp),
+    Seat,
+}
+
+/// The driver bounds the number of connections.
 pub(super) struct Hosts {
-    /// The driver bounds their number.
+    greetings: Map<ConnectionId, Greeting>,
     connections: Map<ConnectionId, Connection>,
     shared: Shared,
 }
 
+fn description(outcome: Outcome) -> Description {
+    match outcome {
+        Outcome::Described(description) => description,
+        other => unreachable!("the router has let {other:?} pass for a description"),
+    }
+}
+
 impl Hosts {
-    pub(super) fn new(gateway: GatewayId, seed: u64) -> Hosts {
-        Hosts { connections: Map::default(), shared: Shared::new(gateway, seed) }
+    pub(super) fn new(seed: u64) -> Hosts {
+        Hosts { greetings: Map::default(), connections: Map::default(), shared: Shared::new(seed) }
     }
 
     pub(super) fn handle(&mut self, now: Instant, id: ConnectionId, event: HostEvent) {
@@ -57,7 +79,10 @@ impl Hosts {
             HostEvent::Seen { check, is_there, checks } => {
                 self.update(now, id, |it, shared| it.see(now, shared, check, is_there, checks));
             }
-            HostEvent::Barred(failure) => self.connections[&id].barred = failure,
+            HostEvent::Recorded(has_succeeded) => {
+                self.update(now, id, |it, shared| it.note_recorded(shared, has_succeeded));
+            }
+            HostEvent::Barred(failure) => self.update(now, id, |it, _| it.barred = failure),
             HostEvent::Gone { answered } => self.disconnect(now, id, answered),
         }
     }
@@ -75,47 +100,91 @@ impl Hosts {
         }
     }
 
-    fn connections_to(&self, address: VolumeAddress) -> impl Iterator<Item = &Connection> {
-        let volume = self.shared.volumes.get(&address.volume);
-        volume.into_iter().flat_map(|it| &it.connections).map(|id| &self.connections[id])
+    fn connect(&mut self, now: Instant, id: ConnectionId, handshake: Handshake) {
+        let greeting = Greeting::new(id, handshake);
+        let grant = greeting.grant();
+        // Its volume has been deleted, and the name has passed to another.
+        if grant.is_some_and(|it| it.volume != greeting.link.address.volume) {
+            return self.shared.effects.push((id, HostEffect::Greet(Err(Failure::OutOfRange))));
+        }
+        assert!(self.greetings.insert(id, greeting).is_none(), "a connection's id is reused");
+        let Some(grant) = grant else { return self.ask_shard(id, Duration::ZERO) };
+        self.shared.paths.enqueue(now, grant, Turn::Open(id));
+        self.take_turn(now, grant);
     }
 
-    fn connect(&mut self, now: Instant, id: ConnectionId, handshake: Handshake) {
-        let mut paths = self.connections_to(handshake.address).filter_map(Connection::path);
-        let open_path = match handshake.identity {
-            Identity::Process(grant) => paths.find_map(|path| path.of_process(grant)),
-            _ => None,
-        };
-        self.shared.volumes.entry(handshake.address.volume).or_default().connections.insert(id);
-        let connection = Connection::open(now, &mut self.shared, id, handshake, open_path);
-        assert!(self.connections.insert(id, connection).is_none(), "a connection's id is reused");
+    fn ask_shard(&mut self, id: ConnectionId, waited: Duration) {
+        let greeting = &mut self.greetings[&id];
+        let (call, command) = greeting.question(&mut self.shared);
+        self.shared.call(call, greeting.link.address, command, waited);
+    }
+
+    fn take_turn(&mut self, now: Instant, grant: Grant) {
+        while let Some((turn, since)) = self.shared.paths.begin_turn(grant) {
+            match turn {
+                Turn::Open(id) if self.greetings.contains_key(&id) => {
+                    self.ask_shard(id, now.since(since));
+                }
+                Turn::Open(_) => self.shared.paths.end_turn(grant),
+                Turn::Leave(address, change) => {
+                    let call = Call { asker: None, turn_of: Some(grant) };
+                    self.shared.call(call, address, Command::Change(change), now.since(since));
+                }
+            }
+        }
+    }
+
+    fn greet(&mut self, now: Instant, id: ConnectionId, answer: Result<Outcome, Failure>) {
+        let greeting = self.greetings.swap_remove(&id).expect("a handshake is answered once");
+        let (address, has_gone) = (greeting.link.address, greeting.has_gone);
+        if let Some(token) = greeting.joined_path().filter(|_| answer.is_err()) {
+            self.leave(now, address, (token, false), true);
+        }
+        match answer.map(|it| greeting.accept(&mut self.shared, description(it))) {
+            Ok((accepted, Some(connection))) => {
+                self.shared.effects.extend((!has_gone).then(|| (id, connection.greet(accepted))));
+                self.shared.volumes.entry(address.volume).or_default().connections.insert(id);
+                self.connections.insert(id, connection);
+                if has_gone {
+                    self.disconnect(now, id, false);
+                }
+            }
+            other => self.shared.effects.push((id, HostEffect::Greet(other.map(|it| it.0)))),
+        }
     }
 
     fn disconnect(&mut self, now: Instant, id: ConnectionId, answered: bool) {
-        let mut connection = self.connections.swap_remove(&id).expect("a connection goes once");
+        self.shared.cancel_questions(id);
+        match self.greetings.get_mut(&id) {
+            Some(greeting) if greeting.is_asking => greeting.has_gone = true,
+            _ => _ = self.greetings.swap_remove(&id),
+        }
+        let Some(connection) = self.connections.swap_remove(&id) else { return };
         let address = connection.link.address;
-        connection.close(now, &mut self.shared);
+        let path = connection.close(now, &mut self.shared);
         let others = &mut self.shared.volumes[&address.volume].connections;
         others.remove(&id);
         if others.is_empty() {
             self.shared.volumes.swap_remove(&address.volume);
         }
-        if let Some((token, was_answered)) = connection.path().and_then(Path::to_leave) {
-            self.leave(now, address, token, answered && was_answered);
-        }
+        self.leave(now, address, path, answered);
     }
 
-    /// Tells the log that a path has ended, or leaves that to one of its remaining connections.
-    fn leave(&mut self, now: Instant, address: VolumeAddress, token: FencingToken, answered: bool) {
-        let is_heir = |it: &&Connection| it.path().is_some_and(|path| path.has(token.authority));
-        let heir = self.connections_to(address).find(is_heir).map(|it| it.link.id);
-        match heir.and_then(|id| self.connections[&id].path_mut()) {
-            Some(path) => path.inherit(answered),
-            None => {
-                let (change, shared) = (FenceChange::Leave { token, answered }, &mut self.shared);
-                shared.calls.enqueue(now, &mut shared.to_router, Caller::Nobody, address, change);
-            }
+    /// Tells the log that a path has ended, if this was its last connection.
+    fn leave(
+        &mut self,
+        now: Instant,
+        address: VolumeAddress,
+        (token, is_noted): (FencingToken, bool),
+        answered: bool,
+    ) {
+        let Authority::Granted { grant: number, path, .. } = token.authority else { return };
+        let grant = Grant { volume: address.volume, id: GrantId { era: token.era, number } };
+        if let Some(was_answered) = self.shared.paths.close((grant, path), answered, is_noted) {
+            let change = Box::new(FenceChange::Leave { token, was_answered });
+            self.shared.paths.enqueue(now, grant, Turn::Leave(address, change));
         }
+        self.take_turn(now, grant);
     }
 
     /// Makes a connection's first write wait for the volume's running writes, if the same host has
@@ -123,8 +192,9 @@ impl Hosts {
     /// alive here, and an old write must not be applied after a new one.
     fn finish_earlier_writes(&mut self, id: ConnectionId) {
         let link = self.connections[&id].link;
-        let is_alike = |it: &Connection| it.link.attachment.host == link.attachment.host;
-        if self.connections_to(link.address).any(|it| it.link.id != id && is_alike(it)) {
+        let is_alike = |it: &ConnectionId| self.connections[it].link.certified_host == link.certified_host;
+        let mut connections = self.shared.volumes[&link.address.volume].connections.iter();
+        if connections.any(|it| *it != id && is_alike(it)) {
             self.shared.running.hold_back_writes(&mut self.shared.admission, link.address.volume);
         }
     }
@@ -137,33 +207,33 @@ impl Hosts {
         result: Result<Outcome, Failure>,
         peer_wait: Duration,
     ) {
-        let Shared { calls, running, admission, to_router, .. } = &mut self.shared;
-        let Some((caller, address)) = calls.finish(now, to_router, tag) else {
-            let finished = running.finish(now, admission, tag, peer_wait);
-            let is_unserved = matches!(result, Err(Failure::Unavailable)) && finished.was_awaited;
-            let id = finished.connection;
-            self.update(now, id, |it, shared| it.note_done(shared, tag, finished.writes));
-            return self.shared.effects.push((id, HostEffect::Done { tag, result, is_unserved }));
-        };
-        match (caller, result) {
-            (Caller::Opener(id, path, attachment), Ok(Outcome::Opened { grant, .. }))
-                if !self.connections.contains_key(&id) =>
-            {
-                let (authority, stamp) = (Authority::Granted(grant, path), WriterStamp::default());
-                self.leave(now, address, FencingToken { attachment, authority, stamp }, false);
+        if let Some(Call { asker, turn_of }) = self.shared.calls.finish(tag) {
+            match asker {
+                Some((id, Question::Handshake)) => self.greet(now, id, result),
+                Some((id, question)) => {
+                    self.update(now, id, |it, shared| it.take_answer(now, shared, question, result));
+                }
+                None => {}
             }
-            (Caller::Opener(id, ..) | Caller::Connection(id), result) => {
-                self.update(now, id, |it, shared| it.take_answer(now, shared, result));
+            if let Some(grant) = turn_of {
+                self.shared.paths.end_turn(grant);
+                self.take_turn(now, grant);
             }
-            (Caller::Nobody, _) => {}
+            return;
         }
+        let finished = self.shared.running.finish(now, &mut self.shared.admission, tag, peer_wait);
+        let result = result.map_err(|failure| finished.refusal.unwrap_or(failure));
+        let is_unserved = matches!(result, Err(Failure::Unavailable)) && finished.was_awaited;
+        let id = finished.connection;
+        self.update(now, id, |it, shared| it.note_done(shared, tag, finished.writes));
+        self.shared.effects.push((id, HostEffect::Done { tag, result, is_unserved }));
     }
 
-    /// The router holds a write until its host has been checked, for a new `stamp` if one is given.
-    pub(super) fn check(&mut self, now: Instant, tag: Tag, stamp: Option<WriterStamp>) {
+    /// The router holds a write until it has what it needs.
+    pub(super) fn hold(&mut self, now: Instant, tag: Tag, need: Need) {
         let id = self.shared.running.await_host(now, tag);
         match self.connections.contains_key(&id) {
-            true => self.update(now, id, |it, shared| it.check(now, shared, tag, stamp)),
+            true => self.update(now, id, |it, shared| it.hold(now, shared, tag, need)),
             false => self.shared.abandon(now, tag),
         }
     }
@@ -195,7 +265,8 @@ impl Hosts {
     }
 
     pub(super) fn is_overdue(&self, now: Instant, id: ConnectionId, demand: Demand) -> bool {
-        let address = self.connections[&id].link.address;
+        let link = self.connections.get(&id).map_or_else(|| self.greetings[&id].link, |it| it.link);
+        let address = link.address;
         !self.shared.is_stopping && self.shared.admission.is_overdue(now, address, demand)
     }
 

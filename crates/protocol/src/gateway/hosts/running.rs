@@ -9,6 +9,7 @@ use crate::gateway::Tag;
 use crate::gateway::admission::{Admission, Permit};
 use crate::gateway::interface::ConnectionId;
 use crate::types::ids::VolumeId;
+use crate::types::outcome::Failure;
 use crate::types::time::Instant;
 use crate::util::tables::Map;
 
@@ -28,12 +29,15 @@ struct Request {
     was_left_early: bool,
     /// Whether its host has yet to pass a check.
     awaits_host: bool,
+    refusal: Option<Failure>,
 }
 
 pub(super) struct Finished {
     pub(super) connection: ConnectionId,
     pub(super) writes: bool,
     pub(super) was_awaited: bool,
+    /// Why it was abandoned, if the log has refused its connection a seat or a stamp.
+    pub(super) refusal: Option<Failure>,
 }
 
 /// Admission bounds the number of requests.
@@ -51,7 +55,7 @@ impl Running {
             permit,
             probes_before: probes,
             was_left_early: false,
-            awaits_host: false,
+            awaits_host: false, refusal: None,
         };
         assert!(tag < FIRST_TAG, "a host's request has a tag of the gateway's own");
         assert!(self.requests.insert(tag, request).is_none(), "a tag is in use twice");
@@ -65,19 +69,19 @@ impl Running {
         peer_wait: Duration,
     ) -> Finished {
         let request = self.requests.swap_remove(&tag).expect("a request is answered once");
-        let writes = request.permit.demand().writes;
+        let writes = request.permit.writes();
         admission.release(now, request.permit, peer_wait);
-        Finished { connection: request.connection, writes, was_awaited: !request.was_left_early }
+        Finished { connection: request.connection, writes, was_awaited: !request.was_left_early, refusal: request.refusal }
     }
 
     pub(super) fn has_writes(&self) -> bool {
-        self.requests.values().any(|it| it.permit.demand().writes)
+        self.requests.values().any(|it| it.permit.writes())
     }
 
     /// A write's bytes, and how many probes its connection had passed when it was sent.
     pub(super) fn size_and_probes(&self, tag: Tag) -> (u64, usize) {
         let request = &self.requests[&tag];
-        (request.permit.demand().bytes, request.probes_before)
+        (request.permit.bytes(), request.probes_before)
     }
 
     /// Makes the volume's new writes wait for those that are running.
@@ -96,9 +100,13 @@ impl Running {
         tags
     }
 
+    pub(super) fn note_refusal(&mut self, tag: Tag, failure: Failure) {
+        self.requests[&tag].refusal = Some(failure);
+    }
+
     pub(super) fn note_left(&mut self, now: Instant, tag: Tag) {
         let request = &mut self.requests[&tag];
-        request.was_left_early |= now.since(request.permit.demand().since) < HOST_PATIENCE_MIN;
+        request.was_left_early |= now.since(request.permit.since()) < HOST_PATIENCE_MIN;
     }
 
     /// Notes that a write waits for a check of its host, and returns its connection.

@@ -1,15 +1,18 @@
 //! The state that all of a gateway's connections share.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use super::calls::{Caller, Calls};
+use super::calls::{Call, Calls, Question};
+use super::paths::Paths;
 use super::running::Running;
 use crate::gateway::admission::Admission;
 use crate::gateway::interface::{CheckId, ConnectionId, HostEffect, Proof};
 use crate::gateway::router::{Command, RouterInput};
 use crate::gateway::{Tag, VolumeAddress};
-use crate::types::fence::{Attachment, WriterStamp};
-use crate::types::ids::{GatewayId, VolumeId};
+use crate::types::fence::{NameHash, WriterStamp};
+use crate::types::ids::VolumeId;
+use crate::types::outcome::Failure;
 use crate::types::time::Instant;
 use crate::util::rng::Rng;
 use crate::util::tables::Map;
@@ -19,7 +22,8 @@ use crate::util::tables::Map;
 pub(super) struct Link {
     pub(super) id: ConnectionId,
     pub(super) address: VolumeAddress,
-    pub(super) attachment: Attachment,
+    /// The name in its host's certificate.
+    pub(super) certified_host: Option<NameHash>,
 }
 
 /// A volume that has connections.
@@ -31,12 +35,12 @@ pub(super) struct OpenVolume {
 }
 
 pub(super) struct Shared {
-    pub(super) gateway: GatewayId,
     pub(super) rng: Rng,
     pub(super) volumes: Map<VolumeId, OpenVolume>,
     pub(super) admission: Admission,
     pub(super) running: Running,
     pub(super) calls: Calls,
+    pub(super) paths: Paths,
     /// Whether requests are now neither begun nor answered. Their hosts will send them again.
     pub(super) is_stopping: bool,
     /// When each connection that sits out a wait is to be looked at again.
@@ -47,14 +51,13 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub(super) fn new(gateway: GatewayId, seed: u64) -> Shared {
+    pub(super) fn new(seed: u64) -> Shared {
         Shared {
-            gateway,
             rng: Rng::new(seed),
             volumes: Map::default(),
             admission: Admission::default(),
             running: Running::default(),
-            calls: Calls::default(),
+            calls: Calls::default(), paths: Paths::default(),
             is_stopping: false,
             alarms: BTreeSet::new(),
             last_check: CheckId(0),
@@ -64,12 +67,21 @@ impl Shared {
     }
 
     pub(super) fn newest_stamp(&mut self, link: Link) -> &mut WriterStamp {
-        &mut self.volumes[&link.address.volume].stamp
+        &mut self.volumes.entry(link.address.volume).or_default().stamp
     }
 
-    /// Asks the shard something for a connection, which has one such question open at a time.
-    pub(super) fn call(&mut self, link: Link, command: Command) {
-        self.calls.start(&mut self.to_router, Caller::Connection(link.id), link.address, command);
+    pub(super) fn call(&mut self, call: Call, to: VolumeAddress, command: Command, waited: Duration) {
+        self.to_router.push(RouterInput::Request(self.calls.start(call), to, command, waited));
+    }
+
+    pub(super) fn ask(&mut self, link: Link, question: Question, command: Command) {
+        let call = Call { asker: Some((link.id, question)), turn_of: None };
+        self.call(call, link.address, command, Duration::ZERO);
+    }
+
+    /// Sends nothing more that a connection has asked.
+    pub(super) fn cancel_questions(&mut self, id: ConnectionId) {
+        self.to_router.extend(self.calls.of(id).map(RouterInput::Abandon));
     }
 
     pub(super) fn ask_for_check(&mut self, link: Link, proof: Proof) -> CheckId {
@@ -89,6 +101,11 @@ impl Shared {
 
     pub(super) fn abandon(&mut self, now: Instant, tag: Tag) {
         self.running.note_left(now, tag);
+        self.to_router.push(RouterInput::Abandon(tag));
+    }
+
+    pub(super) fn fail(&mut self, tag: Tag, failure: Failure) {
+        self.running.note_refusal(tag, failure);
         self.to_router.push(RouterInput::Abandon(tag));
     }
 

@@ -1,4 +1,4 @@
-//! Obtains the [`WriterStamp`] for a connection's writes.
+//! Obtains the [`WriterStamp`] for the writes of a connection that has no seat.
 //!
 //! A connection may use a stamp once its client is known to have been there after the gateway heard
 //! of that stamp. The handshake shows that for the stamp that it is told, since a client writes only
@@ -7,11 +7,12 @@
 //! that needs one after another holds the stamp first, each time for longer. A large write that is
 //! refused holds it at once, because each refusal wastes all of that write which is on its way.
 
-use super::calls::Caller;
+use super::calls::{Call, Question};
 use super::shared::{Link, Shared};
+use crate::gateway::Tag;
 use crate::gateway::interface::{CheckId, HostEffect, Proof};
-use crate::gateway::{Description, Failure, Outcome, Tag};
-use crate::types::fence::{Authority, FenceChange, FencingToken, PathId, StampHold, WriterStamp};
+use crate::types::fence::{ConnectionNonce, FenceChange, FencingToken, StampHold, WriterStamp};
+use crate::types::outcome::{Failure, Outcome};
 use crate::types::time::Instant;
 
 /// The hold that precedes a probe, by the number of probes that have not led to a reply.
@@ -54,12 +55,12 @@ enum Step {
     Probing(CheckId, WriterStamp),
 }
 
-/// An anonymous connection's stamp, and its progress towards a newer one.
+/// A connection's stamp, and its progress towards a newer one.
 pub(super) struct Stamps {
     /// It has the stamp that the connection may use.
     token: FencingToken,
     /// What the log knows the connection's holds by.
-    path: PathId,
+    nonce: ConnectionNonce,
     step: Step,
     has_started: bool,
     /// Whether it has asked for a hold since it last released one.
@@ -73,13 +74,12 @@ pub(super) struct Stamps {
 }
 
 impl Stamps {
-    /// Takes the stamp that the shard has named during the handshake.
-    pub(super) fn new(shared: &mut Shared, link: Link, described: &Description) -> Stamps {
-        let (authority, stamp) = (Authority::Anonymous(described.now), described.stamp);
-        *shared.newest_stamp(link) = stamp;
+    /// The `token` has the stamp that the shard has named during the handshake.
+    pub(super) fn new(shared: &mut Shared, link: Link, token: FencingToken) -> Stamps {
+        *shared.newest_stamp(link) = token.stamp;
         Stamps {
-            token: FencingToken { attachment: link.attachment, authority, stamp },
-            path: PathId(shared.rng.next_u32()),
+            token,
+            nonce: ConnectionNonce(shared.rng.next_u64()),
             step: Step::Idle,
             has_started: false,
             has_held: false,
@@ -127,7 +127,7 @@ impl Stamps {
         let (token, stamp) = (self.token, WriterStamp(shared.rng.next_u32()));
         let (known, waited) = (Some(token.stamp), wait.map(|it| (it.stamp, it.hold)));
         self.step = Step::Starting(stamp, wait);
-        shared.call(link, FenceChange::StartWriting { token, known, stamp, waited }.into());
+        shared.ask(link, Question::Stamp, FenceChange::StartWriting { token, known, stamp, waited }.into());
     }
 
     /// Begins to make the newest stamp usable, after so many `probes` that have led to no reply.
@@ -136,8 +136,8 @@ impl Stamps {
             return self.probe(shared, link);
         };
         (self.step, self.has_held) = (Step::Holding, true);
-        let change = FenceChange::HoldStamp { token: self.token, path: self.path, hold };
-        shared.call(link, change.into());
+        let change = FenceChange::HoldStamp { token: self.token, connection: self.nonce, hold };
+        shared.ask(link, Question::Stamp, change.into());
     }
 
     fn probe(&mut self, shared: &mut Shared, link: Link) {
@@ -176,10 +176,7 @@ impl Stamps {
                 *shared.newest_stamp(link) = held;
                 self.probe(shared, link);
             }
-            (_, answer) => {
-                self.abandon_refused(now, shared);
-                return Err(answer.err().unwrap_or(Failure::Unavailable));
-            }
+            (_, answer) => return Err(answer.err().unwrap_or(Failure::Unavailable)),
         }
         Ok(())
     }
@@ -201,13 +198,13 @@ impl Stamps {
             (self.token.stamp, self.probes) = (stamp, self.probes + 1);
         } else {
             self.absent_at = Some(now);
-            self.abandon_refused(now, shared);
+            self.take_refused().for_each(|tag| shared.abandon(now, tag));
         }
         is_there
     }
 
-    fn abandon_refused(&mut self, now: Instant, shared: &mut Shared) {
-        self.refused.drain(..).for_each(|(tag, _)| shared.abandon(now, tag));
+    pub(super) fn take_refused(&mut self) -> impl Iterator<Item = Tag> {
+        self.refused.drain(..).map(|(tag, _)| tag)
     }
 
     /// Has a write that the log has refused because of this `stamp` sent again, if its client still waits.
@@ -249,8 +246,8 @@ impl Stamps {
     pub(super) fn note_done(&mut self, shared: &mut Shared, link: Link, tag: Tag, is_last: bool) {
         self.refused.retain(|(it, _)| *it != tag);
         if is_last && std::mem::take(&mut self.has_held) {
-            let release = FenceChange::ReleaseStamp { path: self.path }.into();
-            shared.calls.start(&mut shared.to_router, Caller::Nobody, link.address, release);
+            let release = FenceChange::ReleaseStamp { connection: self.nonce }.into();
+            shared.call(Call::default(), link.address, release, Default::default());
         }
     }
 }

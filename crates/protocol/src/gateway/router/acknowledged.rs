@@ -36,8 +36,6 @@ pub(super) struct Commit {
 
 #[derive(Default)]
 pub(super) struct SavedPoints {
-    /// Whether the driver keeps the points. If not, no commit is held.
-    is_kept: bool,
     /// What the driver has been told to save.
     pub(super) all: Acknowledged,
     /// The shards whose points may differ from those.
@@ -58,7 +56,7 @@ pub(super) struct SavedPoints {
 impl SavedPoints {
     pub(super) fn inheriting(all: Acknowledged) -> SavedPoints {
         let inherited = all.keys().copied().collect();
-        SavedPoints { is_kept: true, inherited, all, ..SavedPoints::default() }
+        SavedPoints { inherited, all, ..SavedPoints::default() }
     }
 
     pub(super) fn set_placements(
@@ -99,20 +97,13 @@ impl SavedPoints {
         }
     }
 
-    /// Returns the commit if it need not be held.
-    pub(super) fn hold(&mut self, commit: Commit) -> Option<Commit> {
-        if !self.is_kept {
-            return Some(commit);
-        }
+    pub(super) fn hold(&mut self, commit: Commit) {
         self.note_change(commit.shard);
         self.unsaved.push(commit);
-        None
     }
 
     pub(super) fn note_change(&mut self, shard: ShardId) {
-        if self.is_kept {
-            self.changed.insert(shard);
-        }
+        self.changed.insert(shard);
     }
 
     /// Returns what the driver is to save, unless a save is under way or nothing waits for one.

@@ -27,6 +27,10 @@ pub(super) struct UnreportedCuts {
 }
 
 impl UnreportedCuts {
+    pub(super) fn inheriting(all: Cuts) -> UnreportedCuts {
+        UnreportedCuts { all, ..UnreportedCuts::default() }
+    }
+
     pub(super) fn watch(&mut self, id: ShardId) {
         self.watched.insert(id);
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Command, GatewayOutput, ShardId, Tag};
+use super::{Command, RouterOutput, ShardId, Tag};
 use crate::types::class::BULK_PART;
 use crate::types::config::Timeline;
 use crate::types::extent::{Content, Extent, Piece};
@@ -52,7 +52,7 @@ struct Job {
 #[derive(Default)]
 pub(super) struct Jobs {
     open: BTreeMap<Tag, Job>,
-    answers: Vec<GatewayOutput>,
+    answers: Vec<RouterOutput>,
 }
 
 impl Jobs {
@@ -89,15 +89,19 @@ impl Jobs {
 
     /// Holds a part that the log has refused because the volume has `stamp`, and asks the driver.
     pub(super) fn await_confirmation(&mut self, tag: Tag, part: RequestId, stamp: WriterStamp) {
-        self.hold(tag, part, GatewayOutput::Confirm(tag, stamp));
+        self.hold(tag, part, RouterOutput::Confirm(tag, stamp));
     }
 
     pub(super) fn await_host_check(&mut self, tag: Tag, part: RequestId) {
-        self.hold(tag, part, GatewayOutput::CheckHost(tag));
+        self.hold(tag, part, RouterOutput::CheckHost(tag));
+    }
+
+    pub(super) fn await_seat(&mut self, tag: Tag, part: RequestId) {
+        self.hold(tag, part, RouterOutput::TakeSeat(tag));
     }
 
     /// A write has one question open at a time. A part that needed another comes back here.
-    fn hold(&mut self, tag: Tag, part: RequestId, question: GatewayOutput) {
+    fn hold(&mut self, tag: Tag, part: RequestId, question: RouterOutput) {
         let job = self.open.get_mut(&tag).expect("a part without a job");
         if job.unconfirmed.is_empty() {
             self.answers.push(question);
@@ -186,19 +190,19 @@ impl Jobs {
         if let Ok(Outcome::Read(pieces)) = &mut result {
             pieces.sort_by_key(|piece| piece.offset);
         }
-        self.answers.push(GatewayOutput::Done(tag, result, job.peer_wait));
+        self.answers.push(RouterOutput::Done(tag, result, job.peer_wait));
         self.open.remove(&tag);
     }
 
-    pub(super) fn take_answers(&mut self) -> impl Iterator<Item = GatewayOutput> {
+    pub(super) fn take_answers(&mut self) -> impl Iterator<Item = RouterOutput> {
         self.answers.drain(..)
     }
 }
 
 fn split(command: Command) -> Vec<Command> {
     match command {
-        Command::Read(extent) if extent.len > PART_MAX => {
-            cut(extent, PART_MAX).map(Command::Read).collect()
+        Command::Read(extent, token) if extent.len > PART_MAX => {
+            cut(extent, PART_MAX).map(|part| Command::Read(part, token)).collect()
         }
         Command::Write(Piece { offset, content: Content::Data(data) }, token)
             if data.len() as u64 > BULK_PART =>

@@ -1,4 +1,5 @@
-//! The gateway, which sends each request of a host to a replica that can serve it.
+//! The half of the gateway that faces the nodes. It sends each request to a replica that can serve it.
+//! Its driver is the [`Gateway`](super::Gateway), or a test that needs a bare client of the nodes.
 //!
 //! The gateway hides failures by sending a request again, to whichever replica then reports an open
 //! route. The log drops duplicates, so a resent write is applied once. Every write carries an
@@ -26,8 +27,6 @@ mod timeout_scan;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 pub use self::acknowledged::{Acknowledged, PointChanges};
 use self::acknowledged::{Commit, SavedPoints};
 pub use self::cuts::Cuts;
@@ -37,15 +36,15 @@ pub use self::shard::SEND_DEADLINE;
 use self::shard::{Context, SendOutcome, Shard, WindowWait};
 use self::shards::Shards;
 use self::timeout_scan::TimeoutScan;
+use super::{Saved, Tag, VolumeAddress};
 use crate::connections::{Change, Connections, Heard};
-use crate::log::fence::SessionChange;
 use crate::machine::Rejection;
 use crate::types::class::Class;
 use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece};
-use crate::types::fence::{FencingToken, SessionNumber, WriterStamp};
+use crate::types::fence::{FenceChange, FencingToken, WriterStamp};
 use crate::types::ids::{
-    GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
+    GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
 };
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
@@ -61,62 +60,48 @@ use crate::{Effect, Event, Machine};
 /// has buffered for each socket, and so to see a close that is queued behind that data.
 const RESUME_DELAY: Duration = Duration::from_millis(250);
 
-newtype! {
-    /// The driver's id for a request. It is unique among the requests that are not yet answered.
-    Tag(u64)
-}
-
-/// Where a volume lives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VolumeAddress {
-    pub group: GroupId,
-    pub shard: ShardIndex,
-    pub volume: VolumeId,
-}
-
-impl VolumeAddress {
-    pub fn image(self) -> ImageId {
-        ImageId { group: self.group, volume: self.volume }
-    }
-}
-
 /// A host's request, of any size. The gateway splits it into parts.
 #[derive(Clone, Debug)]
 pub enum Command {
-    Read(Extent),
+    Read(Extent, FencingToken),
     /// Writes data or zeros.
     Write(Piece, FencingToken),
     /// Asks which ranges of the extent hold data.
-    Map(Extent),
+    Map(Extent, FencingToken),
     /// Asks for what a new connection must know of the volume. It is as fresh as a read.
     Describe,
-    /// Opens, registers or closes a host's session on a volume. The answer is [`Outcome::Written`],
-    /// or [`Failure::Fenced`] if the command opens a session that may not write. The driver sends a
-    /// volume's session changes one at a time, to keep their order.
-    Session(SessionNumber, SessionChange),
+    /// Changes who may write, or the volume's stamp.
+    Change(Box<FenceChange>),
+}
+
+impl From<FenceChange> for Command {
+    fn from(change: FenceChange) -> Command {
+        Command::Change(Box::new(change))
+    }
 }
 
 impl Command {
     /// Checks that a node's `outcome` is an answer to this command.
     fn validate_outcome(&self, outcome: &Outcome) -> Validity {
         match self {
-            Command::Read(extent) => outcome.validate_read(*extent),
-            Command::Map(extent) => outcome.validate_map(*extent),
-            Command::Describe => {
+            Command::Read(extent, _) => outcome.validate_read(*extent),
+            Command::Map(extent, _) => outcome.validate_map(*extent),
+            Command::Write(..) => outcome.validate_written(),
+            Command::Change(change) if !change.is_described() => outcome.validate_written(),
+            Command::Describe | Command::Change(_) => {
                 require(matches!(outcome, Outcome::Described(_)), "it is not a description")
             }
-            Command::Write(..) | Command::Session(..) => outcome.validate_written(),
         }
     }
 
     fn is_logged(&self) -> bool {
-        matches!(self, Command::Write(..) | Command::Session(..))
+        matches!(self, Command::Write(..) | Command::Change(_))
     }
 }
 
-/// What the driver tells the gateway.
+/// What the driver tells the router.
 #[derive(Debug)]
-pub enum GatewayInput {
+pub enum RouterInput {
     /// The nodes that hold a group's replicas, including replicas that are being moved away. The
     /// driver sends this before the group's first request, and again whenever it changes.
     Placements(GroupId, Vec<Placement>),
@@ -127,7 +112,7 @@ pub enum GatewayInput {
     /// may have forged their commits, so those fail no write, and the shard's next commit replaces them.
     /// Until then they still reveal a rollback. It replaces the previous set.
     Removed(BTreeSet<NodeId>),
-    /// A request, and how long it has already waited in the driver. One [`GatewayOutput::Done`]
+    /// A request, and how long it has already waited in the driver. One [`RouterOutput::Done`]
     /// answers it within 10 seconds, including that wait. The driver bounds the number of
     /// outstanding requests.
     Request(Tag, VolumeAddress, Command, Duration),
@@ -138,28 +123,29 @@ pub enum GatewayInput {
     Confirmed(Tag, WriterStamp),
     /// The host still waits for this write.
     HostChecked(Tag),
-    /// The driver has carried out the last [`GatewayOutput::SavePoints`], or waits no longer for its disk.
+    /// The driver has carried out the last [`RouterOutput::SavePoints`], or waits no longer for its disk.
     PointsSaved,
 }
 
-/// What the gateway tells the driver.
+/// What the router tells the driver.
 #[derive(Debug)]
-pub enum GatewayOutput {
+pub enum RouterOutput {
     /// The duration is the longest [peer wait](GroupMessage::Reply) of the request's parts, together
     /// with the wait for the gateway's own disk.
     Done(Tag, Result<Outcome, Failure>, Duration),
     /// The log has refused a part of this write because the volume has this stamp. The write waits
-    /// for [`GatewayInput::Confirmed`] or [`GatewayInput::Abandon`], or else fails in time.
+    /// for [`RouterInput::Confirmed`] or [`RouterInput::Abandon`], or else fails in time.
     Confirm(Tag, WriterStamp),
     /// This write has waited for its first turn, through an outage, or while its blocks were
     /// rewritten. It waits for
-    /// [`GatewayInput::HostChecked`] or [`GatewayInput::Abandon`], or else fails in time.
-    /// See [`Gateway::with_host_checks`].
+    /// [`RouterInput::HostChecked`] or [`RouterInput::Abandon`], or else fails in time.
     CheckHost(Tag),
-    /// Save these in place of the last, for [`Gateway::with_cuts`]. Nothing waits for that.
+    /// The log has refused a part of this write because its grant lacks the seat. It waits as for a check.
+    TakeSeat(Tag),
+    /// Save these in place of the last, for [`Saved::cuts`]. Nothing waits for that.
     SaveCuts(Cuts),
-    /// Save these changes, for [`Gateway::with_acknowledged`]. Writes wait for the answer, which is
-    /// [`GatewayInput::PointsSaved`]. So it must come well within a [`LEASE`], whatever the disk does.
+    /// Save these changes, for [`Saved::points`]. Writes wait for the answer, which is
+    /// [`RouterInput::PointsSaved`]. So it must come well within a [`LEASE`], whatever the disk does.
     SavePoints(PointChanges),
 }
 
@@ -175,8 +161,8 @@ fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> 
     placements.iter().copied().filter(|placement| placement.shard == shard).collect()
 }
 
-/// The gateway's state machine.
-pub struct Gateway {
+/// The requests that are under way, and the routes to their shards.
+pub struct Router {
     context: Context,
     last_event: Instant,
     resuming_until: Instant,
@@ -194,25 +180,20 @@ pub struct Gateway {
     blocked: BTreeMap<WindowWait, ReadyQueue<QueueId>>,
 }
 
-impl Gateway {
-    pub fn incarnation(&self) -> Incarnation {
-        self.context.incarnation
-    }
-
+impl Router {
     /// The driver must pass a new `seed` at every start. A gateway keeps no request on disk, so it
     /// sends no write until all the writes of its previous incarnation have expired.
-    pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {
+    pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant, saved: Saved) -> Router {
         let context = Context {
             id,
             incarnation: Incarnation(Rng::new(seed).next_u32()),
             site,
             writes_from: now + with_drift(REQUEST_LIFE),
-            checks_hosts: false,
             connections: Connections::new(now),
             windows: BTreeMap::new(),
             removed: BTreeSet::new(),
         };
-        Gateway {
+        Router {
             context,
             last_event: now,
             resuming_until: now,
@@ -220,31 +201,12 @@ impl Gateway {
             placements: BTreeMap::new(),
             kept_connected: BTreeSet::new(),
             shards: Shards::default(),
-            cuts: UnreportedCuts::default(),
-            points: SavedPoints::default(),
+            cuts: UnreportedCuts::inheriting(saved.cuts),
+            points: SavedPoints::inheriting(saved.points),
             busy: TimeoutScan::default(),
             ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
         }
-    }
-
-    /// For a driver whose hosts can leave unnoticed, and which answers [`GatewayOutput::CheckHost`].
-    pub fn with_host_checks(mut self) -> Gateway {
-        self.context.checks_hosts = true;
-        self
-    }
-
-    /// For a driver that answers [`GatewayOutput::SavePoints`]. It takes the points that earlier runs have
-    /// saved. A group's copies are told them as soon as the driver has given its placements.
-    pub fn with_acknowledged(mut self, points: Acknowledged) -> Gateway {
-        self.points = SavedPoints::inheriting(points);
-        self
-    }
-
-    /// Takes the last [`GatewayOutput::SaveCuts`] of an earlier run.
-    pub fn with_cuts(mut self, cuts: Cuts) -> Gateway {
-        self.cuts.all = cuts;
-        self
     }
 
     /// Whether the process has just resumed from a pause. While this holds, the driver should
@@ -322,8 +284,8 @@ impl Gateway {
             }
             _ => return,
         }
-        if let Some(commit) = commit.and_then(|commit| self.points.hold(commit)) {
-            shard.release_commit(now, &mut self.jobs, commit, timeline);
+        if let Some(commit) = commit {
+            self.points.hold(commit);
         }
         self.ready.extend(queues_of(id, shard));
     }
@@ -340,9 +302,9 @@ impl Gateway {
         self.ready.extend(queues_of(id, shard));
     }
 
-    fn handle_input(&mut self, now: Instant, input: GatewayInput) {
+    fn handle_input(&mut self, now: Instant, input: RouterInput) {
         match input {
-            GatewayInput::Placements(group, placements) => {
+            RouterInput::Placements(group, placements) => {
                 for (id, shard) in self.shards.of(group) {
                     shard.set_placements(now, &mut self.context, placements_in(&placements, id.1));
                     // A group that was empty has had its points dropped.
@@ -351,15 +313,15 @@ impl Gateway {
                 self.points.set_placements(now, &mut self.context.connections, group, &placements);
                 self.placements.insert(group, placements);
             }
-            GatewayInput::KeepConnected(nodes) => {
+            RouterInput::KeepConnected(nodes) => {
                 let connections = &mut self.context.connections;
                 nodes.iter().for_each(|node| connections.dial(now, Peer::Node(*node)));
                 for node in std::mem::replace(&mut self.kept_connected, nodes) {
                     connections.release(now, Peer::Node(node));
                 }
             }
-            GatewayInput::Removed(nodes) => self.context.removed = nodes,
-            GatewayInput::Request(tag, address, command, waited) => {
+            RouterInput::Removed(nodes) => self.context.removed = nodes,
+            RouterInput::Request(tag, address, command, waited) => {
                 let id = (address.group, address.shard);
                 let shard = self.shards.get_or_insert_with(id, || {
                     let placements =
@@ -382,19 +344,19 @@ impl Gateway {
                 self.busy.insert(id);
                 self.ready.extend(queues_of(id, shard));
             }
-            GatewayInput::Abandon(tag) => {
+            RouterInput::Abandon(tag) => {
                 self.jobs.abandon(tag);
                 self.release(tag);
             }
-            GatewayInput::Confirmed(tag, stamp) => {
+            RouterInput::Confirmed(tag, stamp) => {
                 self.jobs.confirm(tag, stamp);
                 self.release(tag);
             }
-            GatewayInput::HostChecked(tag) => {
+            RouterInput::HostChecked(tag) => {
                 self.jobs.note_host_seen(tag, now);
                 self.release(tag);
             }
-            GatewayInput::PointsSaved => {
+            RouterInput::PointsSaved => {
                 self.points.finish_save().into_iter().for_each(|it| self.release_commit(now, it));
             }
         }
@@ -431,11 +393,11 @@ impl Gateway {
     }
 }
 
-impl Machine for Gateway {
-    type Input = GatewayInput;
-    type Output = GatewayOutput;
+impl Machine for Router {
+    type Input = RouterInput;
+    type Output = RouterOutput;
 
-    fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
+    fn handle(&mut self, now: Instant, event: Event<RouterInput>) {
         if self.was_paused(now) {
             self.resuming_until = now + RESUME_DELAY;
             self.context.writes_from = self.context.writes_from.max(self.resuming_until);
@@ -454,7 +416,7 @@ impl Machine for Gateway {
         }
     }
 
-    fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
+    fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<RouterOutput>>) {
         while let Some(queue @ (id, class)) = self.next_ready() {
             let shard = self.shards.get_mut(id).expect("a ready queue belongs to a known shard");
             match shard.send_batch(now, class, &mut self.context, &mut self.jobs) {
@@ -465,9 +427,9 @@ impl Machine for Gateway {
         }
         self.context.connections.flush(effects);
         let cuts = self.cuts.scan(now, &mut self.shards);
-        effects.extend(cuts.map(GatewayOutput::SaveCuts).map(Effect::Local));
+        effects.extend(cuts.map(RouterOutput::SaveCuts).map(Effect::Local));
         let points = self.points.start_save(&mut self.shards);
-        effects.extend(points.map(GatewayOutput::SavePoints).map(Effect::Local));
+        effects.extend(points.map(RouterOutput::SavePoints).map(Effect::Local));
         effects.extend(self.jobs.take_answers().map(Effect::Local));
     }
 

@@ -11,10 +11,11 @@ use super::job::{Jobs, Part};
 use super::{Command, ShardId};
 use crate::connections::Connections;
 use crate::log::reservations::Reservation;
-use crate::log::{SessionUpdate, Write};
+use crate::log::{FenceUpdate, Write};
 use crate::types::class::Class;
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Content;
+use crate::types::fence::FenceChange;
 use crate::types::ids::{
     GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
 };
@@ -71,7 +72,6 @@ pub(super) struct Context {
     pub(super) site: Site,
     /// No write is sent before this time, which follows a start or a pause.
     pub(super) writes_from: Instant,
-    pub(super) checks_hosts: bool,
     pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
     pub(super) removed: BTreeSet<NodeId>,
@@ -135,9 +135,9 @@ struct Pending {
 impl Pending {
     fn payload(&self) -> u64 {
         match &self.part.command {
-            Command::Read(extent) => extent.len,
+            Command::Read(extent, _) => extent.len,
             Command::Write(piece, _) => piece.payload(),
-            Command::Map(_) | Command::Describe | Command::Session(..) => 0,
+            Command::Map(..) | Command::Describe | Command::Change(_) => 0,
         }
     }
 
@@ -165,11 +165,15 @@ fn fingerprint(volume: VolumeId, command: &Command, clock: Instant) -> Fingerpri
             Content::Data(data) => (piece.offset, XxHash3_64::oneshot(data)),
             Content::Zero(len) | Content::Lost(len) => (piece.offset, *len),
         },
-        Command::Session(number, _) => (u64::MAX, number.0),
+        Command::Change(change) => (u64::MAX, hash_of(change)),
         _ => return Fingerprint::default(),
     };
     let words = [clock.0, volume.0, at, contents].map(u64::to_le_bytes);
     Fingerprint(XxHash3_64::oneshot(words.as_flattened()) as u32)
+}
+
+fn hash_of(change: &FenceChange) -> u64 {
+    XxHash3_64::oneshot(&postcard::to_stdvec(change).expect("a change can be encoded"))
 }
 
 fn is_slow_to_read(preference: Preference) -> bool {
@@ -514,7 +518,7 @@ impl Shard {
                 || is_refused
             {
                 self.fail(now, jobs, id, Failure::Unavailable);
-            } else if context.checks_hosts && self.needs_host_check(&pending.part, jobs) {
+            } else if self.needs_host_check(&pending.part, jobs) {
                 jobs.await_host_check(pending.part.tag, id);
                 self.unsent[class].remove(&id);
             } else if !context.window(target, class).has_room_for(use_reserve) {
@@ -527,7 +531,7 @@ impl Shard {
                 });
             } else if sent >= PART_MAX {
                 return SendOutcome::More;
-            } else if context.checks_hosts && needs_first_check(now, &pending.part, jobs) {
+            } else if needs_first_check(now, &pending.part, jobs) {
                 jobs.await_host_check(pending.part.tag, id);
                 self.unsent[class].remove(&id);
             } else {
@@ -587,9 +591,9 @@ impl Shard {
             context.connections.peer_clock(Peer::Node(to)) + life
         };
         let request = match pending.part.command.clone() {
-            Command::Read(extent) => Request::Read(volume, extent),
+            Command::Read(extent, token) => Request::Read(volume, extent, token),
             Command::Describe => Request::Describe(volume),
-            Command::Map(extent) => Request::Map(volume, extent),
+            Command::Map(extent, token) => Request::Map(volume, extent, token),
             Command::Write(piece, _) if overtaken >= OVERTAKEN_MAX && place.is_none() => {
                 let reservation = Reservation { origin, volume, extent: piece.extent() };
                 Request::Reserve { reservation, expires: expiry() }
@@ -599,8 +603,8 @@ impl Shard {
                 expires: expiry(),
                 mark,
             },
-            Command::Session(number, change) => Request::Session {
-                update: Box::new(SessionUpdate { origin, volume, number, change }),
+            Command::Change(change) => Request::Change {
+                update: Box::new(FenceUpdate { origin, volume, change: *change }),
                 expires: expiry(),
             },
         };
@@ -681,19 +685,25 @@ impl Shard {
                     jobs.await_confirmation(pending.part.tag, id, stamp);
                 }
                 // The change has been applied, so a duplicate would do nothing.
-                Command::Session(..) => {
+                Command::Change(_) => {
                     pending.live_until = now;
                     self.fail(now, jobs, id, Failure::OldStamp(stamp));
                 }
                 _ => self.fail(now, jobs, id, Failure::Unavailable),
             },
             // A duplicate of the change would do nothing either.
-            Reply::Failed(failure @ (Failure::StampHeld(..) | Failure::TooManySessions))
-                if matches!(pending.part.command, Command::Session(..)) =>
+            Reply::Failed(failure @ (Failure::StampHeld(..) | Failure::Held | Failure::Shared | Failure::NotSeated | Failure::TooManySeats))
+                if matches!(pending.part.command, Command::Change(_)) =>
             {
                 pending.live_until = now;
                 self.fail(now, jobs, id, failure);
             }
+            Reply::Failed(Failure::NotSeated) => match pending.part.command {
+                Command::Write(..) if jobs.is_wanted(pending.part.tag) => {
+                    jobs.await_seat(pending.part.tag, id);
+                }
+                _ => self.fail(now, jobs, id, Failure::Unavailable),
+            },
             Reply::Failed(Failure::IdReused) => {
                 if id.0 / IDS_SKIPPED == self.last_id.0 / IDS_SKIPPED {
                     self.last_id.0 = self.last_id.0.wrapping_add(IDS_SKIPPED) % (1 << 63);

@@ -21,7 +21,7 @@ const CUT_OFF: Routes = [Some(Route::Closed), None];
 
 struct Fixture {
     now: Instant,
-    gateway: Gateway,
+    gateway: Router,
     nodes: [Connections; 2],
     connected: [bool; 2],
     routes: Routes,
@@ -49,12 +49,10 @@ impl Fixture {
     /// A gateway that has answered one read.
     fn new(routes: Routes) -> Fixture {
         let now = Instant(0);
-        let mut gateway = Gateway::new(GatewayId(0), Site::A, 0, now)
-            .with_host_checks()
-            .with_acknowledged(Acknowledged::new());
+        let mut gateway = Router::new(GatewayId(0), Site::A, 0, now, Saved::default());
         let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
         let placements = vec![placement(Site::A, 0), placement(Site::B, 1)];
-        gateway.handle(now, Event::Local(GatewayInput::Placements(GROUP, placements)));
+        gateway.handle(now, Event::Local(RouterInput::Placements(GROUP, placements)));
         let nodes = [(); 2].map(|()| Connections::new(now));
         let mut fixture = Fixture {
             now,
@@ -94,7 +92,7 @@ impl Fixture {
         self.answer = None;
         self.gateway.handle(
             self.now,
-            Event::Local(GatewayInput::Request(Tag(0), address, command, waited)),
+            Event::Local(RouterInput::Request(Tag(0), address, command, waited)),
         );
     }
 
@@ -134,10 +132,10 @@ impl Fixture {
         self.gateway.poll(self.now, &mut effects);
         for effect in effects {
             match effect {
-                Effect::Local(GatewayOutput::Done(_, answer, _)) => self.answer = Some(answer),
-                Effect::Local(GatewayOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
-                Effect::Local(GatewayOutput::CheckHost(_)) => self.host_checks += 1,
-                Effect::Local(GatewayOutput::SavePoints(changes)) => {
+                Effect::Local(RouterOutput::Done(_, answer, _)) => self.answer = Some(answer),
+                Effect::Local(RouterOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
+                Effect::Local(RouterOutput::CheckHost(_)) => self.host_checks += 1,
+                Effect::Local(RouterOutput::SavePoints(changes)) => {
                     assert!(self.saving.replace(changes).is_none(), "two saves are under way");
                 }
                 Effect::Send(Peer::Node(NodeId(node)), message) => {
@@ -161,7 +159,7 @@ impl Fixture {
                 None => self.saved.remove(&id),
             };
         }
-        self.tell(GatewayInput::PointsSaved);
+        self.tell(RouterInput::PointsSaved);
         true
     }
 
@@ -204,7 +202,7 @@ impl Fixture {
         self.apply(Entry::Session(update.into()));
     }
 
-    fn tell(&mut self, input: GatewayInput) {
+    fn tell(&mut self, input: RouterInput) {
         self.gateway.handle(self.now, Event::Local(input));
     }
 
@@ -267,9 +265,9 @@ fn after_a_cancelled_move() -> Fixture {
     let mut fixture = Fixture::new(IN_SYNC);
     let placement = |site, node| Placement { shard: ShardIndex(0), site, node: NodeId(node) };
     let placements = [placement(Site::A, 0), placement(Site::B, 1), placement(Site::A, 2)];
-    fixture.tell(GatewayInput::Placements(GROUP, placements.into()));
+    fixture.tell(RouterInput::Placements(GROUP, placements.into()));
     fixture.run([IN_SYNC[0], None], 1200);
-    fixture.tell(GatewayInput::Placements(GROUP, placements[..2].into()));
+    fixture.tell(RouterInput::Placements(GROUP, placements[..2].into()));
     fixture.run([IN_SYNC[0], None], 100);
     fixture.run(CUT_OFF, 50);
     fixture.read();
@@ -345,8 +343,8 @@ fn a_gateway_whose_memory_has_gone_back_acknowledges_no_write_that_is_not_applie
 #[test]
 fn a_write_that_a_new_writer_has_overtaken_lands_only_if_its_host_is_confirmed() {
     for (input, lands) in [
-        (Some(GatewayInput::Confirmed(Tag(0), WriterStamp(7))), true),
-        (Some(GatewayInput::Abandon(Tag(0))), false),
+        (Some(RouterInput::Confirmed(Tag(0), WriterStamp(7))), true),
+        (Some(RouterInput::Abandon(Tag(0))), false),
         (None, false),
     ] {
         let mut fixture = writable();
@@ -378,8 +376,8 @@ fn the_repeat_of_a_write_that_was_applied_before_a_new_writer_needs_no_confirmat
 fn a_write_that_has_waited_through_an_outage_is_sent_only_if_its_host_is_still_there() {
     for outage in [REFUSED, OWN_NODE_SILENT] {
         for (input, lands) in [
-            (Some(GatewayInput::HostChecked(Tag(0))), true),
-            (Some(GatewayInput::Abandon(Tag(0))), false),
+            (Some(RouterInput::HostChecked(Tag(0))), true),
+            (Some(RouterInput::Abandon(Tag(0))), false),
             (None, false),
         ] {
             let mut fixture = writable();
@@ -422,9 +420,9 @@ fn a_timeline_is_forgotten_only_with_the_removal_of_the_node_that_named_it() {
     fixture.write(1, 512);
     fixture.run(IN_SYNC, 100);
     let placement = Placement { shard: ShardIndex(0), site: Site::B, node: NodeId(1) };
-    fixture.tell(GatewayInput::Placements(GROUP, vec![placement]));
+    fixture.tell(RouterInput::Placements(GROUP, vec![placement]));
     for (removed, succeeds) in [(2, false), (0, true)] {
-        fixture.tell(GatewayInput::Removed([NodeId(removed)].into()));
+        fixture.tell(RouterInput::Removed([NodeId(removed)].into()));
         fixture.run([None, IN_SYNC[0]], 100);
         fixture.write(1, 512);
         assert_eq!(fixture.run([None, IN_SYNC[0]], 2000), Some(succeeds));
@@ -450,7 +448,7 @@ fn the_saved_point_of_a_group_that_no_host_has_used_since_a_restart_is_kept() {
 #[test]
 fn the_point_of_an_emptied_group_goes_with_the_next_save() {
     let (mut fixture, other) = with_saved_point();
-    fixture.tell(GatewayInput::Placements(other.0, Vec::new()));
+    fixture.tell(RouterInput::Placements(other.0, Vec::new()));
     fixture.write(1, 512);
     fixture.run(IN_SYNC, 100);
     assert_eq!(Vec::from_iter(fixture.saved.into_keys()), [(GROUP, ShardIndex(0))]);
@@ -471,7 +469,7 @@ impl Fixture {
         let address = VolumeAddress { group: GROUP, shard: ShardIndex(0), volume: VolumeId(0) };
         let piece = Piece { offset: 4096, content: Content::Zero(512) };
         let command = Command::Write(piece, FencingToken::default());
-        self.tell(GatewayInput::Request(Tag(1), address, command, Duration::ZERO));
+        self.tell(RouterInput::Request(Tag(1), address, command, Duration::ZERO));
     }
 }
 
@@ -520,7 +518,7 @@ fn a_commit_that_is_held_beyond_its_lease_is_asked_for_again() {
 #[test]
 fn a_held_commit_outlasts_its_connection_for_as_long_as_the_lease() {
     let mut fixture = with_held_commit();
-    fixture.tell(GatewayInput::Placements(GROUP, Vec::new()));
+    fixture.tell(RouterInput::Placements(GROUP, Vec::new()));
     fixture.holds_saves = false;
     assert_eq!(fixture.run([None, None], 100), Some(true));
 }
@@ -550,7 +548,7 @@ fn the_point_of_a_removed_node_stays_on_the_disk_until_the_next_commit() {
     fixture.promotions = vec![1];
     fixture.write(1, 512);
     fixture.run(IN_SYNC, 1200);
-    fixture.tell(GatewayInput::Removed([NodeId(0)].into()));
+    fixture.tell(RouterInput::Removed([NodeId(0)].into()));
     fixture.run([None, IN_SYNC[0]], 3000);
     assert_eq!(saved(&fixture), [0]);
     fixture.write(1, 512);
@@ -573,7 +571,7 @@ fn a_write_that_was_overtaken_while_it_was_held_up_is_sent_again_only_if_its_hos
             fixture.run(IN_SYNC, 200);
             assert_eq!(fixture.host_checks, host_checks);
             assert_eq!(fixture.unanswered.is_some(), host_checks == 0);
-            fixture.tell(GatewayInput::HostChecked(Tag(0)));
+            fixture.tell(RouterInput::HostChecked(Tag(0)));
             fixture.run(IN_SYNC, 25);
             assert!(fixture.unanswered.is_some());
         }
@@ -585,7 +583,7 @@ fn a_write_that_was_overtaken_while_it_was_held_up_is_sent_again_only_if_its_hos
 #[test]
 fn a_write_that_has_waited_in_its_gateway_is_sent_only_if_its_host_is_still_there() {
     for (input, lands) in
-        [(GatewayInput::HostChecked(Tag(0)), true), (GatewayInput::Abandon(Tag(0)), false)]
+        [(RouterInput::HostChecked(Tag(0)), true), (RouterInput::Abandon(Tag(0)), false)]
     {
         let mut fixture = writable();
         let piece = Piece { offset: 0, content: Content::Data(vec![1; 64 << 10].into()) };
@@ -651,7 +649,7 @@ impl Fixture {
         let before = self.host_checks;
         self.run(routes, 100);
         if self.host_checks > before {
-            self.tell(GatewayInput::HostChecked(Tag(0)));
+            self.tell(RouterInput::HostChecked(Tag(0)));
         }
         assert_eq!(self.run(routes, 300), None);
     }

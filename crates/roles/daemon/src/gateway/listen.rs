@@ -31,16 +31,19 @@ impl ExportAcl {
 
     /// Whether a client may use the volume. `host` is the name in the client's certificate.
     pub(super) fn allows(&self, listing: &Listing, host: Option<&str>) -> bool {
-        let is_attached = |name: &str| listing.hosts.contains_key(name);
-        self.serve_unattached || host.is_some_and(is_attached) || is_attached(&self.gateway)
+        self.serve_unattached || self.attachment(listing, host).epoch().is_some()
     }
 
-    /// The names whose detachment ends a new connection. The gateway's is one, unless the host has an
-    /// attachment of its own.
+    /// The attachment that a new connection writes under: its host's own, or else the gateway's.
     pub(super) fn attachment(&self, listing: &Listing, host: Option<&str>) -> Attachment {
-        let has_own = host.is_some_and(|host| listing.hosts.contains_key(host));
-        let gateway = (!has_own).then(|| NameHash::of(&self.gateway));
-        Attachment { host: host.map(NameHash::of), gateway }
+        let epoch_of = |name: &str| listing.hosts.get(name).copied();
+        let heard = |name: &str| listing.revoked.last_detachment(NameHash::of(name));
+        let own = host.and_then(|host| Some(Attachment::Host(epoch_of(host)?, heard(host))));
+        let gateway = NameHash::of(&self.gateway);
+        own.or_else(|| {
+            Some(Attachment::Gateway(epoch_of(&self.gateway)?, gateway, heard(&self.gateway)))
+        })
+        .unwrap_or(Attachment::Unattached(gateway))
     }
 }
 

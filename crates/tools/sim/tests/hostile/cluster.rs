@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{
-    Command, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
+    Command, Router, RouterInput, RouterOutput, Tag, VolumeAddress,
 };
 use twinsite_protocol::machine::Rejection;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
@@ -92,7 +92,7 @@ pub(crate) struct Cluster {
     /// While this is set, the witness's disk finishes nothing.
     pub(crate) witness_disk_hangs: bool,
     witness_saves: Vec<(SaveId, GroupId, Option<GroupRecord>)>,
-    gateways: Vec<Gateway>,
+    gateways: Vec<Router>,
     layouts: BTreeMap<GroupId, Layout>,
     /// What is on its way over each open connection.
     pub(crate) in_flight: BTreeMap<Path, VecDeque<Message>>,
@@ -109,7 +109,7 @@ impl Cluster {
     /// Founds both groups, with the group [`OWN`] in these placements, and creates their volumes.
     pub(crate) fn serving(own: Vec<Placement>) -> Cluster {
         let now = Instant(0);
-        let gateway = |site: Site| Gateway::new(GatewayId(site.index() as u32), site, 0, now);
+        let gateway = |site: Site| Router::new(GatewayId(site.index() as u32), site, 0, now);
         let mut cluster = Cluster {
             now,
             nodes: (0..4).map(|id| RunningNode::start(NodeId(id), SimDisk::new(), now)).collect(),
@@ -147,7 +147,7 @@ impl Cluster {
             node.machine.handle(self.now, Event::Local(NodeInput::Layout(layout.clone())));
         }
         for gateway in &mut self.gateways {
-            let placements = GatewayInput::Placements(group, layout.placements.clone());
+            let placements = RouterInput::Placements(group, layout.placements.clone());
             gateway.handle(self.now, Event::Local(placements));
         }
     }
@@ -160,7 +160,7 @@ impl Cluster {
     pub(crate) fn submit(&mut self, gateway: Peer, to: VolumeAddress, command: Command) -> Tag {
         self.last_tag.0 += 1;
         self.requests.insert(self.last_tag, command.clone());
-        let request = GatewayInput::Request(self.last_tag, to, command, Duration::ZERO);
+        let request = RouterInput::Request(self.last_tag, to, command, Duration::ZERO);
         self.gateways[index(gateway)].handle(self.now, Event::Local(request));
         self.last_tag
     }
@@ -212,7 +212,7 @@ impl Cluster {
     pub(crate) fn remove(&mut self, node: Peer) {
         self.isolate(node);
         for gateway in &mut self.gateways {
-            let removed = GatewayInput::Removed([NodeId(index(node) as u32)].into());
+            let removed = RouterInput::Removed([NodeId(index(node) as u32)].into());
             gateway.handle(self.now, Event::Local(removed));
         }
     }
@@ -327,7 +327,7 @@ impl Cluster {
             Peer::Gateway(_) => {
                 let polled = poll(&mut self.gateways[index(peer)], now);
                 for output in self.carry_out(peer, polled) {
-                    let GatewayOutput::Done(tag, answer, _) = output else { continue };
+                    let RouterOutput::Done(tag, answer, _) = output else { continue };
                     let command = self.requests.remove(&tag).expect("a request has one answer");
                     answer.iter().for_each(|outcome| assert_fits(&command, outcome));
                     self.answers.insert(tag, answer);

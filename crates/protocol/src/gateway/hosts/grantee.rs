@@ -1,0 +1,177 @@
+//! What a connection that has a grant does before its requests may be sent.
+//!
+//! A process's grant is recorded before its handshake ends, and the moment at which it first uses the
+//! volume before that use. Before its first write, a connection asks for the grant's seat. The log
+//! decides all the rest, so the gateway remembers no refusal.
+
+use std::time::Duration;
+
+use super::calls::Question;
+use super::shared::{Link, Shared};
+use crate::gateway::interface::{Accepted, HostEffect};
+use crate::gateway::router::Command;
+use crate::types::fence::{Applicant, FenceChange, FencingToken, ProcessRecord, QUIET, Taker};
+use crate::types::outcome::{Failure, Outcome};
+use crate::types::position::Index;
+use crate::types::time::Instant;
+
+/// How often a seat is asked for while its holder is connected. A migration's source soon leaves.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// How far a connection has got with taking its grant's seat.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Seat {
+    Unasked,
+    Asking,
+    /// A holder is connected, so the seat is asked for again at this time.
+    Waiting(Instant),
+    Taken,
+    /// The volume is shared and the connection names no seat, so it needs stamps.
+    Shared,
+}
+
+/// How far the driver's record is behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Recording {
+    Done,
+    /// It lacks the grant, and the handshake waits to end so.
+    Grant(Accepted),
+    /// The shard is being asked what time it is.
+    Dating,
+    FirstUse(Index),
+}
+
+pub(super) struct Grantee {
+    applicant: Applicant,
+    /// A host that shows its grant has none.
+    record: Option<ProcessRecord>,
+    recording: Recording,
+    pub(super) seat: Seat,
+    /// When the seat was first found to be held.
+    held_since: Option<Instant>,
+    /// Whether the log may have made a note of its path.
+    pub(super) is_noted: bool,
+}
+
+impl Grantee {
+    pub(super) fn issued(
+        applicant: Applicant,
+        record: Option<ProcessRecord>,
+        accepted: Accepted,
+    ) -> Grantee {
+        let recording = Recording::Grant(accepted);
+        Grantee { recording, ..Grantee::returned(applicant, record, false) }
+    }
+
+    pub(super) fn returned(
+        applicant: Applicant,
+        record: Option<ProcessRecord>,
+        is_noted: bool,
+    ) -> Grantee {
+        let (recording, seat) = (Recording::Done, Seat::Unasked);
+        Grantee { applicant, record, recording, seat, held_since: None, is_noted }
+    }
+
+    /// The record that the end of the handshake waits for.
+    pub(super) fn unrecorded_grant(&self) -> Option<ProcessRecord> {
+        self.record.filter(|_| matches!(self.recording, Recording::Grant(_)))
+    }
+
+    /// Whatever replaces a host that has shown its grant ends its path or its grant. A process's
+    /// connections share their path, but the kernel says at no cost whether one is still there.
+    pub(super) fn needs_checks(&self) -> bool {
+        self.record.is_some() || self.seat == Seat::Shared
+    }
+
+    /// Whether the volume may be used. If not, this sees to it that the first use is recorded.
+    pub(super) fn prepare_use(&mut self, shared: &mut Shared, link: Link) -> bool {
+        let is_ready = self.record.is_none_or(|it| it.first_use.is_some());
+        if !is_ready && self.recording == Recording::Done {
+            self.recording = Recording::Dating;
+            shared.ask(link, Question::FirstUse, Command::Describe);
+        }
+        is_ready
+    }
+
+    pub(super) fn take_date(
+        &mut self,
+        shared: &mut Shared,
+        link: Link,
+        answer: Result<Outcome, Failure>,
+    ) -> Result<(), Failure> {
+        self.recording = Recording::Done;
+        let record = self.record.expect("only a process's first use counts");
+        let first_use = shared.paths.first_use(record.grant, super::description(answer?).now);
+        self.recording = Recording::FirstUse(first_use);
+        let record = ProcessRecord { first_use: Some(first_use), ..record };
+        shared.effects.push((link.id, HostEffect::Record(record)));
+        Ok(())
+    }
+
+    pub(super) fn note_recorded(
+        &mut self,
+        shared: &mut Shared,
+        link: Link,
+        result: Result<(), Failure>,
+    ) {
+        match (std::mem::replace(&mut self.recording, Recording::Done), &mut self.record) {
+            (Recording::Grant(accepted), _) => {
+                shared.effects.push((link.id, HostEffect::Greet(result.map(|()| accepted))));
+            }
+            (Recording::FirstUse(at), Some(record)) => record.first_use = result.ok().map(|()| at),
+            _ => panic!("the driver answers each request for a record once"),
+        }
+    }
+
+    /// Asks for the seat, if that is due. The first use must have been recorded.
+    pub(super) fn ask_for_seat(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        link: Link,
+        token: FencingToken,
+    ) {
+        if self.seat != Seat::Unasked && !matches!(self.seat, Seat::Waiting(at) if now >= at) {
+            return;
+        }
+        let taker = self.record.map_or(Taker::Claimed, |record| Taker::Process {
+            host: self.applicant.host.clone(),
+            seat: self.applicant.seat.clone(),
+            first_use: record.first_use.expect("a write is a use"),
+            has_waited: self.held_since.is_some_and(|since| now.since(since) >= QUIET),
+            is_inherited: record.is_inherited,
+        });
+        (self.seat, self.is_noted) = (Seat::Asking, true);
+        shared.ask(link, Question::Seat, FenceChange::Take { token, taker }.into());
+    }
+
+    /// Takes the log's verdict on the seat. An error is that of the writes which wait.
+    pub(super) fn take_verdict(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        link: Link,
+        answer: Result<Outcome, Failure>,
+    ) -> Result<(), Failure> {
+        let held_since = self.held_since.take();
+        self.seat = Seat::Unasked;
+        match answer {
+            Ok(_) => self.seat = Seat::Taken,
+            Err(Failure::Shared) => self.seat = Seat::Shared,
+            Err(Failure::Held) => {
+                self.held_since = held_since.or(Some(now));
+                self.seat = Seat::Waiting(now + ASK_AGAIN_AFTER);
+                shared.wake_at(now + ASK_AGAIN_AFTER, link);
+            }
+            Err(failure) => return Err(failure),
+        }
+        Ok(())
+    }
+
+    /// A refusal has shown that the volume's access has changed. A verdict on its way still counts.
+    pub(super) fn revise(&mut self, seat: Seat) {
+        if matches!(self.seat, Seat::Taken | Seat::Shared) {
+            self.seat = seat;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The paths of the grants that are in use here.
+//!
+//! A grant's paths are opened and left one at a time, in the order in which that was asked for. So a
+//! handshake that its host has given up cannot end the path that followed it, and a process's
+//! connections find the path that the first of them has opened.
+
+use std::collections::VecDeque;
+
+use crate::gateway::VolumeAddress;
+use crate::gateway::interface::ConnectionId;
+use crate::types::fence::{FenceChange, Grant};
+use crate::types::position::Index;
+use crate::types::time::Instant;
+use crate::util::tables::Map;
+
+pub(super) enum Turn {
+    Open(ConnectionId),
+    Leave(VolumeAddress, Box<FenceChange>),
+}
+
+/// A grant's newest path, while it has connections.
+struct OpenPath {
+    index: Index,
+    is_of_process: bool,
+    connections: usize,
+    /// Whether those that have gone had all their replies.
+    was_answered: bool,
+    /// Whether the log may have made a note of it.
+    is_noted: bool,
+}
+
+#[derive(Default)]
+struct Use {
+    path: Option<OpenPath>,
+    first_use: Option<Index>,
+    is_busy: bool,
+    /// Each connection has at most one turn here, and leaves at most one behind. That fails within 10
+    /// seconds of its time here, like any request.
+    turns: VecDeque<(Turn, Instant)>,
+}
+
+#[derive(Default)]
+pub(super) struct Paths(Map<Grant, Use>);
+
+impl Paths {
+    pub(super) fn enqueue(&mut self, now: Instant, grant: Grant, turn: Turn) {
+        self.0.entry(grant).or_default().turns.push_back((turn, now));
+    }
+
+    /// The next turn and the time since which it has waited, unless one has yet to [end](Self::end_turn).
+    pub(super) fn begin_turn(&mut self, grant: Grant) -> Option<(Turn, Instant)> {
+        let it = self.0.get_mut(&grant).filter(|it| !it.is_busy)?;
+        let turn = it.turns.pop_front();
+        it.is_busy = turn.is_some();
+        if !it.is_busy && it.path.is_none() {
+            self.0.swap_remove(&grant);
+        }
+        turn
+    }
+
+    pub(super) fn end_turn(&mut self, grant: Grant) {
+        self.0[&grant].is_busy = false;
+    }
+
+    /// Notes a path that the log has opened for one connection.
+    pub(super) fn open(&mut self, grant: Grant, index: Index, is_of_process: bool) {
+        let path =
+            OpenPath { index, is_of_process, connections: 1, was_answered: true, is_noted: false };
+        self.0.entry(grant).or_default().path = Some(path);
+    }
+
+    /// Adds a connection to the path that its process has open, if any.
+    pub(super) fn join(&mut self, grant: Grant) -> Option<Index> {
+        let path = self.0.get_mut(&grant)?.path.as_mut().filter(|it| it.is_of_process)?;
+        path.connections += 1;
+        Some(path.index)
+    }
+
+    /// The first use that any of a process's connections has reported.
+    pub(super) fn first_use(&mut self, grant: Grant, reported: Index) -> Index {
+        self.0.get_mut(&grant).map_or(reported, |it| *it.first_use.get_or_insert(reported))
+    }
+
+    /// Takes a connection off its path. If the log must now be told that the path has ended, this
+    /// returns whether all its requests were answered.
+    pub(super) fn close(
+        &mut self,
+        (grant, index): (Grant, Index),
+        was_answered: bool,
+        is_noted: bool,
+    ) -> Option<bool> {
+        let newest = &mut self.0.get_mut(&grant)?.path;
+        let path = newest.as_mut().filter(|it| it.index == index)?;
+        path.connections -= 1;
+        path.was_answered &= was_answered;
+        path.is_noted |= is_noted;
+        newest.take_if(|it| it.connections == 0).filter(|it| it.is_noted).map(|it| it.was_answered)
+    }
+}

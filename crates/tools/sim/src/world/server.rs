@@ -1,0 +1,167 @@
+//! A gateway with a stand-in for its NBD server, which holds what each host has sent until the state
+//! machine admits it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use twinsite_protocol::gateway::{
+    ConnectionId, Demand, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent, HostRequest,
+    Tag,
+};
+use twinsite_protocol::machine::Rejection;
+use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::outcome::Failure;
+use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::{Effect, Event, Machine};
+
+pub(super) enum ServerInput {
+    Gateway(GatewayInput),
+    /// It is answered even if its connection ends first, once it can no longer take effect.
+    Request(ConnectionId, Tag, HostRequest),
+}
+
+pub(super) struct Server {
+    gateway: Gateway,
+    sockets: BTreeMap<ConnectionId, Socket>,
+    /// The answers to requests that the state machine never had.
+    refusals: Vec<GatewayOutput>,
+}
+
+#[derive(Default)]
+struct Socket {
+    is_accepted: bool,
+    unread: VecDeque<(Tag, HostRequest, Demand)>,
+    /// Whether the first of those has been announced.
+    has_announced: bool,
+    /// How many checks the host has passed since its last reply.
+    checks: usize,
+}
+
+impl Server {
+    pub(super) fn new(gateway: Gateway) -> Server {
+        Server { gateway, sockets: BTreeMap::new(), refusals: Vec::new() }
+    }
+
+    fn refuse(&mut self, id: ConnectionId, tag: Tag, failure: Failure) {
+        let done = HostEffect::Done { tag, result: Err(failure), is_unserved: false };
+        self.refusals.push(GatewayOutput::Host(id, done));
+    }
+
+    fn take_event(&mut self, now: Instant, id: ConnectionId, mut event: HostEvent) {
+        match (&mut event, self.sockets.get_mut(&id)) {
+            (HostEvent::Connected(_), _) => _ = self.sockets.insert(id, Socket::default()),
+            (_, None) => return,
+            (HostEvent::Gone { answered }, _) => {
+                return self.close(now, id, *answered, Failure::Unavailable);
+            }
+            (HostEvent::Seen { checks, .. }, Some(socket)) => {
+                socket.checks += 1;
+                *checks = socket.checks;
+            }
+            _ => {}
+        }
+        tell(&mut self.gateway, now, id, event);
+    }
+
+    fn close(&mut self, now: Instant, id: ConnectionId, answered: bool, failure: Failure) {
+        if let Some(socket) = self.sockets.remove(&id) {
+            socket.unread.into_iter().for_each(|(tag, ..)| self.refuse(id, tag, failure));
+            tell(&mut self.gateway, now, id, HostEvent::Gone { answered });
+        }
+    }
+
+    /// Passes on as many requests as are admitted. Returns whether the state machine has had news.
+    fn read_sockets(&mut self, now: Instant) -> bool {
+        let mut has_news = false;
+        for (&id, socket) in self.sockets.iter_mut().filter(|(_, it)| it.is_accepted) {
+            while let Some(&(_, _, demand)) = socket.unread.front() {
+                let event = if !socket.has_announced {
+                    HostEvent::Announced { demand, checks: socket.checks }
+                } else if self.gateway.is_admitted(id) {
+                    let (tag, request, _) = socket.unread.pop_front().expect("it was announced");
+                    HostEvent::Sent(tag, request, now.since(demand.since))
+                } else {
+                    break;
+                };
+                (socket.has_announced, has_news) = (!socket.has_announced, true);
+                tell(&mut self.gateway, now, id, event);
+            }
+        }
+        has_news
+    }
+
+    fn shed_overdue(&mut self, now: Instant) {
+        let mut overdue = Vec::new();
+        for (&id, socket) in &mut self.sockets {
+            while let Some((tag, ..)) =
+                socket.unread.pop_front_if(|it| self.gateway.is_overdue(now, id, it.2))
+            {
+                overdue.push((id, tag));
+                if std::mem::take(&mut socket.has_announced) {
+                    tell(&mut self.gateway, now, id, HostEvent::Withdrawn);
+                }
+            }
+        }
+        overdue.into_iter().for_each(|(id, tag)| self.refuse(id, tag, Failure::Unavailable));
+    }
+}
+
+fn tell(gateway: &mut Gateway, now: Instant, id: ConnectionId, event: HostEvent) {
+    gateway.handle(now, Event::Local(GatewayInput::Host(id, event)));
+}
+
+fn demand(request: &HostRequest, since: Instant) -> Demand {
+    match request {
+        HostRequest::Read(extent) => Demand { bytes: extent.len, writes: false, since },
+        HostRequest::Write(piece) => Demand { bytes: piece.payload(), writes: true, since },
+        HostRequest::Map(_) => Demand { bytes: 0, writes: false, since },
+    }
+}
+
+impl Machine for Server {
+    type Input = ServerInput;
+    type Output = GatewayOutput;
+
+    fn handle(&mut self, now: Instant, event: Event<ServerInput>) {
+        match event {
+            Event::Local(ServerInput::Request(id, tag, request)) => {
+                let demand = demand(&request, now);
+                match self.sockets.get_mut(&id) {
+                    Some(socket) => socket.unread.push_back((tag, request, demand)),
+                    None => self.refuse(id, tag, Failure::Unavailable),
+                }
+            }
+            Event::Local(ServerInput::Gateway(GatewayInput::Host(id, event))) => {
+                self.take_event(now, id, event);
+            }
+            Event::Local(ServerInput::Gateway(it)) => self.gateway.handle(now, Event::Local(it)),
+            Event::Tick => {
+                self.gateway.handle(now, Event::Tick);
+                self.shed_overdue(now);
+            }
+            event => self.gateway.handle(now, super::program::common(event)),
+        }
+    }
+
+    fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
+        self.read_sockets(now);
+        loop {
+            let (first, sockets) = (effects.len(), self.sockets.len());
+            self.gateway.poll(now, effects);
+            for effect in &effects[first..] {
+                if let Effect::Local(GatewayOutput::Host(id, HostEffect::Greet(greeting))) = effect {
+                    match greeting {
+                        Ok(_) => _ = self.sockets.entry(*id).and_modify(|it| it.is_accepted = true),
+                        Err(failure) => self.close(now, *id, false, *failure),
+                    }
+                }
+            }
+            if !self.read_sockets(now) && self.sockets.len() == sockets {
+                return effects.extend(self.refusals.drain(..).map(Effect::Local));
+            }
+        }
+    }
+
+    fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        self.gateway.take_rejections()
+    }
+}
