@@ -101,6 +101,8 @@ pub struct RequestInfo {
     /// The number of data bytes that the request reads or writes, or that its block status may take.
     pub bytes: u64,
     pub writes: bool,
+    /// Whether it only looks at the first sector.
+    pub is_glance: bool,
     /// When the request began to wait for the server. See [`Reply::waited`].
     pub since: Instant,
 }

@@ -163,7 +163,9 @@ impl Gateway {
                 Effect::Local(RouterOutput::Confirm(tag, stamp)) => {
                     self.hosts.hold(now, tag, Need::Stamp(stamp));
                 }
-                Effect::Local(RouterOutput::CheckHost(tag)) => self.hosts.hold(now, tag, Need::Check),
+                Effect::Local(RouterOutput::CheckHost(tag)) => {
+                    self.hosts.hold(now, tag, Need::Check)
+                }
                 Effect::Local(RouterOutput::TakeSeat(tag)) => self.hosts.hold(now, tag, Need::Seat),
             }
         }
@@ -177,7 +179,9 @@ impl Machine for Gateway {
     fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
         self.hosts.set_resuming(self.router.is_resuming(now));
         let input = match event {
-            Event::Local(GatewayInput::Host(id, event)) => return self.hosts.handle(now, id, event),
+            Event::Local(GatewayInput::Host(id, event)) => {
+                return self.hosts.handle(now, id, event);
+            }
             Event::Local(GatewayInput::Stop) => return self.hosts.stop(),
             Event::Local(GatewayInput::Placements(group, it)) => RouterInput::Placements(group, it),
             Event::Local(GatewayInput::KeepConnected(nodes)) => RouterInput::KeepConnected(nodes),

@@ -68,7 +68,9 @@ impl Request {
 
     pub(super) fn info(self) -> RequestInfo {
         let writes = self.action.is_ok_and(Action::writes);
-        RequestInfo { bytes: self.context.data_bytes, writes, since: self.context.since }
+        let RequestHeader { offset, len, .. } = self.context.header;
+        let is_glance = !writes && offset == 0 && len <= BLOCK_MIN;
+        RequestInfo { bytes: self.context.data_bytes, writes, is_glance, since: self.context.since }
     }
 }
 

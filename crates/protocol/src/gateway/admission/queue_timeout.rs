@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use crate::types::time::Instant;
 use crate::gateway::router::SEND_DEADLINE;
+use crate::types::time::Instant;
 
 /// The longest wait for admission. 8 s leaves 700 ms before the 8.7 s send deadline, about twice
 /// the in-flight limit's target delay of 300 ms.

@@ -60,7 +60,13 @@ impl Checks {
         }
     }
 
-    pub(super) fn see(&mut self, now: Instant, shared: &mut Shared, check: CheckId, is_there: bool) {
+    pub(super) fn see(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        check: CheckId,
+        is_there: bool,
+    ) {
         if self.under_way.take_if(|it| *it == check).is_some() {
             for tag in self.unchecked.drain(..) {
                 match is_there {

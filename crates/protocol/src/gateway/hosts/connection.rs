@@ -119,7 +119,9 @@ impl Connection {
                 grantee.revise(Seat::Unasked);
                 return self.unseated.extend(self.stamps.take_refused());
             }
-            (Question::Stamp, ..) => self.stamps.take_refused().for_each(|it| shared.fail(it, failure)),
+            (Question::Stamp, ..) => {
+                self.stamps.take_refused().for_each(|it| shared.fail(it, failure))
+            }
             (Question::Seat, ..) => self.unseated.drain(..).for_each(|it| shared.fail(it, failure)),
             _ => return self.fail_next(failure),
         }
@@ -130,7 +132,10 @@ impl Connection {
 
     pub(super) fn note_recorded(&mut self, shared: &mut Shared, has_succeeded: bool) {
         let result = has_succeeded.then_some(()).ok_or(Failure::Unrecorded);
-        self.grantee.as_mut().expect("only a grant is recorded").note_recorded(shared, self.link, result);
+        self.grantee
+            .as_mut()
+            .expect("only a grant is recorded")
+            .note_recorded(shared, self.link, result);
         if let Err(failure) = result {
             self.fail_next(failure);
         }
@@ -149,7 +154,8 @@ impl Connection {
         demand: Demand,
         checks: usize,
     ) {
-        let next = Next { demand, stage: Stage::Preparing, failure: self.barred, was_probed: false };
+        let next =
+            Next { demand, stage: Stage::Preparing, failure: self.barred, was_probed: false };
         assert!(self.next.replace(next).is_none(), "two requests are announced at once");
         assert!(!(demand.writes && demand.is_glance), "a write is announced as a glance");
         self.has_written |= demand.writes;
@@ -168,7 +174,8 @@ impl Connection {
     }
 
     pub(super) fn take_permit(&mut self, now: Instant, permit: Permit) {
-        self.next.as_mut().expect("only an announced request waits").stage = Stage::Renewing(permit);
+        self.next.as_mut().expect("only an announced request waits").stage =
+            Stage::Renewing(permit);
         self.last_admitted = now;
     }
 
@@ -256,7 +263,8 @@ impl Connection {
         if self.advance_next(now, shared) {
             shared.effects.push((self.link.id, HostEffect::Admitted));
         }
-        if !self.unseated.is_empty() && matches!(self.seat(now, shared), Seat::Taken | Seat::Shared) {
+        if !self.unseated.is_empty() && matches!(self.seat(now, shared), Seat::Taken | Seat::Shared)
+        {
             for tag in std::mem::take(&mut self.unseated) {
                 self.hold(now, shared, tag, Need::Check);
             }

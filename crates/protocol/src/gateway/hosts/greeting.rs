@@ -58,7 +58,9 @@ impl Greeting {
             Identity::Claim { is_handover, .. } => {
                 FenceChange::Claim { applicant, is_handover }.into()
             }
-            Identity::Token { grant, .. } => FenceChange::Show { applicant, grant: grant.id }.into(),
+            Identity::Token { grant, .. } => {
+                FenceChange::Show { applicant, grant: grant.id }.into()
+            }
             Identity::Process { record, .. } => {
                 self.joined = shared.paths.join(record.grant);
                 match self.joined {

@@ -192,7 +192,8 @@ impl Hosts {
     /// alive here, and an old write must not be applied after a new one.
     fn finish_earlier_writes(&mut self, id: ConnectionId) {
         let link = self.connections[&id].link;
-        let is_alike = |it: &ConnectionId| self.connections[it].link.certified_host == link.certified_host;
+        let is_alike =
+            |it: &ConnectionId| self.connections[it].link.certified_host == link.certified_host;
         let mut connections = self.shared.volumes[&link.address.volume].connections.iter();
         if connections.any(|it| *it != id && is_alike(it)) {
             self.shared.running.hold_back_writes(&mut self.shared.admission, link.address.volume);
@@ -211,7 +212,9 @@ impl Hosts {
             match asker {
                 Some((id, Question::Handshake)) => self.greet(now, id, result),
                 Some((id, question)) => {
-                    self.update(now, id, |it, shared| it.take_answer(now, shared, question, result));
+                    self.update(now, id, |it, shared| {
+                        it.take_answer(now, shared, question, result)
+                    });
                 }
                 None => {}
             }

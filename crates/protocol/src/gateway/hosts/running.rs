@@ -55,7 +55,8 @@ impl Running {
             permit,
             probes_before: probes,
             was_left_early: false,
-            awaits_host: false, refusal: None,
+            awaits_host: false,
+            refusal: None,
         };
         assert!(tag < FIRST_TAG, "a host's request has a tag of the gateway's own");
         assert!(self.requests.insert(tag, request).is_none(), "a tag is in use twice");
@@ -71,7 +72,12 @@ impl Running {
         let request = self.requests.swap_remove(&tag).expect("a request is answered once");
         let writes = request.permit.writes();
         admission.release(now, request.permit, peer_wait);
-        Finished { connection: request.connection, writes, was_awaited: !request.was_left_early, refusal: request.refusal }
+        Finished {
+            connection: request.connection,
+            writes,
+            was_awaited: !request.was_left_early,
+            refusal: request.refusal,
+        }
     }
 
     pub(super) fn has_writes(&self) -> bool {

@@ -57,7 +57,8 @@ impl Shared {
             volumes: Map::default(),
             admission: Admission::default(),
             running: Running::default(),
-            calls: Calls::default(), paths: Paths::default(),
+            calls: Calls::default(),
+            paths: Paths::default(),
             is_stopping: false,
             alarms: BTreeSet::new(),
             last_check: CheckId(0),
@@ -70,7 +71,13 @@ impl Shared {
         &mut self.volumes.entry(link.address.volume).or_default().stamp
     }
 
-    pub(super) fn call(&mut self, call: Call, to: VolumeAddress, command: Command, waited: Duration) {
+    pub(super) fn call(
+        &mut self,
+        call: Call,
+        to: VolumeAddress,
+        command: Command,
+        waited: Duration,
+    ) {
         self.to_router.push(RouterInput::Request(self.calls.start(call), to, command, waited));
     }
 

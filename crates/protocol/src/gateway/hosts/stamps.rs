@@ -127,7 +127,11 @@ impl Stamps {
         let (token, stamp) = (self.token, WriterStamp(shared.rng.next_u32()));
         let (known, waited) = (Some(token.stamp), wait.map(|it| (it.stamp, it.hold)));
         self.step = Step::Starting(stamp, wait);
-        shared.ask(link, Question::Stamp, FenceChange::StartWriting { token, known, stamp, waited }.into());
+        shared.ask(
+            link,
+            Question::Stamp,
+            FenceChange::StartWriting { token, known, stamp, waited }.into(),
+        );
     }
 
     /// Begins to make the newest stamp usable, after so many `probes` that have led to no reply.

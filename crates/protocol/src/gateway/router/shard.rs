@@ -692,9 +692,13 @@ impl Shard {
                 _ => self.fail(now, jobs, id, Failure::Unavailable),
             },
             // A duplicate of the change would do nothing either.
-            Reply::Failed(failure @ (Failure::StampHeld(..) | Failure::Held | Failure::Shared | Failure::NotSeated | Failure::TooManySeats))
-                if matches!(pending.part.command, Command::Change(_)) =>
-            {
+            Reply::Failed(
+                failure @ (Failure::StampHeld(..)
+                | Failure::Held
+                | Failure::Shared
+                | Failure::NotSeated
+                | Failure::TooManySeats),
+            ) if matches!(pending.part.command, Command::Change(_)) => {
                 pending.live_until = now;
                 self.fail(now, jobs, id, failure);
             }

@@ -90,10 +90,8 @@ impl Fixture {
     fn request(&mut self, command: Command, waited: Duration) {
         let address = VolumeAddress { group: GROUP, shard: ShardIndex(0), volume: VolumeId(0) };
         self.answer = None;
-        self.gateway.handle(
-            self.now,
-            Event::Local(RouterInput::Request(Tag(0), address, command, waited)),
-        );
+        self.gateway
+            .handle(self.now, Event::Local(RouterInput::Request(Tag(0), address, command, waited)));
     }
 
     /// Returns whether the request has succeeded, once it is answered.

@@ -86,7 +86,8 @@ async fn serve(
     }));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
-    let (cuts, (points_file, points)) = (watch::Sender::default(), PointsFile::open(&settings.dir)?);
+    let (cuts, (points_file, points)) =
+        (watch::Sender::default(), PointsFile::open(&settings.dir)?);
     let saved = Saved {
         points: points.clone(),
         cuts: saved::keep(&settings.dir, saved::CUTS, cuts.subscribe()),

@@ -1,8 +1,9 @@
 //! Converts commands, answers and errors between the NBD server's types and the protocol's.
 
 use twinsite_nbd as nbd;
-use twinsite_protocol::gateway::{Failure, HostRequest, Outcome};
+use twinsite_protocol::gateway::HostRequest;
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 
 pub(super) fn request(command: nbd::Command) -> HostRequest {
     let write = |offset, content| HostRequest::Write(Piece { offset, content });
@@ -26,7 +27,7 @@ pub(super) fn work(command: &nbd::Command) -> (bool, u64) {
 
 pub(super) fn answer(result: Result<Outcome, Failure>) -> Result<nbd::Answer, nbd::Failure> {
     Ok(match result.map_err(failure)? {
-        Outcome::Described(_) | Outcome::Opened { .. } => unreachable!("no request of a host asks for that"),
+        Outcome::Described(_) => unreachable!("no request of a host asks for that"),
         Outcome::Written => nbd::Answer::Written,
         Outcome::Read(pieces) => {
             nbd::Answer::Read(pieces.into_iter().map(chunk).collect::<Result<_, _>>()?)
@@ -67,11 +68,13 @@ pub(super) fn reason(failure: Failure) -> &'static str {
         Failure::NotReserved => "the write has lost its place in the log",
         Failure::IdReused => "the gateway has been restored from a snapshot; try again",
         Failure::Held => "another writer holds this volume; stop it, or run `twinsite claim`",
-        Failure::NeedsSeat => "a shared volume is claimed by seat: give it as VOLUME/SEAT",
-        Failure::NotShared => {
-            "only a shared volume has seats: leave the seat out of the name, or run `twinsite volume \
-             set --access shared`"
+        Failure::Shared => "a shared volume is claimed by seat: give it as VOLUME/SEAT",
+        Failure::NotSeated => "this connection has not taken the volume's seat",
+        Failure::InDoubt => {
+            "this write may have been applied before its connection broke, and another writer has \
+             overwritten it since"
         }
+        Failure::Unrecorded => "the gateway cannot record this process's grant; see its log",
         Failure::TooManySeats => {
             "this volume has too many seats; free one with `twinsite volume release`"
         }

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use twinsite_protocol::gateway::{
-    Command, Router, RouterInput, RouterOutput, Tag, VolumeAddress,
-};
+use twinsite_protocol::gateway::{Command, Router, RouterInput, RouterOutput, Tag, VolumeAddress};
 use twinsite_protocol::machine::Rejection;
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput};
 use twinsite_protocol::types::extent::{Content, Extent, Piece};
@@ -109,7 +107,9 @@ impl Cluster {
     /// Founds both groups, with the group [`OWN`] in these placements, and creates their volumes.
     pub(crate) fn serving(own: Vec<Placement>) -> Cluster {
         let now = Instant(0);
-        let gateway = |site: Site| Router::new(GatewayId(site.index() as u32), site, 0, now);
+        let gateway = |site: Site| {
+            Router::new(GatewayId(site.index() as u32), site, 0, now, Default::default())
+        };
         let mut cluster = Cluster {
             now,
             nodes: (0..4).map(|id| RunningNode::start(NodeId(id), SimDisk::new(), now)).collect(),
@@ -327,6 +327,12 @@ impl Cluster {
             Peer::Gateway(_) => {
                 let polled = poll(&mut self.gateways[index(peer)], now);
                 for output in self.carry_out(peer, polled) {
+                    let mut tell = |it| self.gateways[index(peer)].handle(now, Event::Local(it));
+                    match output {
+                        RouterOutput::CheckHost(tag) => tell(RouterInput::HostChecked(tag)),
+                        RouterOutput::SavePoints(_) => tell(RouterInput::PointsSaved),
+                        _ => {}
+                    }
                     let RouterOutput::Done(tag, answer, _) = output else { continue };
                     let command = self.requests.remove(&tag).expect("a request has one answer");
                     answer.iter().for_each(|outcome| assert_fits(&command, outcome));

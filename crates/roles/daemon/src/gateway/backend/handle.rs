@@ -2,7 +2,9 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::pin::Pin;
 use std::rc::Rc;
 
 use tokio::sync::{Notify, oneshot};
@@ -10,15 +12,20 @@ use tokio::task::{JoinHandle, spawn_local};
 use twinsite_nbd::ClientProbe;
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{
-    Accepted, CheckId, ConnectionId, Failure, Handshake, HostEvent, Identity, Proof, VolumeAddress,
+    Accepted, CheckId, ConnectionId, Handshake, HostEvent, Identity, Proof, VolumeAddress,
 };
-use twinsite_protocol::types::fence::Attachment;
+use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
+use twinsite_protocol::types::outcome::Failure;
 
 use super::NbdBackend;
 use super::machine::SharedMachine;
 
 /// The connections that the state machine knows of.
 pub(super) type Connections = Rc<RefCell<HashMap<ConnectionId, Rc<Connection>>>>;
+
+/// Saves a process's record for as long as the process lives.
+pub(super) type Recorder =
+    Box<dyn Fn(ProcessRecord) -> Pin<Box<dyn Future<Output = io::Result<()>>>>>;
 
 /// A volume that the directory lets a client use.
 #[derive(Clone)]
@@ -36,6 +43,7 @@ pub(super) struct Connection {
     pub(super) id: ConnectionId,
     pub(super) target: Target,
     machine: Rc<SharedMachine>,
+    recorder: Option<Recorder>,
     greeting: Cell<Option<oneshot::Sender<Result<Accepted, Failure>>>>,
     /// It is set when the handshake is complete.
     pub(super) client: OnceCell<ClientProbe>,
@@ -80,11 +88,12 @@ impl NbdBackend {
         })
     }
 
-    /// Makes a connection to the volume's shard. The future is safe to cancel.
+    /// Makes a connection to the volume's shard. A process needs a `recorder`. The future is safe to cancel.
     pub(super) async fn connect(
         &self,
         target: &Target,
         identity: Identity,
+        recorder: Option<Recorder>,
     ) -> Result<(ExportHandle, Accepted), Failure> {
         // The directory may change while the caller waits, and while the shard is asked.
         let is_listed = || self.bar(target, &self.volumes.current()).map_or(Ok(()), Err);
@@ -95,6 +104,7 @@ impl NbdBackend {
             id,
             target: target.clone(),
             machine: self.machine.clone(),
+            recorder,
             greeting: Cell::new(Some(greeting)),
             client,
             admitted,
@@ -105,7 +115,8 @@ impl NbdBackend {
         self.connections.borrow_mut().insert(id, connection.clone());
         let Target { address, attachment, client_address, .. } = *target;
         let host = target.host.clone().or_else(|| client_address.and_then(name_of_address));
-        let handshake = Handshake { address, host, attachment, identity };
+        let handshake =
+            Handshake { address, host, is_certified: target.host.is_some(), attachment, identity };
         connection.tell(HostEvent::Connected(Box::new(handshake)));
         let handle = ExportHandle { connection, all: self.connections.clone() };
         let accepted = greeted.await.expect("every handshake is answered")?;
@@ -124,6 +135,17 @@ impl Connection {
 
     pub(super) fn greet(&self, greeting: Result<Accepted, Failure>) {
         let _ = self.greeting.take().expect("a handshake is answered once").send(greeting);
+    }
+
+    pub(super) fn record(self: &Rc<Self>, record: ProcessRecord) {
+        let (this, saving) =
+            (self.clone(), self.recorder.as_ref().expect("a process has one")(record));
+        spawn_local(async move {
+            let saved = saving.await.inspect_err(|error| {
+                tracing::error!(%error, "cannot record a grant for volume {}", this.target.name);
+            });
+            this.tell(HostEvent::Recorded(saved.is_ok()));
+        });
     }
 
     pub(super) fn start_check(self: &Rc<Self>, check: CheckId, proof: Proof) {

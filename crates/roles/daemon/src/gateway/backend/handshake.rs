@@ -16,7 +16,7 @@ impl NbdBackend {
         host: Option<&str>,
     ) -> Option<Export<ExportHandle>> {
         let target = self.look_up(name, host, address).await?;
-        let (volume, accepted) = self.connect(&target, Identity::Anonymous).await.ok()?;
+        let (volume, accepted) = self.connect(&target, Identity::Anonymous, None).await.ok()?;
         Some(Export { size: accepted.size, volume })
     }
 }

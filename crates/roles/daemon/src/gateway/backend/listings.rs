@@ -5,10 +5,11 @@ use std::rc::Rc;
 
 use tokio::sync::watch;
 use twinsite_api::sync::{Directory, Listing};
-use twinsite_protocol::gateway::{Acknowledged, Failure, GatewayInput, HostEvent};
+use twinsite_protocol::gateway::{Acknowledged, GatewayInput, HostEvent};
 use twinsite_protocol::types::fence::Fenced;
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 use twinsite_protocol::types::layout::Placement;
+use twinsite_protocol::types::outcome::Failure;
 
 use super::NbdBackend;
 use super::handle::Target;

@@ -9,8 +9,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use twinsite_net::clock;
-use twinsite_protocol::connections::Rejection;
 use twinsite_protocol::gateway::{ConnectionId, Gateway, GatewayInput, GatewayOutput, HostEvent};
+use twinsite_protocol::machine::Rejection;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::{Effect, Event, Machine};

@@ -24,10 +24,10 @@ use twinsite_busy_poll::BusyPoll;
 use twinsite_nbd::{self as nbd, Backend, ClientProbe, Export, Reply, RequestInfo};
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
-    Cuts, Demand, Failure, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent, Outcome,
-    PointChanges, Tag,
+    Cuts, Demand, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent, PointChanges, Tag,
 };
 use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 
@@ -84,8 +84,8 @@ struct Running {
     data_bytes: u64,
 }
 
-fn demand(now: Instant, RequestInfo { bytes, writes, since }: RequestInfo) -> Demand {
-    Demand { bytes, writes, since: now.before(since.elapsed()) }
+fn demand(now: Instant, RequestInfo { bytes, writes, is_glance, since }: RequestInfo) -> Demand {
+    Demand { bytes, writes, is_glance, since: now.before(since.elapsed()) }
 }
 
 impl NbdBackend {
@@ -238,7 +238,12 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
         Ok(())
     }
 
-    fn begin_turn(&mut self, now: Instant, machine: &&'a SharedMachine, network: &mut Network<Message>) {
+    fn begin_turn(
+        &mut self,
+        now: Instant,
+        machine: &&'a SharedMachine,
+        network: &mut Network<Message>,
+    ) {
         if self.has_new_request.take() {
             self.busy_poll.borrow_mut().worked();
         }
@@ -253,9 +258,11 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
                 return drop(self.point_changes.send_replace(changes));
             }
         };
-        let if_open = |act: &dyn Fn(&Rc<Connection>)| self.connections.borrow().get(&id).map_or((), act);
+        let if_open =
+            |act: &dyn Fn(&Rc<Connection>)| self.connections.borrow().get(&id).map_or((), act);
         match effect {
             HostEffect::Greet(greeting) => if_open(&|it| it.greet(greeting)),
+            HostEffect::Record(record) => if_open(&|it| it.record(record)),
             HostEffect::Admitted => if_open(&|it| it.admitted.notify_waiters()),
             HostEffect::Check(check, proof) => if_open(&|it| it.start_check(check, proof)),
             HostEffect::DropCheck(check) => if_open(&|it| it.drop_check(check)),
