@@ -1,35 +1,46 @@
 //! A lab, known only through `lab.json` and the command line, as any script would know it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 use crate::FloorServer;
 use crate::args::{Endpoint, LabArgs, Prefer};
-use crate::meter::Meter;
-use crate::rig::Volumes;
+use crate::profile::Layout;
+use crate::target::Volumes;
 
 #[derive(Deserialize)]
 pub(crate) struct Lab {
     #[serde(skip)]
-    dir: PathBuf,
-    processes: Vec<Process>,
+    cli: Cli,
+    pub(crate) processes: Vec<Process>,
     #[serde(default)]
     floor: BTreeMap<String, FloorRoute>,
 }
 
 #[derive(Deserialize)]
-struct Process {
+pub(crate) struct Process {
     #[serde(default)]
-    role: String,
-    pid: Option<u32>,
+    pub(crate) name: String,
+    #[serde(default)]
+    pub(crate) role: String,
+    pub(crate) pid: Option<u32>,
     site: Option<String>,
     nbd: Option<String>,
+    nbd_socket: Option<String>,
+    metrics: Option<String>,
+}
+
+/// Runs commands of the binary that administers the lab.
+#[derive(Clone, Default)]
+struct Cli {
+    binary: PathBuf,
+    dir: PathBuf,
 }
 
 #[derive(Deserialize)]
@@ -38,37 +49,82 @@ struct FloorRoute {
     via_link: String,
 }
 
-/// Floor servers on the lab's disk, which last as long as this.
+/// Floor servers on the lab's disk, which stop when this is dropped.
 pub(crate) struct Floors {
     _servers: Vec<FloorServer>,
     _dir: TempDir,
 }
 
 impl Lab {
-    pub(crate) fn read(dir: &Path) -> anyhow::Result<Lab> {
+    pub(crate) fn read(dir: &Path, binary: &Path) -> anyhow::Result<Lab> {
         let path = dir.join("lab.json");
         let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
         let lab: Lab = read().with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Lab { dir: dir.to_owned(), ..lab })
+        Ok(Lab { cli: Cli { binary: binary.to_owned(), dir: dir.to_owned() }, ..lab })
     }
 
-    pub(crate) fn gateways(&self) -> Vec<Endpoint> {
-        let gateway =
-            |p: &Process| Some(Endpoint { site: p.site.clone()?, address: p.nbd.clone()? });
+    /// Each gateway's Unix socket, or its TCP address if it has none or that is asked for.
+    pub(crate) fn gateways(&self, by_tcp: bool) -> Vec<Endpoint> {
+        let gateway = |process: &Process| {
+            let address = process.nbd_socket.clone().filter(|_| !by_tcp).or(process.nbd.clone())?;
+            Some(Endpoint { site: process.site.clone()?, address })
+        };
         self.processes.iter().filter_map(gateway).collect()
     }
 
-    pub(crate) fn meter(&self, args: &LabArgs) -> std::io::Result<Option<Meter>> {
-        let servers = self.processes.iter().filter(|it| matches!(&*it.role, "node" | "gateway"));
-        let pids: Vec<_> = servers.filter_map(|process| process.pid).collect();
-        let (binary, lab) = (args.binary()?, self.dir.clone());
-        Ok((!pids.is_empty()).then_some(Meter { pids, binary, lab }))
+    /// The addresses at which the gateways serve their metrics.
+    pub(crate) fn gateway_metrics(&self) -> Vec<String> {
+        let gateways = self.processes.iter().filter(|process| process.nbd.is_some());
+        gateways.filter_map(|process| process.metrics.clone()).collect()
     }
 
-    /// Also returns where each site's clients find the floor, across the link.
+    /// The bytes that the link has delivered so far, in both directions.
+    pub(crate) fn link_bytes(&self) -> anyhow::Result<u64> {
+        #[derive(Deserialize)]
+        struct LinkStats {
+            a_to_b_bytes: u64,
+            b_to_a_bytes: u64,
+        }
+        let stats: LinkStats = serde_json::from_slice(&self.cli.lab(&["link-stats", "--json"])?)?;
+        Ok(stats.a_to_b_bytes + stats.b_to_a_bytes)
+    }
+
+    pub(crate) fn cut(&self) -> anyhow::Result<()> {
+        self.cli.lab(&["cut", "a", "b"]).map(drop)
+    }
+
+    /// Returns when the sites are in sync again.
+    pub(crate) fn heal(&self) -> anyhow::Result<()> {
+        self.cli.lab(&["heal", "a", "b"])?;
+        self.cli.wait_in_sync()
+    }
+
+    /// Creates those of a profile's volumes that do not exist yet. They stay for later runs.
+    pub(crate) fn import(&self, layout: &Layout, copies_per_site: u8) -> anyhow::Result<()> {
+        #[derive(Deserialize)]
+        struct List {
+            volumes: Vec<Entry>,
+        }
+        #[derive(Deserialize)]
+        struct Entry {
+            name: String,
+        }
+        let list: List = serde_json::from_slice(&self.cli.admin(&["volume", "list", "--json"])?)?;
+        let existing: BTreeSet<_> = list.volumes.into_iter().map(|volume| volume.name).collect();
+        let csv = layout.csv(|name| existing.contains(name));
+        if csv.lines().count() > 1 {
+            let file = NamedTempFile::with_suffix(".csv")?;
+            std::fs::write(&file, csv)?;
+            let (path, copies) = (file.path().to_string_lossy(), copies_per_site.to_string());
+            self.cli.admin(&["volume", "import", &path, "--copies-per-site", &copies])?;
+        }
+        self.cli.wait_in_sync()
+    }
+
+    /// Starts the floor servers, and returns the address across the link for each site's clients.
     pub(crate) fn start_floors(&self) -> anyhow::Result<(Floors, Vec<Endpoint>)> {
         ensure!(!self.floor.is_empty(), "this lab has no route to a floor: use --no-floor");
-        let dir = TempDir::with_prefix_in("bench-floor-", &self.dir)?;
+        let dir = TempDir::with_prefix_in("bench-floor-", &self.cli.dir)?;
         let (mut servers, mut endpoints) = (Vec::new(), Vec::new());
         for (site, route) in &self.floor {
             servers.push(FloorServer::start(&route.listen, &dir.path().join(site), None)?);
@@ -77,16 +133,15 @@ impl Lab {
         Ok((Floors { _servers: servers, _dir: dir }, endpoints))
     }
 
-    /// Creates the volumes, and groups whose names start with `prefix`.
-    pub(crate) fn provision(
+    /// Creates a custom load's volumes, and groups whose names start with `prefix`.
+    pub(crate) fn create_temporary(
         &self,
         prefix: &str,
         volumes: &Volumes,
         args: &LabArgs,
         stop: &AtomicBool,
-    ) -> anyhow::Result<Scratch> {
-        let binary = args.binary()?;
-        let mut scratch = Scratch { binary, lab: self.dir.clone(), created: Vec::new() };
+    ) -> anyhow::Result<TemporaryVolumes> {
+        let mut temporary = TemporaryVolumes { cli: self.cli.clone(), created: Vec::new() };
         let groups = args.groups.get().min(volumes.all.len());
         let group = |index: usize| format!("{prefix}-g{}", index % groups);
         for index in 0..groups {
@@ -97,26 +152,25 @@ impl Lab {
             };
             let copies = args.copies_per_site.to_string();
             let flags = ["--prefer", prefer, "--copies-per-site", &copies];
-            scratch.create("group", &group(index), &flags, stop)?;
+            temporary.create("group", &group(index), &flags, stop)?;
         }
         for (index, volume) in volumes.all.iter().enumerate() {
             let flags = ["--group", &group(index), "--size", &format!("{}KiB", volume.used >> 10)];
-            scratch.create("volume", &volume.name, &flags, stop)?;
+            temporary.create("volume", &volume.name, &flags, stop)?;
         }
-        scratch.twinsite(&["wait", "in-sync", "--timeout", "60s"])?;
-        Ok(scratch)
+        self.cli.wait_in_sync()?;
+        Ok(temporary)
     }
 }
 
 /// Groups and volumes that are deleted when this is dropped.
-pub(crate) struct Scratch {
-    binary: PathBuf,
-    lab: PathBuf,
+pub(crate) struct TemporaryVolumes {
+    cli: Cli,
     /// The kind and name of each, oldest first.
     created: Vec<(&'static str, String)>,
 }
 
-impl Scratch {
+impl TemporaryVolumes {
     fn create(
         &mut self,
         kind: &'static str,
@@ -125,24 +179,39 @@ impl Scratch {
         stop: &AtomicBool,
     ) -> anyhow::Result<()> {
         ensure!(!stop.load(Ordering::Relaxed), "interrupted");
-        self.twinsite(&[&[kind, "create", name], flags].concat())?;
+        self.cli.admin(&[&[kind, "create", name], flags].concat())?;
         self.created.push((kind, name.to_owned()));
-        Ok(())
-    }
-
-    fn twinsite(&self, args: &[&str]) -> anyhow::Result<()> {
-        let output = (Command::new(&self.binary).arg("--lab").arg(&self.lab).args(args).output())
-            .with_context(|| format!("cannot run {}", self.binary.display()))?;
-        let said = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`{}` failed: {}", args.join(" "), said.trim());
         Ok(())
     }
 }
 
-impl Drop for Scratch {
+impl Cli {
+    fn wait_in_sync(&self) -> anyhow::Result<()> {
+        self.admin(&["wait", "in-sync", "--timeout", "10m"]).map(drop)
+    }
+
+    fn admin(&self, args: &[&str]) -> anyhow::Result<Vec<u8>> {
+        self.run(Command::new(&self.binary).arg("--lab").arg(&self.dir).args(args), args)
+    }
+
+    fn lab(&self, args: &[&str]) -> anyhow::Result<Vec<u8>> {
+        self.run(Command::new(&self.binary).arg("lab").args(args).arg("--dir").arg(&self.dir), args)
+    }
+
+    /// Returns what the command printed.
+    fn run(&self, command: &mut Command, args: &[&str]) -> anyhow::Result<Vec<u8>> {
+        let output =
+            command.output().with_context(|| format!("cannot run {}", self.binary.display()))?;
+        let error = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`{}` failed: {}", args.join(" "), error.trim());
+        Ok(output.stdout)
+    }
+}
+
+impl Drop for TemporaryVolumes {
     fn drop(&mut self) {
         for (kind, name) in self.created.iter().rev() {
-            if let Err(error) = self.twinsite(&[kind, "delete", name]) {
+            if let Err(error) = self.cli.admin(&[kind, "delete", name]) {
                 return tracing::warn!("the run's groups and volumes are left behind: {error:#}");
             }
         }

@@ -1,58 +1,116 @@
 //! `twinsite bench`: a load generator that verifies every read, and the floor it compares with.
 //!
-//! `load` says what to send and when, `engine` sends it, `check` judges what comes back, and
-//! `phases` puts a run together. `resync` stages long cuts with the same parts. It speaks only NBD
-//! and the command line, never the mirror's own protocol, so it can drive any build.
+//! `profile` and `load` decide what to send and when, `engine` sends it, and `check` verifies the
+//! answers. `phases` puts a run together, and `report` presents its `measurement`. `resync`
+//! measures long cuts with the same parts. The crate uses only NBD, the command line and the
+//! metrics for Prometheus, and never the mirror's own protocol, so it can drive any build.
 
 mod args;
 mod check;
 mod engine;
 mod floor;
+mod hash;
 mod lab;
 mod load;
-mod meter;
+mod measurement;
 mod phases;
+mod profile;
 mod report;
 mod resync;
-mod rig;
+mod stages;
+mod target;
+mod usage;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use anyhow::Context;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use args::BenchArgs;
+use args::{Command, MergeArgs, OutputArgs};
 pub use floor::FloorServer;
 pub use report::Report;
 
 /// Runs the command. `lab` is the global `--lab`.
 pub fn run(args: &BenchArgs, lab: Option<&Path>) -> anyhow::Result<()> {
     match &args.command {
-        Some(args::Command::FloorServer(floor)) => return floor::run(floor),
-        Some(args::Command::FloorRelay(relay)) => return floor::relay::run(relay),
-        Some(args::Command::Resync(resync)) => return resync::run(resync, &*catch_interrupts()?),
-        None => {}
+        Some(Command::FloorServer(floor)) => floor::run(floor),
+        Some(Command::FloorRelay(relay)) => floor::relay::run(relay),
+        Some(Command::Resync(resync)) => resync::run(resync, &*catch_interrupts()?),
+        Some(Command::Volumes(layout)) => {
+            print!("{}", layout.layout().context("--profile is needed")?.csv(|_| false));
+            Ok(())
+        }
+        Some(Command::Merge(MergeArgs { files, output })) => {
+            let reports = merge(files)?;
+            reports.iter().for_each(|report| print(report, output, reports.len() > 1));
+            conclude(&reports, output)
+        }
+        None => {
+            let is_sweep = args.rates().len() > 1;
+            let print = |report: &Report| print(report, &args.output, is_sweep);
+            conclude(&measure(args, lab, &*catch_interrupts()?, print)?, &args.output)
+        }
     }
-    let report = measure(args, lab, &*catch_interrupts()?)?;
-    if args.json {
-        println!("{}", serde_json::to_string_pretty(&report)?);
-    } else if args.brief {
-        println!("{}", report.brief());
+}
+
+/// Makes one run, and returns a report for each rate. `on_report` sees each as soon as it is ready.
+/// Setting `stop` ends the run early with an error, after cleaning up.
+pub fn measure(
+    args: &BenchArgs,
+    lab: Option<&Path>,
+    stop: &AtomicBool,
+    on_report: impl Fn(&Report),
+) -> anyhow::Result<Vec<Report>> {
+    args.validate()?;
+    // A path that cannot be written is noticed now, and not after minutes of load.
+    args.save.iter().chain(&args.output.plot).try_for_each(|path| write(path, ""))?;
+    let target = target::Target::assemble(args, lab, stop)?;
+    let mut run = phases::Run::new(&target, args, stop);
+    let (mut measurements, mut reports) = (Vec::new(), Vec::new());
+    for rate in args.rates() {
+        let measurement = run.measure(rate)?;
+        let report = Report::new(&measurement);
+        on_report(&report);
+        reports.push(report);
+        if let Some(path) = &args.save {
+            measurements.push(measurement);
+            write(path, &serde_json::to_string(&measurements)?)?;
+        }
+    }
+    Ok(reports)
+}
+
+/// Returns a report for each rate, from the files that the parts of a run saved.
+pub fn merge(files: &[PathBuf]) -> anyhow::Result<Vec<Report>> {
+    Ok(measurement::merge_files(files)?.iter().map(Report::new).collect())
+}
+
+fn print(report: &Report, output: &OutputArgs, is_sweep: bool) {
+    if output.json {
+        println!("{}", serde_json::to_string(report).expect("a report has only text keys"));
+    } else if output.brief {
+        println!("{}", report.brief(is_sweep));
     } else {
-        print!("{report}");
+        print!("{report}{}", if is_sweep { "\n" } else { "" });
     }
-    report.verdict(args.allow_errors)
 }
 
-/// Makes one run. Setting `stop` ends it early with an error, after cleaning up.
-pub fn measure(args: &BenchArgs, lab: Option<&Path>, stop: &AtomicBool) -> anyhow::Result<Report> {
-    args.load.validate()?;
-    let rig = rig::Rig::assemble(args, lab, stop)?;
-    phases::run(&rig, &args.load, stop)
+/// Draws the plot, and fails if a run was not correct.
+fn conclude(reports: &[Report], output: &OutputArgs) -> anyhow::Result<()> {
+    if let Some(path) = &output.plot {
+        write(path, &report::plot::Plot(reports).to_string())?;
+    }
+    reports.iter().try_for_each(|report| report.verdict(output.allow_errors))
 }
 
-/// The first signal asks for a tidy end, and the second does not wait for it.
+fn write(path: &Path, text: &str) -> anyhow::Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The first signal lets the run clean up before it ends. The second ends it at once.
 fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {

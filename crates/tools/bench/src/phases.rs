@@ -1,97 +1,195 @@
-//! A run, from start to end: the floor and the mirror in turn, then a look at what the mirror holds.
+//! The phases of a run at each rate: the floor and the mirror in turn, and then the read-back.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::ensure;
 
-use crate::args::LoadArgs;
-use crate::check::Checker;
-use crate::engine::{self, Context, Length, Tallies};
+use crate::args::BenchArgs;
+use crate::check::{Checker, Initial};
+use crate::engine::{self, Context, Length, StatsByClass};
 use crate::load::{self, Job, Mix};
-use crate::meter::Usage;
-use crate::report::{Findings, Report};
-use crate::rig::Rig;
+use crate::measurement::{Load, Measurement, Phase};
+use crate::profile::Step;
+use crate::stages::Stages;
+use crate::target::{Site, Target};
+use crate::usage::{GENERATOR, Reading};
 
-pub(crate) fn run(rig: &Rig, args: &LoadArgs, stop: &AtomicBool) -> anyhow::Result<Report> {
-    let (floor_phases, phases) = (Phases::new(rig, args, stop), Phases::new(rig, args, stop));
-    let (mut floor, mut mirror) = (Tallies::new(), Tallies::new());
-    let mut usage = Some(Usage::default());
-    let read_meter = || rig.meter.as_ref()?.read().ok();
-    for round in 0..args.rounds.get() {
-        engine::merge(&mut floor, floor_phases.floor()?);
-        if round == 0 {
-            // Not earlier: the mirror's work after a prefill would slow the floor on a shared disk.
-            phases.prepare()?;
-        }
-        let before = read_meter();
-        engine::merge(&mut mirror, phases.mirror()?);
-        usage = usage
-            .zip(before.zip(read_meter()))
-            .map(|(sum, (before, after))| sum.plus(before, after));
-    }
-    let (read_back, unreachable) = phases.read_back()?;
-    Ok(Report::new(args, rig, &Findings { floor, mirror, read_back, unreachable, usage }))
-}
-
-/// Phases that share one account of what has been written.
-struct Phases<'a> {
-    rig: &'a Rig,
-    args: &'a LoadArgs,
+pub(crate) struct Run<'a> {
+    target: &'a Target,
+    args: &'a BenchArgs,
+    /// Knows everything that the run has written to the mirror, at all rates.
     checker: Checker,
     stop: &'a AtomicBool,
+    is_prepared: bool,
+    rounds_done: u64,
+    timed_phases_done: u32,
 }
 
-impl<'a> Phases<'a> {
-    fn new(rig: &'a Rig, args: &'a LoadArgs, stop: &'a AtomicBool) -> Self {
-        Phases { rig, args, checker: Checker::new(args.cell(), args.compressible), stop }
+impl<'a> Run<'a> {
+    pub(crate) fn new(target: &'a Target, args: &'a BenchArgs, stop: &'a AtomicBool) -> Run<'a> {
+        let checker = new_checker(target, args);
+        Run {
+            target,
+            args,
+            checker,
+            stop,
+            is_prepared: false,
+            rounds_done: 0,
+            timed_phases_done: 0,
+        }
     }
 
-    fn floor(&self) -> anyhow::Result<Tallies> {
-        let jobs = load::traffic(self.args, &self.rig.floor, &self.rig.volumes, Mix::WritesOnly);
-        self.run("floor", jobs, self.timed())
+    pub(crate) fn measure(&mut self, rate: u32) -> anyhow::Result<Measurement> {
+        let (target, args) = (self.target, self.args);
+        let load = Load::new(args, rate, target);
+        let (mut floor, mut mirror) = (Phase::default(), Phase::default());
+        if args.run.start_at.is_some() {
+            self.prepare()?;
+        }
+        for round in 0..args.run.rounds.get() {
+            let offset = u64::from(round) * load.round_seconds();
+            if !target.floor.is_empty() {
+                let jobs = self.jobs(rate, &target.floor, Mix::WritesOnly);
+                floor
+                    .add_round(self.timed("floor", jobs, &new_checker(target, args), &[])?, offset);
+                self.timed_phases_done += 1;
+            }
+            if !target.mirror.is_empty() {
+                // The floor goes first, because the work after a prefill would slow a shared disk.
+                self.prepare()?;
+                mirror.add_round(self.mirror(rate)?, offset);
+                self.timed_phases_done += 1;
+            }
+            self.rounds_done += 1;
+        }
+        let (read_back, unreachable) = self.read_back()?;
+        let parts =
+            self.sites().iter().map(|site| (site.name.clone(), args.profile.part)).collect();
+        Ok(Measurement { load, parts, floor, mirror, read_back, unreachable })
     }
 
-    fn prepare(&self) -> anyhow::Result<()> {
-        let Some(site) = self.rig.mirror.first() else { return Ok(()) };
-        let (title, jobs) = match (self.args.prefill, self.rig.volumes_are_new()) {
-            (true, _) => ("filling", load::fill(site, &self.rig.volumes)),
-            (false, false) => ("zeroing", load::zero(site, &self.rig.volumes)),
-            (false, true) => return Ok(()),
+    fn sites(&self) -> &[Site] {
+        if self.target.mirror.is_empty() { &self.target.floor } else { &self.target.mirror }
+    }
+
+    fn jobs(&self, rate: u32, sites: &[Site], mix: Mix) -> Vec<Job> {
+        let (args, index) = (self.args, self.rounds_done);
+        let step = Step { index, rate: rate.into(), length: args.warm_up() + args.duration() };
+        match &self.target.plan {
+            Some(plan) if args.profile.one_in_flight => plan.one_in_flight(step, sites),
+            Some(plan) => plan.jobs(step, sites, args.run.threads, mix),
+            None => load::custom(args, rate, sites, &self.target.volumes, mix),
+        }
+    }
+
+    /// Gives the volumes the contents that the load starts from, unless that has been done.
+    fn prepare(&mut self) -> anyhow::Result<()> {
+        let Target { mirror, volumes, plan, .. } = self.target;
+        let Some(site) = mirror.first().filter(|_| !self.is_prepared) else { return Ok(()) };
+        self.is_prepared = true;
+        let (title, jobs) = match plan {
+            Some(plan) => ("filling", plan.prefill(mirror)),
+            None if self.args.load.prefill => ("filling", load::fill(site, volumes)),
+            None if self.target.volumes_are_new() => return Ok(()),
+            None => ("zeroing", load::zero(site, volumes)),
         };
-        let tallies = self.run(title, jobs, Length::Exhaustive)?;
-        let errors: u64 = tallies.values().map(|tally| tally.errors).sum();
-        ensure!(errors == 0, "{errors} requests failed at site {} while {title}", site.name);
+        let stats = self.untimed(title, jobs)?;
+        let errors: u64 = engine::each(&stats).map(|(_, stats)| stats.errors).sum();
+        ensure!(errors == 0, "{errors} requests failed while {title}");
         Ok(())
     }
 
-    fn mirror(&self) -> anyhow::Result<Tallies> {
-        let jobs = load::traffic(self.args, &self.rig.mirror, &self.rig.volumes, Mix::Everything);
-        self.run("mirror", jobs, self.timed())
+    fn mirror(&self, rate: u32) -> anyhow::Result<Phase> {
+        let jobs = self.jobs(rate, &self.target.mirror, Mix::Everything);
+        let metrics = match &self.target.lab {
+            Some(lab) if self.args.target.metrics.is_empty() => lab.gateway_metrics(),
+            _ => self.args.target.metrics.clone(),
+        };
+        let Some(lab) = self.target.lab.as_ref().filter(|_| self.args.profile.cut) else {
+            return self.timed("mirror", jobs, &self.checker, &metrics);
+        };
+        lab.cut()?;
+        let phase = self.timed("mirror", jobs, &self.checker, &metrics);
+        lab.heal().and(phase)
     }
 
-    /// One site after the other, so that they must agree on the winner of every race. Also returns
-    /// why any site could not be reached, which must not cost the figures already measured.
-    fn read_back(&self) -> anyhow::Result<(Tallies, Vec<String>)> {
-        let cells = self.checker.touched();
-        let (mut tallies, mut unreachable) = (Tallies::new(), Vec::new());
-        for site in &self.rig.mirror {
-            let jobs = load::read_back(site, &cells, self.args.cell());
-            match self.run("read-back", jobs, Length::Exhaustive) {
-                Ok(read) => tallies.extend(read),
+    /// Reads at one site after the other, so that they must agree on the winner of every race. A
+    /// site that cannot be reached does not cost the figures already measured: it is only listed.
+    fn read_back(&self) -> anyhow::Result<(StatsByClass, Vec<String>)> {
+        let Target { mirror, volumes, plan, .. } = self.target;
+        let mut cells = self.checker.written(self.args.read_back());
+        if let (Some(plan), [_]) = (plan, &mirror[..]) {
+            // Another machine also writes to these, and this checker does not know of its writes.
+            let shared = plan.shared_journals();
+            cells.retain(|cell| !shared.contains(&cell.volume));
+        }
+        let (mut stats, mut unreachable) = (StatsByClass::new(), Vec::new());
+        for site in mirror {
+            match self.untimed("read-back", load::read_back(site, &cells, volumes)) {
+                Ok(read) => stats.extend(read),
                 Err(error) if self.stop.load(Ordering::Relaxed) => return Err(error),
                 Err(error) => unreachable.push(format!("site {}: {error:#}", site.name)),
             }
         }
-        Ok((tallies, unreachable))
+        Ok((stats, unreachable))
     }
 
-    fn timed(&self) -> Length {
-        Length::Timed { warmup: self.args.warmup, duration: self.args.duration }
+    /// `metrics` has the addresses of the gateways whose times by stage are wanted.
+    fn timed(
+        &self,
+        title: &str,
+        jobs: Vec<Job>,
+        checker: &Checker,
+        metrics: &[String],
+    ) -> anyhow::Result<Phase> {
+        let (warm_up, duration, run) = (self.args.warm_up(), self.args.duration(), &self.args.run);
+        let since_first = (warm_up + duration + run.gap) * self.timed_phases_done;
+        let start_at = run.start_at.map(|first| first + since_first);
+        let length = Length::Timed { warm_up, duration, start_at };
+        let (own_name, mut readings) = (self.generator_name(), Vec::new());
+        let mut read = || {
+            let usage = Reading::take(self.target.lab.as_ref(), &own_name);
+            readings.push((usage, Stages::scrape(metrics)));
+        };
+        let stats = engine::run(title, jobs, length, self.context(checker), &mut read)?;
+        let (usage, stages) = readings.pop().expect("a timed phase has two edges");
+        let (first_usage, first_stages) = &readings[0];
+        let stages = stages.zip(first_stages.as_ref()).and_then(|(last, first)| last.since(first));
+        Ok(Phase { stats, usage: usage.since(first_usage), stages: stages.unwrap_or_default() })
     }
 
-    fn run(&self, title: &str, jobs: Vec<Job>, length: Length) -> anyhow::Result<Tallies> {
-        let context =
-            Context { volumes: &self.rig.volumes, checker: &self.checker, stop: self.stop };
-        engine::run(title, jobs, length, context)
+    fn untimed(&self, title: &str, jobs: Vec<Job>) -> anyhow::Result<StatsByClass> {
+        engine::run(title, jobs, Length::Exhaustive, self.context(&self.checker), &mut || ())
     }
+
+    fn context<'b>(&'b self, checker: &'b Checker) -> Context<'b> {
+        Context { volumes: &self.target.volumes, checker, stop: self.stop }
+    }
+
+    /// A name that no other load machine of the run has.
+    fn generator_name(&self) -> String {
+        let part = self.args.profile.part;
+        match self.sites() {
+            [site] => format!("{GENERATOR}-{}-{}", site.name, part.index),
+            _ if part.count > 1 => format!("{GENERATOR}-{}", part.index),
+            _ => GENERATOR.to_owned(),
+        }
+    }
+}
+
+impl Phase {
+    /// `offset` is the second of the timeline at which the round starts.
+    fn add_round(&mut self, mut round: Phase, offset: u64) {
+        let all = round.stats.values_mut().flat_map(|classes| classes.values_mut());
+        all.for_each(|stats| stats.shift(offset));
+        engine::merge(&mut self.stats, round.stats);
+        self.usage.add_round(round.usage);
+        self.stages.add(round.stages);
+    }
+}
+
+fn new_checker(target: &Target, args: &BenchArgs) -> Checker {
+    // A profile's volumes are far too large to be zeroed before each run.
+    let initial = if target.plan.is_some() { Initial::EarlierRuns } else { Initial::Zeros };
+    Checker::new(&target.volumes, args.compressible(), initial)
 }

@@ -1,6 +1,6 @@
 //! Which writes a read of one cell may still return, however requests overlap.
 //!
-//! A version is ruled out only by real-time order, so a correct store is never accused:
+//! A version is ruled out only by real-time order, so a correct store always passes:
 //! - by a write that began after it had ended, once that write is known to have happened;
 //! - by a read that began after it was known to have happened, and returned something else.
 //!
@@ -17,7 +17,7 @@ pub(crate) struct Version(pub(super) u32);
 
 impl Version {
     /// What a cell holds before its first write.
-    pub(super) const ZEROS: Version = Version(0);
+    pub(super) const INITIAL: Version = Version(0);
 }
 
 pub(super) struct History {
@@ -29,7 +29,7 @@ pub(super) struct History {
 #[derive(Clone, Copy)]
 struct Candidate {
     version: Version,
-    /// The latest version when this write ended. It cannot land on top of any after that.
+    /// The latest version when this write ended. The write cannot replace any later one.
     ended: Option<Version>,
     happened: bool,
 }
@@ -39,13 +39,25 @@ pub(super) struct Snapshot(History);
 
 impl Default for History {
     fn default() -> History {
-        let zeros = Version::ZEROS;
-        let candidate = Candidate { version: zeros, ended: Some(zeros), happened: true };
-        History { latest: zeros, candidates: smallvec![candidate] }
+        History::settled(Version::INITIAL)
     }
 }
 
 impl History {
+    /// The history of a cell that can only hold its latest version.
+    pub(super) fn settled(version: Version) -> History {
+        let candidate = Candidate { version, ended: Some(version), happened: true };
+        History { latest: version, candidates: smallvec![candidate] }
+    }
+
+    /// Returns the version from which [`History::settled`] makes this history, if there is one.
+    pub(super) fn as_settled(&self) -> Option<Version> {
+        match self.candidates[..] {
+            [only] if only.happened && only.version == self.latest => Some(only.version),
+            _ => None,
+        }
+    }
+
     pub(super) fn begin_write(&mut self) -> Version {
         self.latest.0 += 1;
         self.candidates.push(Candidate { version: self.latest, ended: None, happened: false });
@@ -59,7 +71,7 @@ impl History {
         self.candidates.retain(|other| other.ended.is_none_or(|ended| ended >= version));
     }
 
-    /// It may or may not have happened, and may yet, but not on top of a write that begins later.
+    /// A failed write may have happened, or may still, but never replaces one that begins later.
     pub(super) fn write_failed(&mut self, version: Version) {
         self.end(version);
     }
@@ -119,8 +131,8 @@ mod tests {
         let write = history.begin_write();
         let early = history.begin_read();
         history.write_happened(write);
-        assert!(!reads(&mut history, Version::ZEROS));
-        assert_eq!(history.end_read(&early, Version::ZEROS), Ok(()));
+        assert!(!reads(&mut history, Version::INITIAL));
+        assert_eq!(history.end_read(&early, Version::INITIAL), Ok(()));
         assert!(reads(&mut history, write));
         assert!(!reads(&mut history, Version(2)), "nobody wrote it");
     }
@@ -141,7 +153,7 @@ mod tests {
         let mut history = History::default();
         let write = history.begin_write();
         assert!(reads(&mut history, write));
-        assert!(!reads(&mut history, Version::ZEROS));
+        assert!(!reads(&mut history, Version::INITIAL));
     }
 
     #[test]
@@ -149,7 +161,7 @@ mod tests {
         let mut history = History::default();
         let failed = history.begin_write();
         history.write_failed(failed);
-        assert!(reads(&mut history, Version::ZEROS));
+        assert!(reads(&mut history, Version::INITIAL));
         assert!(reads(&mut history, failed));
 
         let failed = history.begin_write();
@@ -170,8 +182,8 @@ mod tests {
     proptest! {
         /// Each step moves one client on, and `coin` decides whatever is open.
         #[test]
-        fn a_correct_register_is_never_accused(steps in vec((0..5usize, any::<bool>()), 0..400)) {
-            let (mut history, mut register) = (History::default(), Version::ZEROS);
+        fn a_correct_register_always_passes(steps in vec((0..5usize, any::<bool>()), 0..400)) {
+            let (mut history, mut register) = (History::default(), Version::INITIAL);
             let mut clients = [const { Client::Idle }; 5];
             for (index, coin) in steps {
                 clients[index] = match std::mem::replace(&mut clients[index], Client::Idle) {

@@ -1,12 +1,13 @@
-//! Makes the data of every write, and judges the data of every read.
+//! Makes the data of every write, and verifies the data of every read.
 //!
-//! Volumes are divided into cells, which no request of the run divides. All threads of both sites
+//! Volumes are divided into cells, and every request covers whole cells. All threads of both sites
 //! share one [`Checker`]. They tell it of a request before sending it and of a reply after
 //! receiving it, so the order it sees is one that really held.
 
 mod history;
 mod pattern;
 
+use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
 use std::sync::{Mutex, MutexGuard};
 
@@ -15,8 +16,10 @@ use smallvec::SmallVec;
 
 use self::history::{History, Snapshot, Version};
 use self::pattern::Pattern;
+use crate::target::Volumes;
 
-/// So many that threads rarely meet, and that growing one table is too brief to show in a tail.
+/// With this many tables, threads rarely want the same lock, and one table grows too quickly to
+/// delay a request noticeably.
 const STRIPES: usize = 16_381;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,7 +47,7 @@ pub(crate) enum Fault {
     Garbled,
 }
 
-/// A write in flight. If its fate is never learned, dropping this leaves it possible for ever.
+/// A write in flight. If this is dropped without a reply, a read may return the write at any time.
 pub(crate) struct OpenWrite {
     start: Place,
     versions: SmallVec<[Version; 2]>,
@@ -56,19 +59,40 @@ pub(crate) struct OpenRead {
     snapshots: SmallVec<[Snapshot; 1]>,
 }
 
-type Stripe = FxHashMap<Place, History>;
+/// What a cell may hold before this run first writes to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Initial {
+    Zeros,
+    /// Zeros, or intact data that an earlier run wrote to the same place.
+    EarlierRuns,
+}
+
+/// A cell that is in neither table has not been written.
+#[derive(Default)]
+struct Stripe {
+    /// The cells that can hold only one version. A long run has tens of millions of these.
+    settled: FxHashMap<Key, Version>,
+    /// An entry here overrides one in `settled`.
+    unsettled: FxHashMap<Key, History>,
+}
+
+/// A [`Place`] in 12 bytes.
+type Key = [u32; 3];
 
 pub(crate) struct Checker {
-    cell: usize,
+    /// The size of a cell in each volume.
+    cell_bytes: Vec<u32>,
     pattern: Pattern,
     stripes: Vec<Mutex<Stripe>>,
 }
 
 impl Checker {
-    /// Takes every volume to start as zeros.
-    pub(crate) fn new(cell: u32, compressible: f64) -> Checker {
-        let stripes = (0..STRIPES).map(|_| Mutex::default()).collect();
-        Checker { cell: cell as usize, pattern: Pattern::new(compressible), stripes }
+    pub(crate) fn new(volumes: &Volumes, compressible: f64, initial: Initial) -> Checker {
+        Checker {
+            cell_bytes: volumes.all.iter().map(|volume| volume.cell).collect(),
+            pattern: Pattern::new(compressible, initial),
+            stripes: (0..STRIPES).map(|_| Mutex::default()).collect(),
+        }
     }
 
     pub(crate) fn begin_write(&self, start: Place, payload: &mut [u8]) -> OpenWrite {
@@ -77,7 +101,8 @@ impl Checker {
             self.pattern.fill(cell, place, version);
             version
         };
-        let versions = self.cells(start).zip(payload.chunks_mut(self.cell)).map(write).collect();
+        let versions =
+            self.cells(start).zip(payload.chunks_mut(self.cell(start))).map(write).collect();
         OpenWrite { start, versions }
     }
 
@@ -89,14 +114,14 @@ impl Checker {
     }
 
     pub(crate) fn begin_read(&self, start: Place, len: u32) -> OpenRead {
-        let cells = self.cells(start).take(len as usize / self.cell);
+        let cells = self.cells(start).take(len as usize / self.cell(start));
         let snapshots = cells.map(|place| self.with(place, |h| h.begin_read())).collect();
         OpenRead { start, snapshots }
     }
 
     /// Returns the first cell that is wrong.
     pub(crate) fn end_read(&self, read: &OpenRead, data: &[u8]) -> Result<(), (Place, Fault)> {
-        let cells = self.cells(read.start).zip(data.chunks(self.cell));
+        let cells = self.cells(read.start).zip(data.chunks(self.cell(read.start)));
         cells.zip(&read.snapshots).try_for_each(|((place, cell), began)| {
             let found = self.pattern.identify(cell, place);
             found
@@ -105,21 +130,50 @@ impl Checker {
         })
     }
 
-    /// Every cell that has been written or read, in order.
-    pub(crate) fn touched(&self) -> Vec<Place> {
-        let mut places = Vec::new();
-        self.stripes.iter().for_each(|stripe| places.extend(lock(stripe).keys()));
+    /// The cells that have been written, in order. If there are more than `limit`, it returns a
+    /// sample of that many.
+    pub(crate) fn written(&self, limit: usize) -> Vec<Place> {
+        let place = |&[volume, high, low]: &Key| Place {
+            volume,
+            offset: u64::from(high) << 32 | u64::from(low),
+        };
+        let of_stripe = |stripe| {
+            let stripe = lock(stripe);
+            let unsettled =
+                stripe.unsettled.keys().filter(|key| !stripe.settled.contains_key(*key));
+            stripe.settled.keys().chain(unsettled).map(place).collect::<Vec<_>>()
+        };
+        let mut places: Vec<_> = self.stripes.iter().flat_map(of_stripe).take(limit).collect();
         places.sort_unstable();
         places
     }
 
+    fn cell(&self, place: Place) -> usize {
+        self.cell_bytes[place.volume as usize] as usize
+    }
+
     fn cells(&self, start: Place) -> impl Iterator<Item = Place> {
-        (0..).step_by(self.cell).map(move |bytes| start.plus(bytes))
+        (0..).step_by(self.cell(start)).map(move |bytes| start.plus(bytes))
     }
 
     fn with<T>(&self, place: Place, change: impl FnOnce(&mut History) -> T) -> T {
-        let stripe = &self.stripes[FxBuildHasher.hash_one(place) as usize % STRIPES];
-        change(lock(stripe).entry(place).or_default())
+        let key = [place.volume, (place.offset >> 32) as u32, place.offset as u32];
+        let stripe = &mut *lock(&self.stripes[FxBuildHasher.hash_one(place) as usize % STRIPES]);
+        let mut history = match stripe.unsettled.entry(key) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => {
+                let settled = stripe.settled.get(&key).copied().unwrap_or(Version::INITIAL);
+                entry.insert_entry(History::settled(settled))
+            }
+        };
+        let result = change(history.get_mut());
+        if let Some(version) = history.get().as_settled() {
+            history.remove();
+            if version != Version::INITIAL {
+                stripe.settled.insert(key, version);
+            }
+        }
+        result
     }
 }
 

@@ -6,22 +6,36 @@
 use bytes::{Buf, BufMut};
 
 use super::history::Version;
-use super::{Fault, Place};
+use super::{Fault, Initial, Place};
+use crate::hash::{INCREMENT, mix};
 
 const SECTOR: usize = twinsite_nbd::BLOCK_MIN as usize;
-const STAMP: usize = 24;
+const STAMP: usize = 32;
+
+/// A sector's noise is these words, each masked with the sector's seed. That is as fast as a copy,
+/// and no word occurs in two sectors, so compression and deduplication find nothing to remove.
+const NOISE: [u64; (SECTOR - STAMP) / 8] = {
+    let (mut words, mut index) = ([0; _], 0);
+    while index < words.len() {
+        words[index] = mix(INCREMENT.wrapping_mul(index as u64 + 1));
+        index += 1;
+    }
+    words
+};
 
 #[derive(Clone, Copy)]
 pub(super) struct Pattern {
+    /// A random number that tells this run's data from that of any other.
     run: u64,
     /// How many bytes of a sector are not zeros.
     noisy: usize,
+    initial: Initial,
 }
 
 impl Pattern {
-    pub(super) fn new(compressible: f64) -> Pattern {
+    pub(super) fn new(compressible: f64, initial: Initial) -> Pattern {
         let noisy = ((SECTOR as f64 / compressible) as usize).next_multiple_of(8);
-        Pattern { run: rand::random(), noisy }
+        Pattern { run: rand::random(), noisy, initial }
     }
 
     pub(super) fn fill(&self, cell: &mut [u8], place: Place, version: Version) {
@@ -50,44 +64,39 @@ impl Pattern {
         let seed = mix(mix(self.run ^ place.offset) ^ identity);
         // The seed masks the stamp, which would otherwise be the one part that compresses.
         stamp.put_u64_le(seed);
-        stamp.put_u64_le(place.offset ^ mix(seed ^ self.run));
-        stamp.put_u64_le(identity ^ mix(!seed ^ self.run));
-        let mut counter = seed;
-        for word in noise.as_chunks_mut().0 {
-            counter = counter.wrapping_add(0x9e37_79b9_7f4a_7c15);
-            *word = mix(counter).to_le_bytes();
+        stamp.put_u64_le(place.offset ^ mix(seed));
+        stamp.put_u64_le(identity ^ mix(!seed));
+        stamp.put_u64_le(self.run ^ mix(seed ^ INCREMENT));
+        for (word, noise) in noise.as_chunks_mut().0.iter_mut().zip(&NOISE) {
+            *word = (noise ^ seed).to_le_bytes();
         }
         zeros.fill(0);
     }
 
     fn identify_sector(&self, sector: &[u8; SECTOR], place: Place) -> Result<Version, Fault> {
         if *sector == [0; SECTOR] {
-            return Ok(Version::ZEROS);
+            return Ok(Version::INITIAL);
         }
         let mut stamp = &sector[..STAMP];
         let seed = stamp.get_u64_le();
-        let offset = stamp.get_u64_le() ^ mix(seed ^ self.run);
-        let identity = stamp.get_u64_le() ^ mix(!seed ^ self.run);
+        let offset = stamp.get_u64_le() ^ mix(seed);
+        let identity = stamp.get_u64_le() ^ mix(!seed);
+        let run = stamp.get_u64_le() ^ mix(seed ^ INCREMENT);
         let (home, version) =
             (Place { volume: (identity >> 32) as u32, offset }, Version(identity as u32));
 
         let mut expected = [0; SECTOR];
-        self.fill_sector(&mut expected, home, version);
-        if *sector != expected {
+        Pattern { run, ..*self }.fill_sector(&mut expected, home, version);
+        if *sector != expected || (run != self.run && self.initial == Initial::Zeros) {
             Err(Fault::Garbled)
         } else if home != place {
             Err(Fault::Foreign(home))
+        } else if run != self.run {
+            Ok(Version::INITIAL)
         } else {
             Ok(version)
         }
     }
-}
-
-/// The finaliser of SplitMix64.
-fn mix(word: u64) -> u64 {
-    let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    word ^ (word >> 31)
 }
 
 #[cfg(test)]
@@ -104,7 +113,7 @@ mod tests {
 
     #[test]
     fn every_flipped_bit_is_noticed() {
-        let pattern = Pattern::new(2.0);
+        let pattern = Pattern::new(2.0, Initial::Zeros);
         let good = cell(pattern, 5);
         assert_eq!(pattern.identify(&good, HERE), Ok(Version(5)));
         for bit in 0..good.len() * 8 {
@@ -115,12 +124,26 @@ mod tests {
     }
 
     #[test]
+    fn the_data_compresses_by_the_ratio_asked_for() {
+        for ratio in [1.0, 2.0] {
+            let mut data = vec![0; 1 << 20];
+            Pattern::new(ratio, Initial::Zeros).fill(&mut data, HERE, Version(1));
+            let compressed = lz4_flex::block::compress_into(&data, &mut vec![0; 2 << 20]).unwrap();
+            let achieved = data.len() as f64 / compressed as f64;
+            assert!((achieved / ratio - 1.0).abs() < 0.05, "{achieved}");
+        }
+    }
+
+    #[test]
     fn data_from_another_place_run_or_write_is_named() {
-        let pattern = Pattern::new(1.0);
+        let pattern = Pattern::new(1.0, Initial::Zeros);
         let (old, new) = (cell(pattern, 1), cell(pattern, 2));
         assert_eq!(pattern.identify(&old, HERE.plus(4096)), Err(Fault::Foreign(HERE)));
         assert_eq!(pattern.identify(&old, Place { volume: 4, ..HERE }), Err(Fault::Foreign(HERE)));
-        assert_eq!(Pattern::new(1.0).identify(&old, HERE), Err(Fault::Garbled));
+        assert_eq!(Pattern::new(1.0, Initial::Zeros).identify(&old, HERE), Err(Fault::Garbled));
+        let later_run = Pattern::new(1.0, Initial::EarlierRuns);
+        assert_eq!(later_run.identify(&old, HERE), Ok(Version::INITIAL));
+        assert_eq!(later_run.identify(&old, HERE.plus(4096)), Err(Fault::Foreign(HERE)));
         let torn = [&new[..SECTOR], &old[SECTOR..]].concat();
         assert_eq!(pattern.identify(&torn, HERE), Err(Fault::Torn(Version(2), Version(1))));
     }

@@ -2,26 +2,27 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
+use socket2::Socket;
 use twinsite_nbd::wire::{handshake_flag, info, magic, option, option_reply};
 
-use crate::rig::Volume;
+use crate::target::Volume;
 
 /// A gateway may hear of a new volume a little after the command that created it has returned.
-const UNKNOWN_PATIENCE: Duration = Duration::from_secs(5);
+const UNKNOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const UNKNOWN_RETRY: Duration = Duration::from_millis(50);
 
 const TIMEOUT: Duration = Duration::from_secs(15);
 const REPLY_MAX: usize = 64 << 10;
 
 /// Returns a socket that is ready for requests, which will get simple replies.
-pub(super) fn open(address: &str, volume: &Volume) -> anyhow::Result<TcpStream> {
+pub(super) fn open(address: &str, volume: &Volume) -> anyhow::Result<Socket> {
     let open = || {
-        let mut stream = TcpStream::connect(address)?;
-        stream.set_nodelay(true)?;
+        let mut stream = connect(address)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
         greet(&mut stream)?;
         let size = select(&mut stream, &volume.name)?;
@@ -31,7 +32,17 @@ pub(super) fn open(address: &str, volume: &Volume) -> anyhow::Result<TcpStream> 
     open().with_context(|| format!("cannot open volume {} at {address}", volume.name))
 }
 
-fn greet(stream: &mut TcpStream) -> anyhow::Result<()> {
+/// An address with a slash is the path of a Unix socket.
+fn connect(address: &str) -> std::io::Result<Socket> {
+    if address.contains('/') {
+        return Ok(UnixStream::connect(address)?.into());
+    }
+    let stream = TcpStream::connect(address)?;
+    stream.set_nodelay(true)?;
+    Ok(stream.into())
+}
+
+fn greet(stream: &mut Socket) -> anyhow::Result<()> {
     let mut greeting = &take(stream, 18)?[..];
     let magics = (greeting.get_u64(), greeting.get_u64());
     ensure!(magics == (magic::GREETING, magic::OPTION), "the server does not speak NBD");
@@ -39,7 +50,7 @@ fn greet(stream: &mut TcpStream) -> anyhow::Result<()> {
 }
 
 /// Returns the size of the export.
-fn select(stream: &mut TcpStream, name: &str) -> anyhow::Result<u64> {
+fn select(stream: &mut Socket, name: &str) -> anyhow::Result<u64> {
     let began = Instant::now();
     let mut size = None;
     stream.write_all(&go(name))?;
@@ -52,7 +63,7 @@ fn select(stream: &mut TcpStream, name: &str) -> anyhow::Result<u64> {
                 size = Some(data.try_get_u64()?);
             }
             option_reply::INFO => {}
-            option_reply::UNKNOWN if began.elapsed() < UNKNOWN_PATIENCE => {
+            option_reply::UNKNOWN if began.elapsed() < UNKNOWN_TIMEOUT => {
                 std::thread::sleep(UNKNOWN_RETRY);
                 stream.write_all(&go(name))?;
             }
@@ -73,7 +84,7 @@ fn go(name: &str) -> Vec<u8> {
     bytes
 }
 
-fn reply(stream: &mut TcpStream) -> anyhow::Result<(u32, Vec<u8>)> {
+fn reply(stream: &mut Socket) -> anyhow::Result<(u32, Vec<u8>)> {
     let mut head = &take(stream, 20)?[..];
     let start = (head.get_u64(), head.get_u32());
     let (kind, len) = (head.get_u32(), head.get_u32() as usize);
@@ -82,7 +93,7 @@ fn reply(stream: &mut TcpStream) -> anyhow::Result<(u32, Vec<u8>)> {
     Ok((kind, take(stream, len)?))
 }
 
-fn take(stream: &mut TcpStream, len: usize) -> std::io::Result<Vec<u8>> {
+fn take(stream: &mut Socket, len: usize) -> std::io::Result<Vec<u8>> {
     let mut bytes = vec![0; len];
     stream.read_exact(&mut bytes)?;
     Ok(bytes)

@@ -4,23 +4,18 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
-use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
+use socket2::Socket;
 
 const TIMER: Token = Token(usize::MAX);
 
-/// The longest wait, so that a worker notices silence and interruptions.
+/// A worker waits for at most this long, so that it notices silent servers and interruptions.
 pub(super) const TICK: Duration = Duration::from_millis(100);
-
-/// A core that has been idle is slow to wake. So a long wait ends this much early, and the caller
-/// polls through the rest. A short one does not, or a busy thread would never sleep.
-const HEAD_START: Duration = Duration::from_micros(100);
-const LONG_WAIT: Duration = Duration::from_micros(300);
 
 pub(super) struct Ready {
     pub(super) key: u32,
@@ -32,14 +27,8 @@ pub(super) struct Poller {
     poll: Poll,
     events: Events,
     timer: OwnedFd,
-    alarm: Option<Alarm>,
-}
-
-/// What the timer is set for, and when it rings.
-#[derive(Clone, Copy)]
-struct Alarm {
-    target: Instant,
-    rings: Instant,
+    /// The time for which the timer was last set.
+    armed_for: Option<Instant>,
 }
 
 impl Poller {
@@ -47,18 +36,18 @@ impl Poller {
         let poll = Poll::new()?;
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
-        Ok(Poller { poll, events: Events::with_capacity(256), timer, alarm: None })
+        Ok(Poller { poll, events: Events::with_capacity(256), timer, armed_for: None })
     }
 
-    pub(super) fn watch(&self, stream: std::net::TcpStream, key: u32) -> io::Result<TcpStream> {
+    pub(super) fn watch(&self, stream: Socket, key: u32) -> io::Result<Socket> {
         stream.set_nonblocking(true)?;
-        let mut stream = TcpStream::from_std(stream);
+        let source = &mut SourceFd(&stream.as_raw_fd());
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(&mut stream, Token(key as usize), interest)?;
+        self.poll.registry().register(source, Token(key as usize), interest)?;
         Ok(stream)
     }
 
-    /// May return early, with nothing ready.
+    /// This may return before `until`, with nothing ready.
     pub(super) fn wait(
         &mut self,
         until: Option<Instant>,
@@ -82,16 +71,13 @@ impl Poller {
     /// Sets the timer if it is not set for `target` already.
     fn timeout_for(&mut self, target: Instant) -> io::Result<Duration> {
         let now = Instant::now();
-        let alarm = match self.alarm {
-            Some(alarm) if alarm.target == target => alarm,
-            _ if target <= now => return Ok(Duration::ZERO),
-            _ => {
-                let rings = if target - now > LONG_WAIT { target - HEAD_START } else { target };
-                self.arm(rings - now)?;
-                *self.alarm.insert(Alarm { target, rings })
-            }
-        };
-        Ok(if now < alarm.rings { TICK } else { Duration::ZERO })
+        if target <= now {
+            return Ok(Duration::ZERO);
+        }
+        if self.armed_for.replace(target) != Some(target) {
+            self.arm(target - now)?;
+        }
+        Ok(TICK)
     }
 
     /// Arming also clears the last expiry, so the timer is never read.

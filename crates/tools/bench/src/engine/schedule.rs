@@ -1,132 +1,102 @@
 //! When each request of a job falls due.
 
-use std::ops::Range;
+use std::iter::Peekable;
 use std::time::{Duration, Instant};
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
-use rand_distr::Exp1;
-
-use crate::load::{Op, Pace};
-
-/// Past these bounds a request waits in the schedule, which still counts as latency.
-const REQUESTS_MAX: usize = 16_384;
-const BYTES_MAX: u64 = 128 << 20;
-
-/// How long after the end an overloaded job may go on sending what had fallen due.
-const OVERTIME: Duration = Duration::from_secs(10);
+use super::QUEUE_TIME_MAX;
+use crate::load::{Op, Requests};
 
 pub(super) struct Schedule {
-    ops: Box<dyn Iterator<Item = Op> + Send>,
-    /// Absent in a closed loop.
-    arrivals: Option<Arrivals>,
-    depth: usize,
+    source: Source,
+    start: Instant,
     end: Option<Instant>,
     finished: bool,
-    requests: usize,
-    bytes: u64,
+    /// The requests that have been taken from the schedule and are not yet complete.
+    outstanding: usize,
 }
 
-/// A Poisson process, as many independent hosts make.
-struct Arrivals {
-    next: Instant,
-    per_second: f64,
-    /// The mean length of a burst.
-    burst: f64,
-    rng: SmallRng,
-}
-
-impl Arrivals {
-    fn pop(&mut self) -> Instant {
-        let due = self.next;
-        if self.rng.random_bool(1.0 / self.burst) {
-            let gap = self.rng.sample::<f64, _>(Exp1) * self.burst / self.per_second;
-            self.next += Duration::from_secs_f64(gap);
-        }
-        due
-    }
+enum Source {
+    Open(Peekable<Box<dyn Iterator<Item = (Duration, Op)> + Send>>),
+    Closed { depth: usize, ops: Box<dyn Iterator<Item = Op> + Send> },
 }
 
 impl Schedule {
-    pub(super) fn new(
-        ops: Box<dyn Iterator<Item = Op> + Send>,
-        pace: Pace,
-        start: Instant,
-        end: Option<Instant>,
-    ) -> Schedule {
-        let (arrivals, depth) = match pace {
-            Pace::Open { per_second, burst, seed } => {
-                let rng = SmallRng::seed_from_u64(seed);
-                (Some(Arrivals { next: start, per_second, burst, rng }), REQUESTS_MAX)
-            }
-            Pace::Closed { depth } => (None, depth),
+    pub(super) fn new(requests: Requests, start: Instant, end: Option<Instant>) -> Schedule {
+        let source = match requests {
+            Requests::Open(requests) => Source::Open(requests.peekable()),
+            Requests::Closed { depth, ops } => Source::Closed { depth, ops },
         };
-        Schedule { ops, arrivals, depth, end, finished: false, requests: 0, bytes: 0 }
+        Schedule { source, start, end, finished: false, outstanding: 0 }
     }
 
-    /// The next request that may be sent, and when it should have been.
+    /// Takes the next request if it is due, and returns it with the time at which it was due.
     pub(super) fn pop(&mut self, now: Instant) -> Option<(Op, Instant)> {
-        let due = self.arrivals.as_ref().map_or(now, |arrivals| arrivals.next);
-        self.finished |= self.end.is_some_and(|end| due >= end || now >= end + OVERTIME);
-        if !self.may_send() || due > now {
+        let due = self.next_due(now).filter(|due| *due <= now)?;
+        let op = match &mut self.source {
+            Source::Open(requests) => requests.next().map(|(_, op)| op),
+            Source::Closed { ops, .. } => ops.next(),
+        };
+        self.finished = op.is_none();
+        self.outstanding += usize::from(op.is_some());
+        Some((op?, due))
+    }
+
+    pub(super) fn complete(&mut self) {
+        self.outstanding -= 1;
+    }
+
+    /// When the next request is due. Returns nothing if there is none, or if it waits for a reply.
+    pub(super) fn next_due(&mut self, now: Instant) -> Option<Instant> {
+        if self.finished {
             return None;
         }
-        let Some(op) = self.ops.next() else {
-            self.finished = true;
-            return None;
+        let due = match &mut self.source {
+            Source::Open(requests) => requests.peek().map(|(time, _)| self.start + *time),
+            Source::Closed { depth, .. } if self.outstanding >= *depth => return None,
+            Source::Closed { .. } => Some(now),
         };
-        self.arrivals.as_mut().map(Arrivals::pop);
-        self.requests += 1;
-        self.bytes += u64::from(op.len);
-        Some((op, due))
-    }
-
-    pub(super) fn complete(&mut self, op: Op) {
-        self.requests -= 1;
-        self.bytes -= u64::from(op.len);
-    }
-
-    /// When to call [`Schedule::pop`] again, unless only a reply can help.
-    pub(super) fn wake_at(&self, now: Instant) -> Option<Instant> {
-        self.may_send().then(|| self.arrivals.as_ref().map_or(now, |arrivals| arrivals.next))
+        let in_time =
+            |due: &Instant| self.end.is_none_or(|end| *due < end && now < end + QUEUE_TIME_MAX);
+        let due = due.filter(in_time);
+        self.finished = due.is_none();
+        due
     }
 
     pub(super) fn is_done(&self) -> bool {
-        self.finished && self.requests == 0
+        self.finished && self.outstanding == 0
     }
 
-    /// The requests that fell due in `window` but were never sent.
-    pub(super) fn unsent(self, window: Range<Instant>) -> impl Iterator<Item = Op> {
-        let Range { start, end } = window;
-        let dues =
-            self.arrivals.into_iter().flat_map(|mut a| std::iter::repeat_with(move || a.pop()));
-        let missed = dues.take_while(move |due| *due < end).filter(move |due| *due >= start);
-        missed.zip(self.ops).map(|(_, op)| op)
-    }
-
-    fn may_send(&self) -> bool {
-        !self.finished && self.requests < self.depth && self.bytes < BYTES_MAX
+    /// The requests that were due before the end, but that the thread was too slow to reach.
+    pub(super) fn unsent(self) -> impl Iterator<Item = (Op, Instant)> {
+        let requests = match self.source {
+            Source::Open(requests) => Some(requests),
+            Source::Closed { .. } => None,
+        };
+        let requests =
+            requests.into_iter().flatten().map(move |(time, op)| (op, self.start + time));
+        requests.take_while(move |(_, due)| self.end.is_some_and(|end| *due < end))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter::repeat;
+
     use super::*;
     use crate::check::Place;
     use crate::load::Class;
 
-    const OP: Op = Op { class: Class::Write, place: Place { volume: 0, offset: 0 }, len: 4096 };
+    const OP: Op = Op::new(Class::Write, Place { volume: 0, offset: 0 }, 4096);
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn one_second_of(pace: Pace) -> (Schedule, Instant) {
+    fn one_second_of(requests: Requests) -> (Schedule, Instant) {
         let start = Instant::now();
-        (Schedule::new(Box::new(std::iter::repeat(OP)), pace, start, Some(start + SECOND)), start)
+        (Schedule::new(requests, start, Some(start + SECOND)), start)
     }
 
     #[test]
     fn a_stall_delays_requests_but_not_the_times_they_were_due() {
-        let (mut schedule, start) =
-            one_second_of(Pace::Open { per_second: 10_000.0, burst: 1.0, seed: 1 });
+        let (mut schedule, start) = one_second_of(Requests::poisson(10_000.0, 1, repeat(OP)));
         let late = start + 2 * SECOND;
         let dues: Vec<_> = std::iter::from_fn(|| schedule.pop(late)).map(|(_, due)| due).collect();
         let early = dues.iter().filter(|due| **due < start + SECOND / 2).count();
@@ -134,19 +104,18 @@ mod tests {
     }
 
     #[test]
-    fn what_an_overloaded_job_never_sends_is_counted() {
-        let (mut schedule, start) =
-            one_second_of(Pace::Open { per_second: 50_000.0, burst: 1.0, seed: 1 });
-        assert_eq!(std::iter::from_fn(|| schedule.pop(start + SECOND)).count(), REQUESTS_MAX);
-        let unsent = schedule.unsent(start..start + SECOND).count();
-        assert!((unsent + REQUESTS_MAX).abs_diff(50_000) < 1000);
+    fn what_a_slow_thread_never_reaches_is_counted() {
+        let (mut schedule, start) = one_second_of(Requests::poisson(50_000.0, 1, repeat(OP)));
+        let sent = std::iter::from_fn(|| schedule.pop(start + SECOND / 2)).count();
+        assert_eq!(schedule.pop(start + SECOND + QUEUE_TIME_MAX), None);
+        assert!((sent + schedule.unsent().count()).abs_diff(50_000) < 1000);
     }
 
     #[test]
     fn a_closed_loop_keeps_its_depth() {
-        let (mut schedule, start) = one_second_of(Pace::Closed { depth: 3 });
+        let (mut schedule, start) = one_second_of(Requests::closed(3, repeat(OP)));
         assert_eq!(std::iter::from_fn(|| schedule.pop(start)).count(), 3);
-        schedule.complete(OP);
+        schedule.complete();
         assert_eq!(std::iter::from_fn(|| schedule.pop(start)).count(), 1);
     }
 }

@@ -1,4 +1,4 @@
-//! One thread: it sends what is due, waits, and takes the replies.
+//! One thread of the generator, which sends what is due, waits, and takes the replies.
 
 use std::io;
 use std::ops::Range;
@@ -7,29 +7,26 @@ use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 
-use super::connection::{Completion, Connection, Outcome};
+use super::connection::{Completion, Connection, Outcome, Shared};
 use super::poller::{Poller, Ready, TICK};
 use super::schedule::Schedule;
-use super::tally::{Recorder, Tallies};
+use super::stats::{Recorder, StatsByClass};
 use super::{Context, Progress, handshake};
 use crate::load::{Job, Op};
 
-/// How many requests are sent before looking for replies, when many are due.
-const BURST: usize = 64;
+/// When many requests are due, this many are sent before the thread looks for replies.
+const SEND_BATCH: usize = 16;
 
-const SCRATCH: usize = 256 << 10;
+const BUFFER_BYTES: usize = 256 << 10;
 
-/// The connections of one job, by volume. One that fails is not opened again.
+/// The connections of one job, by volume. A connection that fails is not opened again.
 pub(super) struct Sockets<'a> {
     context: Context<'a>,
-    address: String,
     poller: Poller,
     connections: FxHashMap<u32, Connection>,
-    unflushed: Vec<u32>,
     ready: Vec<Ready>,
-    scratch: Vec<u8>,
-    completions: Vec<Completion>,
-    next_inspection: Instant,
+    shared: Shared<'a>,
+    next_liveness_check: Instant,
 }
 
 /// When a phase starts and ends, and the part of it that is measured.
@@ -42,108 +39,104 @@ pub(super) struct Times {
 
 pub(super) fn work(
     job: Job,
-    mut sockets: Sockets<'_>,
-    times: Times,
+    sockets: &mut Sockets<'_>,
+    times: &Times,
     progress: &Progress,
-) -> io::Result<Tallies> {
+) -> io::Result<StatsByClass> {
     let Context { volumes, stop, .. } = sockets.context;
-    let mut schedule = Schedule::new(job.ops, job.pace, times.start, times.end);
-    let mut recorder = Recorder::new(job.site, volumes, times.window.clone());
+    let mut schedule = Schedule::new(job.requests, times.start, times.end);
+    let mut recorder = Recorder::new(job.site, volumes, times);
     loop {
-        for _ in 0..BURST {
+        for _ in 0..SEND_BATCH {
             let now = Instant::now();
             let Some((op, due)) = schedule.pop(now) else { break };
-            recorder.sent(op, due, now);
-            sockets.queue(op, due);
+            recorder.taken(op, due, now);
+            sockets.submit(op, due);
         }
+        let now = Instant::now();
+        let next_due = schedule.next_due(now);
         if schedule.is_done() || stop.load(Relaxed) {
             break;
         }
-        sockets.exchange(schedule.wake_at(Instant::now()))?;
-        progress.add(sockets.completions.len());
-        for completion in sockets.completions.drain(..) {
-            schedule.complete(completion.op);
+        // A request can complete as it is submitted, and then there may be nothing to wait for.
+        sockets.wait(if sockets.shared.completions.is_empty() { next_due } else { Some(now) })?;
+        progress.add(sockets.shared.completions.len());
+        for completion in sockets.shared.completions.drain(..) {
+            schedule.complete();
             recorder.complete(&completion);
         }
     }
-    sockets.connections.into_values().for_each(Connection::say_goodbye);
     if !stop.load(Relaxed) {
-        schedule.unsent(times.window).for_each(|op| recorder.unsent(op));
+        let ended = Instant::now();
+        for (op, due) in schedule.unsent() {
+            recorder.taken(op, due, ended);
+            recorder.complete(&Completion { op, due, ended, outcome: Outcome::Unsent });
+        }
     }
     Ok(recorder.finish())
 }
 
 impl<'a> Sockets<'a> {
-    pub(super) fn open(
-        address: &str,
-        volumes: &[u32],
-        context: Context<'a>,
-    ) -> anyhow::Result<Self> {
+    pub(super) fn open(wanted: &[(u32, String)], context: Context<'a>) -> anyhow::Result<Self> {
         let poller = Poller::new()?;
         let mut connections = FxHashMap::default();
-        for &volume in volumes {
-            let stream = handshake::open(address, context.volumes.get(volume))?;
-            connections.insert(volume, Connection::new(poller.watch(stream, volume)?));
+        for (volume, address) in wanted {
+            anyhow::ensure!(!context.stop.load(Relaxed), "interrupted");
+            let stream = handshake::open(address, context.volumes.get(*volume))?;
+            connections.insert(*volume, Connection::new(poller.watch(stream, *volume)?));
         }
+        let buffer = vec![0; BUFFER_BYTES];
         Ok(Sockets {
             context,
-            address: address.to_owned(),
             poller,
             connections,
-            unflushed: Vec::new(),
             ready: Vec::new(),
-            scratch: vec![0; SCRATCH],
-            completions: Vec::new(),
-            next_inspection: Instant::now(),
+            shared: Shared { checker: context.checker, buffer, completions: Vec::new() },
+            next_liveness_check: Instant::now(),
         })
     }
 
-    fn queue(&mut self, op: Op, due: Instant) {
-        let volume = op.place.volume;
-        let Some(connection) = self.connections.get_mut(&volume) else {
-            let ended = Instant::now();
-            return self.completions.push(Completion { op, due, ended, outcome: Outcome::Error });
+    pub(super) fn disconnect(self) {
+        self.connections.into_values().for_each(Connection::disconnect);
+    }
+
+    fn submit(&mut self, op: Op, due: Instant) {
+        let Some(connection) = self.connections.get_mut(&op.place.volume) else {
+            let failed = Completion { op, due, ended: Instant::now(), outcome: Outcome::Error };
+            return self.shared.completions.push(failed);
         };
-        connection.queue(op, due, self.context.checker);
-        if !self.unflushed.contains(&volume) {
-            self.unflushed.push(volume);
+        if let Err(error) = connection.submit(op, due, &mut self.shared) {
+            self.fail(op.place.volume, &error);
         }
     }
 
-    /// Sends what is queued, and waits for replies or for `until`.
-    fn exchange(&mut self, until: Option<Instant>) -> io::Result<()> {
-        for volume in std::mem::take(&mut self.unflushed) {
-            self.attend(Ready { key: volume, readable: false, closed: false });
-        }
+    /// Waits for replies, or until `until`, and takes the replies.
+    fn wait(&mut self, until: Option<Instant>) -> io::Result<()> {
         self.poller.wait(until, &mut self.ready)?;
-        while let Some(ready) = self.ready.pop() {
-            self.attend(ready);
-        }
-        self.inspect();
+        let mut ready = std::mem::take(&mut self.ready);
+        ready.drain(..).for_each(|ready| self.handle(&ready));
+        self.ready = ready;
+        self.fail_silent_connections();
         Ok(())
     }
 
-    fn attend(&mut self, ready: Ready) {
+    fn handle(&mut self, ready: &Ready) {
         let Some(connection) = self.connections.get_mut(&ready.key) else { return };
-        let mut result = Ok(());
-        if ready.readable {
-            let checker = self.context.checker;
-            result = connection.receive(&mut self.scratch, checker, &mut self.completions);
-        }
+        let mut result = if ready.readable { connection.receive(&mut self.shared) } else { Ok(()) };
         if ready.closed {
-            result = result.and(Err(io::Error::other("the server hung up")));
+            result = result.and(Err(io::Error::other("the server closed the connection")));
         }
-        if let Err(error) = result.and_then(|()| connection.flush()) {
+        if let Err(error) = result.and_then(|()| connection.flush(&mut self.shared)) {
             self.fail(ready.key, &error);
         }
     }
 
-    fn inspect(&mut self) {
+    fn fail_silent_connections(&mut self) {
         let now = Instant::now();
-        if now < self.next_inspection {
+        if now < self.next_liveness_check {
             return;
         }
-        self.next_inspection = now + TICK;
+        self.next_liveness_check = now + TICK;
         let silent =
             |(volume, open): (&u32, &Connection)| Some((*volume, open.check_alive().err()?));
         for (volume, error) in self.connections.iter().filter_map(silent).collect::<Vec<_>>() {
@@ -154,8 +147,8 @@ impl<'a> Sockets<'a> {
     fn fail(&mut self, volume: u32, error: &io::Error) {
         if let Some(connection) = self.connections.remove(&volume) {
             let volume = &self.context.volumes.get(volume).name;
-            tracing::warn!(%volume, address = %self.address, %error, "lost a connection");
-            connection.abandon(&mut self.completions);
+            tracing::warn!(%volume, %error, "lost a connection");
+            connection.abandon(&mut self.shared.completions);
         }
     }
 }

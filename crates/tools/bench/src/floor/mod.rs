@@ -3,9 +3,9 @@
 //! It puts the payload on disk with group commit, and replies. It keeps no index, no checksum and
 //! no second copy, so it cannot be read.
 
-mod lane;
 pub(crate) mod relay;
 mod ring;
+mod worker;
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -25,7 +25,7 @@ use crate::args::FloorArgs;
 const THREADS_MAX: usize = 4;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Serves until it is dropped.
+/// A floor server, which serves until it is dropped.
 pub struct FloorServer {
     address: SocketAddr,
     stop: Option<oneshot::Sender<()>>,
@@ -56,13 +56,13 @@ impl FloorServer {
 
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = threads.map_or(cores.div_ceil(4).min(THREADS_MAX), NonZero::get);
-        let lanes = (0..threads).map(|index| server.start_lane(dir, index));
-        let lanes = (lanes.collect::<std::io::Result<Vec<_>>>())
+        let workers = (0..threads).map(|index| server.start_worker(dir, index));
+        let workers = (workers.collect::<std::io::Result<Vec<_>>>())
             .with_context(|| format!("the floor cannot write in {}", dir.display()))?;
         server.threads.push(std::thread::spawn(move || {
             acceptor.block_on(async {
                 tokio::select! {
-                    () = deal(listener, &lanes) => {}
+                    () = distribute(listener, &workers) => {}
                     _ = stopped => {}
                 }
             });
@@ -74,14 +74,14 @@ impl FloorServer {
         self.address
     }
 
-    fn start_lane(&mut self, dir: &Path, index: usize) -> std::io::Result<Lane> {
+    fn start_worker(&mut self, dir: &Path, index: usize) -> std::io::Result<Worker> {
         std::fs::create_dir_all(dir)?;
         let ring = Ring::create(&dir.join(format!("floor-{index}.ring")))?;
-        let (lane, connections) = mpsc::channel(64);
+        let (worker, connections) = mpsc::channel(64);
         let runtime = runtime()?;
-        let run = move || LocalSet::new().block_on(&runtime, lane::run(ring, connections));
+        let run = move || LocalSet::new().block_on(&runtime, worker::run(ring, connections));
         self.threads.push(std::thread::Builder::new().name(format!("floor-{index}")).spawn(run)?);
-        Ok(lane)
+        Ok(worker)
     }
 }
 
@@ -94,13 +94,13 @@ impl Drop for FloorServer {
     }
 }
 
-type Lane = mpsc::Sender<std::net::TcpStream>;
+type Worker = mpsc::Sender<std::net::TcpStream>;
 
-/// Hands connections to the lanes in turn.
-async fn deal(listener: TcpListener, lanes: &[Lane]) {
-    for lane in lanes.iter().cycle() {
+/// Hands connections to the workers in turn.
+async fn distribute(listener: TcpListener, workers: &[Worker]) {
+    for worker in workers.iter().cycle() {
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => lane.send(stream).await.expect("a lane outlives its channel"),
+            Ok(stream) => worker.send(stream).await.expect("a worker outlives its channel"),
             Err(error) => {
                 tracing::warn!(%error, "the floor cannot accept a connection");
                 tokio::time::sleep(ACCEPT_PAUSE).await;

@@ -1,4 +1,4 @@
-//! A file that is written out once, and then overwritten round and round.
+//! A file that is written out once, and then overwritten cyclically.
 //!
 //! Overwriting changes no metadata, so each write costs the disk only its data and one flush.
 
@@ -11,10 +11,10 @@ use rustix::fs::{OFlags, fcntl_setfl};
 
 const SIZE: u64 = 64 << 20;
 
-/// The most that one system call writes.
+/// One system call writes at most this many bytes.
 const BUFFER: usize = 4 << 20;
 
-/// What direct I/O asks of offsets, lengths and memory.
+/// Direct I/O needs offsets, lengths and memory addresses that are multiples of this.
 const ALIGNMENT: usize = 4096;
 
 pub(super) struct Ring {
@@ -37,7 +37,7 @@ impl Ring {
         if let Err(error) = fcntl_setfl(&file, OFlags::DIRECT) {
             tracing::warn!(%error, "no direct I/O here, so the floor writes through the cache");
         }
-        // Not zeros, which a thin disk might not allocate.
+        // The file is not filled with zeros, because a thin disk might not allocate those.
         let memory = vec![0xa5; BUFFER + ALIGNMENT];
         let start = memory.as_ptr().align_offset(ALIGNMENT);
         let mut ring = Ring { file, position: 0, memory, start, filled: 0 };

@@ -1,26 +1,35 @@
 //! What to send, where and when: the job of each thread.
 
+mod custom;
 mod sweep;
-mod traffic;
 
-use serde::Serialize;
+use std::time::Duration;
 
-pub(crate) use self::sweep::{fill, read_back, zero};
-pub(crate) use self::traffic::{Mix, block_writes, traffic};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::custom::{block_writes, custom};
+pub(crate) use self::sweep::{fill, read_back, spread, zero};
 use crate::check::Place;
 
-/// The unit of skew, and the size of a journal's requests.
+/// The unit in which addresses are chosen, in bytes.
 pub(crate) const BLOCK: u32 = 4096;
 
-/// Each class is judged on its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+/// The requests a second that one thread is given. The thread keeps this rate with time to spare,
+/// so that its own queue adds little to the latencies.
+pub(crate) const THREAD_RATE: f64 = 30_000.0;
+
+/// The report has separate figures for each class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Class {
-    Write,
-    Read,
     JournalWrite,
+    Write,
     JournalRead,
-    /// Only prepares a volume.
+    Read,
+    /// This class only prepares a volume, and is not measured.
     Zero,
 }
 
@@ -45,22 +54,60 @@ pub(crate) struct Op {
     pub(crate) class: Class,
     pub(crate) place: Place,
     pub(crate) len: u32,
+    /// Whether its group is among the busiest 1% of a profile's groups when the request is due.
+    pub(crate) in_busiest_group: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Pace {
-    /// Requests fall due at random, at this mean rate, whatever the replies do.
-    Open { per_second: f64, burst: f64, seed: u64 },
-    /// A request falls due whenever fewer than this are in flight.
-    Closed { depth: usize },
+impl Op {
+    pub(crate) const fn new(class: Class, place: Place, len: u32) -> Op {
+        Op { class, place, len, in_busiest_group: false }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Mix {
+    Everything,
+    /// The same writes at the same times, for the floor, which stores nothing that could be read.
+    WritesOnly,
+}
+
+pub(crate) enum Requests {
+    /// An open loop: each request is due at its time after the start, whatever the replies do.
+    Open(Box<dyn Iterator<Item = (Duration, Op)> + Send>),
+    /// A closed loop: a request is due whenever fewer than `depth` are in flight.
+    Closed { depth: usize, ops: Box<dyn Iterator<Item = Op> + Send> },
 }
 
 /// The work of one thread.
 pub(crate) struct Job {
     pub(crate) site: String,
-    pub(crate) address: String,
-    /// All that `ops` touch. Each gets a connection.
-    pub(crate) volumes: Vec<u32>,
-    pub(crate) ops: Box<dyn Iterator<Item = Op> + Send>,
-    pub(crate) pace: Pace,
+    /// Every volume that the requests touch, with the address to connect to for it.
+    pub(crate) connections: Vec<(u32, String)>,
+    pub(crate) requests: Requests,
+}
+
+impl Requests {
+    pub(crate) fn closed(depth: usize, ops: impl Iterator<Item = Op> + Send + 'static) -> Requests {
+        Requests::Closed { depth, ops: Box::new(ops) }
+    }
+
+    /// A Poisson process, which is what many independent hosts make together.
+    pub(crate) fn poisson(
+        per_second: f64,
+        seed: u64,
+        ops: impl Iterator<Item = Op> + Send + 'static,
+    ) -> Requests {
+        let (mut rng, mut time) = (SmallRng::seed_from_u64(seed), Duration::ZERO);
+        Requests::Open(Box::new(ops.map(move |op| {
+            time += Duration::from_secs_f64(rng.sample::<f64, _>(Exp1) / per_second);
+            (time, op)
+        })))
+    }
+}
+
+/// A permutation of `0..count` that puts neighbouring ranks far apart.
+pub(crate) fn scatter(rank: u64, count: u64) -> u64 {
+    /// A prime that is larger than any volume's count of blocks.
+    const PRIME: u128 = 1_425_089_352_415_399_969;
+    (u128::from(rank) * PRIME % u128::from(count)) as u64
 }

@@ -22,7 +22,7 @@ pub(crate) struct ResyncArgs {
     /// The round trip between the sites.
     #[arg(long, value_name = "DURATION", default_value = "1.5ms", value_parser = parse_duration)]
     pub(super) rtt: Duration,
-    /// What delays that wander add to it, on average.
+    /// The mean of the random delay that is added to the round trip.
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
     pub(super) jitter: Duration,
     /// How many pairs of nodes share the link.
@@ -43,7 +43,7 @@ pub(crate) struct ResyncArgs {
 }
 
 impl ResyncArgs {
-    /// In bytes a second.
+    /// The link's speed in bytes a second.
     pub(super) fn link_speed(&self) -> f64 {
         self.bandwidth.bytes_in(Duration::from_secs(1)) as f64
     }

@@ -6,7 +6,7 @@ use anyhow::ensure;
 
 use super::ResyncArgs;
 
-/// One figure, held against one of the numbered targets.
+/// One figure, compared with one of the numbered targets.
 pub(super) struct Finding {
     target: u8,
     met: bool,
@@ -83,7 +83,7 @@ impl fmt::Display for Summary {
     }
 }
 
-/// Other work on the machine spoils the timings, so each figure is shown beside this.
+/// Other work on the machine spoils the timings, so each figure is shown with the load average.
 fn load_average() -> String {
     let text = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
     text.split('.').next().unwrap_or_default().to_owned()

@@ -1,14 +1,14 @@
 //! `twinsite bench resync`: the long cut, scaled down, and judged against the targets for resync.
 //!
 //! Each of the `cases` gets a `testbed` of its own, in which several pairs of nodes share one slow
-//! link. A `scene` writes to it and verifies it, and a `watch` follows the resync from outside.
+//! link. A `scenario` writes to it and verifies it, and a `monitor` follows the resync from outside.
 
 mod args;
 mod cases;
 mod finding;
-mod scene;
+mod monitor;
+mod scenario;
 mod testbed;
-mod watch;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -17,7 +17,7 @@ use anyhow::ensure;
 pub(crate) use self::args::ResyncArgs;
 use self::cases::Case;
 use self::finding::{Finding, Summary};
-use self::scene::Scene;
+use self::scenario::Scenario;
 
 /// A missed target is reported. Only wrong data, or a case that cannot finish, is an error.
 pub(crate) fn run(args: &ResyncArgs, stop: &AtomicBool) -> anyhow::Result<()> {
@@ -41,8 +41,8 @@ fn run_case(
     seed: u64,
     stop: &AtomicBool,
 ) -> anyhow::Result<Vec<Finding>> {
-    let scene = Scene::set(args, case.skew, seed, stop)?;
-    let findings = case.plot.play(&scene)?;
-    scene.verify()?;
+    let scenario = Scenario::start(args, case.skew, seed, stop)?;
+    let findings = case.kind.run(&scenario)?;
+    scenario.verify()?;
     Ok(findings)
 }

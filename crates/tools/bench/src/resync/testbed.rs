@@ -11,9 +11,9 @@ use tempfile::TempDir;
 
 use super::ResyncArgs;
 use crate::lab::Lab;
-use crate::rig::Site;
+use crate::target::Site;
 
-/// Small enough that every case passes several checkpoints.
+/// The journal is small enough for every case to include several checkpoints.
 const JOURNAL_SIZE: &str = "128MiB";
 
 pub(super) struct Testbed {
@@ -61,7 +61,7 @@ impl Testbed {
     }
 
     pub(super) fn site(&self, name: &str) -> anyhow::Result<Site> {
-        let gateways = Lab::read(self.dir.path())?.gateways().into_iter();
+        let gateways = Lab::read(self.dir.path(), &self.binary)?.gateways(true).into_iter();
         let addresses = gateways.filter(|it| it.site == name).map(|it| it.address).collect();
         Ok(Site { name: name.to_owned(), addresses })
     }
@@ -104,7 +104,7 @@ impl Drop for Testbed {
             tracing::warn!("the lab did not stop cleanly: {error:#}");
         }
         // A file system that discards each extent as it frees it takes minutes over scattered
-        // blocks, so the files go side by side.
+        // blocks, so the files are deleted in parallel.
         let files = entries(self.dir.path()).flat_map(|folder| entries(&folder));
         thread::scope(|scope| files.for_each(|file| _ = scope.spawn(|| fs::remove_file(file))));
     }

@@ -6,24 +6,25 @@
 use std::time::{Duration, Instant};
 
 use crate::resync::finding::{Finding, remark};
-use crate::resync::scene::Scene;
-use crate::resync::watch::Watch;
+use crate::resync::monitor::Monitor;
+use crate::resync::scenario::Scenario;
 
-/// Promise P6.
+/// This is the longest stall that promise P6 allows.
 const STALL_MAX: Duration = Duration::from_secs(10);
 
 /// Only a share of the backlog is written in the cut, because live writes add many times as much.
-pub(super) fn play(scene: &Scene, live: f64, backlog: f64) -> anyhow::Result<Vec<Finding>> {
-    let distinct_bytes = scene.long_cut(backlog)?;
+pub(super) fn run(scenario: &Scenario, live: f64, backlog: f64) -> anyhow::Result<Vec<Finding>> {
+    let distinct_bytes = scenario.long_cut(backlog)?;
     let began = Instant::now();
-    let resync = || Watch::heal(scene)?.until_protected();
-    let (writes, watch) = scene.under_load(&scene.stale, live, Duration::ZERO, resync)?;
-    let (elapsed, latency) = (watch.elapsed(), &writes.latency);
-    let served = writes.completed as f64 / (scene.write_rate(live) * began.elapsed().as_secs_f64());
+    let resync = || Monitor::heal(scenario)?.until_protected();
+    let (writes, monitor) = scenario.under_load(&scenario.stale, live, Duration::ZERO, resync)?;
+    let (elapsed, latency) = (monitor.elapsed(), &writes.latency);
+    let served =
+        writes.carried as f64 / (scenario.write_rate(live) * began.elapsed().as_secs_f64());
     remark!(
         "{:.2} times the backlog crossed the link, which was {:.0}% full; {} writes failed",
-        watch.link_bytes() as f64 / distinct_bytes as f64,
-        100.0 * watch.link_rate() / scene.args.link_speed(),
+        monitor.link_bytes() as f64 / distinct_bytes as f64,
+        100.0 * monitor.link_rate() / scenario.args.link_speed(),
         writes.errors,
     );
     let figure = format!(

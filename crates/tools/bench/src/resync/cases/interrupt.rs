@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use super::megabytes;
 use crate::resync::finding::Finding;
-use crate::resync::scene::Scene;
-use crate::resync::watch::Watch;
+use crate::resync::monitor::Monitor;
+use crate::resync::scenario::Scenario;
 
 const INTERRUPTIONS: u64 = 3;
 
-/// For all of them together, in seconds of the link.
+/// The most that all interruptions together may cause to be copied again, in seconds of the link.
 const REPEATED_MAX: f64 = 2.0;
 
-/// Long enough for each side to give the other up.
+/// A fault lasts long enough for each site to declare the other failed.
 const OUTAGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
@@ -22,16 +22,16 @@ pub(in crate::resync) enum Fault {
     Cut,
 }
 
-pub(super) fn play(scene: &Scene, fault: Fault) -> anyhow::Result<Vec<Finding>> {
-    let distinct_bytes = scene.long_cut(1.0)?;
-    let mut watch = Watch::heal(scene)?;
+pub(super) fn run(scenario: &Scenario, fault: Fault) -> anyhow::Result<Vec<Finding>> {
+    let distinct_bytes = scenario.long_cut(1.0)?;
+    let mut monitor = Monitor::heal(scenario)?;
     for count in 1..=INTERRUPTIONS {
-        watch.until_carried(distinct_bytes * count / (INTERRUPTIONS + 1))?;
-        fault.inflict(scene)?;
+        monitor.until_carried(distinct_bytes * count / (INTERRUPTIONS + 1))?;
+        fault.inject(scenario)?;
     }
-    // The framing of all that was copied is in this too, so it is an upper bound.
-    let excess = watch.until_protected()?.link_bytes().saturating_sub(distinct_bytes);
-    let seconds = excess as f64 / scene.args.link_speed();
+    // This figure includes the framing of all that was copied, so it is an upper bound.
+    let excess = monitor.until_protected()?.link_bytes().saturating_sub(distinct_bytes);
+    let seconds = excess as f64 / scenario.args.link_speed();
     let figure = format!(
         "{INTERRUPTIONS} interruptions repeat at most {:.1} MB, or {seconds:.2}s of the link",
         megabytes(excess)
@@ -40,13 +40,13 @@ pub(super) fn play(scene: &Scene, fault: Fault) -> anyhow::Result<Vec<Finding>> 
 }
 
 impl Fault {
-    fn inflict(self, scene: &Scene) -> anyhow::Result<()> {
+    fn inject(self, scenario: &Scenario) -> anyhow::Result<()> {
         let (harm, cure) = match self {
             Fault::Kill(site) => (format!("power-loss {site}"), format!("start {site}")),
             Fault::Cut => ("cut a b".to_owned(), "heal".to_owned()),
         };
-        scene.testbed.lab(&harm)?;
-        scene.sleep(OUTAGE)?;
-        scene.testbed.lab(&cure).map(drop)
+        scenario.testbed.lab(&harm)?;
+        scenario.sleep(OUTAGE)?;
+        scenario.testbed.lab(&cure).map(drop)
     }
 }

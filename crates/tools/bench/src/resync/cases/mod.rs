@@ -14,7 +14,7 @@ use anyhow::bail;
 
 use self::interrupt::Fault;
 use super::finding::Finding;
-use super::scene::Scene;
+use super::scenario::Scenario;
 
 const UNIFORM: f64 = 0.0;
 const SKEWED: f64 = 0.9;
@@ -23,12 +23,12 @@ pub(super) struct Case {
     pub(super) name: &'static str,
     /// The Zipf exponent of the choice of volume, and of block.
     pub(super) skew: f64,
-    pub(super) plot: Plot,
+    pub(super) kind: Kind,
 }
 
 /// `live` is the share of the link that the live writes need.
 #[derive(Clone, Copy)]
-pub(super) enum Plot {
+pub(super) enum Kind {
     Copy,
     CopyAfterCrash,
     Share { live: f64 },
@@ -36,29 +36,29 @@ pub(super) enum Plot {
     Interrupt(Fault),
 }
 
-const fn case(name: &'static str, skew: f64, plot: Plot) -> Case {
-    Case { name, skew, plot }
+const fn case(name: &'static str, skew: f64, kind: Kind) -> Case {
+    Case { name, skew, kind }
 }
 
 const CASES: &[Case] = &[
-    case("copy-uniform", UNIFORM, Plot::Copy),
-    case("copy-skewed", SKEWED, Plot::Copy),
-    case("copy-crash", SKEWED, Plot::CopyAfterCrash),
-    case("share-50-uniform", UNIFORM, Plot::Share { live: 0.50 }),
-    case("share-50-skewed", SKEWED, Plot::Share { live: 0.50 }),
-    case("share-82-uniform", UNIFORM, Plot::Share { live: 0.82 }),
-    case("share-82-skewed", SKEWED, Plot::Share { live: 0.82 }),
-    case("busy-50-uniform", UNIFORM, Plot::Busy { live: 0.50, backlog: 0.3 }),
-    case("busy-50-skewed", SKEWED, Plot::Busy { live: 0.50, backlog: 0.3 }),
-    case("busy-82-uniform", UNIFORM, Plot::Busy { live: 0.82, backlog: 0.3 }),
-    case("busy-82-skewed", SKEWED, Plot::Busy { live: 0.82, backlog: 0.3 }),
-    case("outrun", UNIFORM, Plot::Busy { live: 1.25, backlog: 0.1 }),
-    case("interrupt-survivor", UNIFORM, Plot::Interrupt(Fault::Kill("a"))),
-    case("interrupt-joiner", UNIFORM, Plot::Interrupt(Fault::Kill("b"))),
-    case("interrupt-link", UNIFORM, Plot::Interrupt(Fault::Cut)),
+    case("copy-uniform", UNIFORM, Kind::Copy),
+    case("copy-skewed", SKEWED, Kind::Copy),
+    case("copy-crash", SKEWED, Kind::CopyAfterCrash),
+    case("share-50-uniform", UNIFORM, Kind::Share { live: 0.50 }),
+    case("share-50-skewed", SKEWED, Kind::Share { live: 0.50 }),
+    case("share-82-uniform", UNIFORM, Kind::Share { live: 0.82 }),
+    case("share-82-skewed", SKEWED, Kind::Share { live: 0.82 }),
+    case("busy-50-uniform", UNIFORM, Kind::Busy { live: 0.50, backlog: 0.3 }),
+    case("busy-50-skewed", SKEWED, Kind::Busy { live: 0.50, backlog: 0.3 }),
+    case("busy-82-uniform", UNIFORM, Kind::Busy { live: 0.82, backlog: 0.3 }),
+    case("busy-82-skewed", SKEWED, Kind::Busy { live: 0.82, backlog: 0.3 }),
+    case("outrun", UNIFORM, Kind::Busy { live: 1.25, backlog: 0.1 }),
+    case("interrupt-survivor", UNIFORM, Kind::Interrupt(Fault::Kill("a"))),
+    case("interrupt-joiner", UNIFORM, Kind::Interrupt(Fault::Kill("b"))),
+    case("interrupt-link", UNIFORM, Kind::Interrupt(Fault::Cut)),
 ];
 
-/// No prefixes means all.
+/// If no prefix is given, every case is selected.
 pub(super) fn select(prefixes: &[String]) -> anyhow::Result<Vec<&'static Case>> {
     let known = |prefix: &String| CASES.iter().any(|case| case.name.starts_with(prefix));
     if let Some(unknown) = prefixes.iter().find(|prefix| !known(prefix)) {
@@ -69,14 +69,14 @@ pub(super) fn select(prefixes: &[String]) -> anyhow::Result<Vec<&'static Case>> 
     Ok(CASES.iter().filter(|case| prefixes.is_empty() || asked(case)).collect())
 }
 
-impl Plot {
-    pub(super) fn play(self, scene: &Scene) -> anyhow::Result<Vec<Finding>> {
+impl Kind {
+    pub(super) fn run(self, scenario: &Scenario) -> anyhow::Result<Vec<Finding>> {
         match self {
-            Plot::Copy => copy::plain(scene),
-            Plot::CopyAfterCrash => copy::after_crash(scene),
-            Plot::Share { live } => share::play(scene, live),
-            Plot::Busy { live, backlog } => busy::play(scene, live, backlog),
-            Plot::Interrupt(fault) => interrupt::play(scene, fault),
+            Kind::Copy => copy::plain(scenario),
+            Kind::CopyAfterCrash => copy::after_crash(scenario),
+            Kind::Share { live } => share::run(scenario, live),
+            Kind::Busy { live, backlog } => busy::run(scenario, live, backlog),
+            Kind::Interrupt(fault) => interrupt::run(scenario, fault),
         }
     }
 }

@@ -1,55 +1,55 @@
 //! Resync beside mirrored writes to other groups, on the same nodes and the same way over the link.
 //!
-//! It is paused and resumed in turn, so that a noisy machine weighs on both latencies alike.
+//! Resync is paused and resumed in turn, so that a noisy machine affects both latencies equally.
 
 use std::time::Duration;
 
 use anyhow::ensure;
 
-use crate::engine::Tally;
+use crate::engine::Stats;
 use crate::resync::finding::{Finding, remark};
-use crate::resync::scene::Scene;
-use crate::resync::watch::Watch;
+use crate::resync::monitor::Monitor;
+use crate::resync::scenario::Scenario;
 
 const SPARE_SHARE_MIN: f64 = 0.8;
 const P99_RATIO_MAX: f64 = 1.25;
 
-const TURNS: u32 = 3;
+const INTERVALS: u32 = 3;
 
-/// For the order to reach the nodes, and for them to find their speed.
-const SETTLE: Duration = Duration::from_millis(1500);
+/// The time that is allowed for a command to reach the nodes, and for resync to reach its speed.
+const RAMP_UP: Duration = Duration::from_millis(1500);
 
-/// The sum of the turns of one kind.
+/// The totals of all intervals in which resync ran, or of all in which it was paused.
 #[derive(Default)]
-struct Turns {
-    writes: Tally,
+struct Intervals {
+    writes: Stats,
     link_bytes: u64,
     time: Duration,
 }
 
-pub(super) fn play(scene: &Scene, live: f64) -> anyhow::Result<Vec<Finding>> {
-    let turn = scene.args.backlog.mul_f64(0.3);
-    // Twice what the turns can copy, so that no pair of nodes runs out.
-    let running_time = TURNS * (SETTLE + turn);
-    scene.long_cut(2.0 * (1.0 - live) * running_time.div_duration_f64(scene.args.backlog))?;
-    scene.testbed.admin("resync pause")?;
-    scene.sleep(SETTLE)?;
-    let watch = Watch::heal(scene)?;
-    scene.create(&scene.bystanders)?;
+pub(super) fn run(scenario: &Scenario, live: f64) -> anyhow::Result<Vec<Finding>> {
+    let interval = scenario.args.backlog.mul_f64(0.3);
+    // The backlog is twice what the intervals can copy, so that no pair of nodes finishes early.
+    let running_time = INTERVALS * (RAMP_UP + interval);
+    scenario.long_cut(2.0 * (1.0 - live) * running_time.div_duration_f64(scenario.args.backlog))?;
+    scenario.testbed.admin("resync pause")?;
+    scenario.sleep(RAMP_UP)?;
+    let monitor = Monitor::heal(scenario)?;
+    scenario.create(&scenario.bystanders)?;
 
-    let (mut paused, mut running) = (Turns::default(), Turns::default());
-    for _ in 0..TURNS {
-        paused.take(scene, "pause", live, turn)?;
-        running.take(scene, "resume", live, turn)?;
+    let (mut paused, mut running) = (Intervals::default(), Intervals::default());
+    for _ in 0..INTERVALS {
+        paused.take(scenario, "pause", live, interval)?;
+        running.take(scenario, "resume", live, interval)?;
     }
-    let lasted = scene.testbed.groups()?.iter().any(|group| group.resync.is_some());
+    let lasted = scenario.testbed.groups()?.iter().any(|group| group.resync.is_some());
     ensure!(lasted, "the resync ended before the measurement did");
-    watch.until_protected()?;
-    Ok(judge(&paused, &running, scene.args.link_speed()))
+    monitor.until_protected()?;
+    Ok(evaluate(&paused, &running, scenario.args.link_speed()))
 }
 
-fn judge(paused: &Turns, running: &Turns, link_speed: f64) -> Vec<Finding> {
-    // Live writes fall due at the same rate in every turn. If they fall behind, the p99 shows it.
+fn evaluate(paused: &Intervals, running: &Intervals, link_speed: f64) -> Vec<Finding> {
+    // Live writes fall due at the same rate in every interval. If they lag, the p99 shows it.
     let (live, both) = (paused.link_rate() / link_speed, running.link_rate() / link_speed);
     let spare_share = (both - live) / (1.0 - live);
     let share = format!(
@@ -70,30 +70,31 @@ fn judge(paused: &Turns, running: &Turns, link_speed: f64) -> Vec<Finding> {
     ]
 }
 
-impl Turns {
+impl Intervals {
     fn take(
         &mut self,
-        scene: &Scene,
-        order: &str,
+        scenario: &Scenario,
+        command: &str,
         live: f64,
         span: Duration,
     ) -> anyhow::Result<()> {
-        scene.testbed.admin(&format!("resync {order}"))?;
-        let (writes, (from, to)) = scene.under_load(&scene.bystanders, live, SETTLE, || {
-            let from = scene.testbed.read_link()?;
-            scene.sleep(span)?;
-            Ok((from, scene.testbed.read_link()?))
-        })?;
+        scenario.testbed.admin(&format!("resync {command}"))?;
+        let (writes, (from, to)) =
+            scenario.under_load(&scenario.bystanders, live, RAMP_UP, || {
+                let from = scenario.testbed.read_link()?;
+                scenario.sleep(span)?;
+                Ok((from, scenario.testbed.read_link()?))
+            })?;
         writes.require_success()?;
         let (bytes, time) = (to.bytes - from.bytes, to.at - from.at);
         remark!(
-            "{order:<6} link {:.0}%, p50 {:.2?}, p90 {:.2?}, p99 {:.2?}",
-            100.0 * bytes as f64 / time.as_secs_f64() / scene.args.link_speed(),
+            "{command:<6} link {:.0}%, p50 {:.2?}, p90 {:.2?}, p99 {:.2?}",
+            100.0 * bytes as f64 / time.as_secs_f64() / scenario.args.link_speed(),
             writes.latency.quantile(0.5),
             writes.latency.quantile(0.9),
             writes.latency.quantile(0.99),
         );
-        self.writes.absorb(writes);
+        self.writes.add(&writes);
         self.link_bytes += bytes;
         self.time += time;
         Ok(())

@@ -4,69 +4,70 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::finding::remark;
-use super::scene::Scene;
+use super::scenario::Scenario;
 use super::testbed::Reading;
 
-pub(super) struct Watch<'a> {
-    scene: &'a Scene<'a>,
+pub(super) struct Monitor<'a> {
+    scenario: &'a Scenario<'a>,
     first: Reading,
     readings: Vec<Reading>,
-    groups: BTreeMap<String, Course>,
+    groups: BTreeMap<String, Progress>,
 }
 
 #[derive(Default)]
-struct Course {
-    /// Copied and remaining, as last shown. `status` forgets both at the admission.
+struct Progress {
+    /// The bytes copied and remaining, as `status` last showed them. It omits them once in sync.
     bytes: u64,
     protected_after: Option<Duration>,
 }
 
-impl<'a> Watch<'a> {
-    pub(super) fn heal(scene: &'a Scene<'a>) -> anyhow::Result<Watch<'a>> {
-        let first = scene.testbed.read_link()?;
-        scene.testbed.lab("heal")?;
-        Ok(Watch { scene, first, readings: Vec::new(), groups: BTreeMap::new() })
+impl<'a> Monitor<'a> {
+    pub(super) fn heal(scenario: &'a Scenario<'a>) -> anyhow::Result<Monitor<'a>> {
+        let first = scenario.testbed.read_link()?;
+        scenario.testbed.lab("heal")?;
+        Ok(Monitor { scenario, first, readings: Vec::new(), groups: BTreeMap::new() })
     }
 
     pub(super) fn until_carried(&mut self, bytes: u64) -> anyhow::Result<()> {
-        self.scene.poll("the resync to get on", || Ok(self.sample()? || self.link_bytes() >= bytes))
+        self.scenario
+            .poll("the resync to get on", || Ok(self.sample()? || self.link_bytes() >= bytes))
     }
 
-    pub(super) fn until_protected(mut self) -> anyhow::Result<Watch<'a>> {
-        self.scene.poll("the resync to end", || self.sample())?;
+    pub(super) fn until_protected(mut self) -> anyhow::Result<Monitor<'a>> {
+        self.scenario.poll("the resync to end", || self.sample())?;
         let mut times: Vec<_> = self.groups.values().filter_map(|it| it.protected_after).collect();
         times.sort();
         remark!("the groups were protected after {times:.1?}");
         Ok(self)
     }
 
-    /// Says whether every group is in sync.
+    /// Returns whether every group is in sync.
     fn sample(&mut self) -> anyhow::Result<bool> {
-        let groups = self.scene.testbed.groups()?;
-        self.readings.push(self.scene.testbed.read_link()?);
+        let groups = self.scenario.testbed.groups()?;
+        self.readings.push(self.scenario.testbed.read_link()?);
         let elapsed = self.elapsed();
         for group in groups {
-            let course = self.groups.entry(group.name).or_default();
+            let progress = self.groups.entry(group.name).or_default();
             if let Some(resync) = group.resync {
-                course.bytes = course.bytes.max(resync.copied_bytes + resync.remaining_bytes);
+                progress.bytes = progress.bytes.max(resync.copied_bytes + resync.remaining_bytes);
             }
-            let since = course.protected_after.unwrap_or(elapsed);
-            course.protected_after = (group.state == "in-sync").then_some(since);
+            let since = progress.protected_after.unwrap_or(elapsed);
+            progress.protected_after = (group.state == "in-sync").then_some(since);
         }
-        Ok(self.groups.values().all(|course| course.protected_after.is_some()))
+        Ok(self.groups.values().all(|progress| progress.protected_after.is_some()))
     }
 
     pub(super) fn elapsed(&self) -> Duration {
         self.readings.last().map_or(Duration::ZERO, |last| last.at - self.first.at)
     }
 
-    /// Everything that has crossed from a to b, framing and all.
+    /// The bytes that have crossed the link from a to b, including the framing.
     pub(super) fn link_bytes(&self) -> u64 {
         self.readings.last().map_or(0, |last| last.bytes - self.first.bytes)
     }
 
     pub(super) fn status_bytes(&self) -> u64 {
-        self.groups.values().map(|course| course.bytes).sum()
+        self.groups.values().map(|progress| progress.bytes).sum()
     }
 
     /// The link's bytes a second between the first and the last hundredth of them. That leaves out

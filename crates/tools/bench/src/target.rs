@@ -1,24 +1,30 @@
-//! What a run is aimed at: the gateways and the floor of each site, and the volumes.
+//! What a run sends its requests to: the gateways and the floor of each site, and the volumes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{bail, ensure};
 
 use crate::args::{BenchArgs, Endpoint, LoadArgs};
-use crate::lab::{Floors, Lab, Scratch};
-use crate::load::{BLOCK, Job, Op, Pace};
-use crate::meter::Meter;
+use crate::lab::{Floors, Lab, TemporaryVolumes};
+use crate::load::{BLOCK, Job, Requests};
+use crate::profile::Plan;
 
-pub(crate) struct Rig {
-    /// Either may be empty, and is then not measured.
+/// The number of volumes that a custom load has by default.
+const CUSTOM_VOLUMES: u32 = 16;
+
+pub(crate) struct Target {
+    /// Either of these may be empty, and is then not measured.
     pub(crate) mirror: Vec<Site>,
     pub(crate) floor: Vec<Site>,
     pub(crate) volumes: Volumes,
-    pub(crate) meter: Option<Meter>,
-    /// Present if the volumes were made for this run.
-    scratch: Option<Scratch>,
+    /// This is present if the run has a profile.
+    pub(crate) plan: Option<Arc<Plan>>,
+    pub(crate) lab: Option<Lab>,
+    /// This is present if a custom load's volumes were created for this run.
+    temporary: Option<TemporaryVolumes>,
     _floors: Option<Floors>,
 }
 
@@ -37,17 +43,22 @@ pub(crate) struct Volume {
     pub(crate) name: String,
     /// How many bytes, from its start, the run may touch.
     pub(crate) used: u64,
+    /// The offset and length of every request are multiples of this many bytes.
+    pub(crate) cell: u32,
 }
 
-impl Rig {
+impl Target {
     pub(crate) fn assemble(
         args: &BenchArgs,
         lab: Option<&Path>,
         stop: &AtomicBool,
-    ) -> anyhow::Result<Rig> {
-        let lab = lab.map(Lab::read).transpose()?;
+    ) -> anyhow::Result<Target> {
+        let lab = lab.map(|dir| Lab::read(dir, &args.lab.binary()?)).transpose()?;
+        ensure!(lab.is_some() || !args.profile.cut, "--cut needs --lab");
         let mirror = match &lab {
-            Some(lab) if args.target.nbd.is_empty() => sites(&lab.gateways()),
+            Some(lab) if args.target.nbd.is_empty() && !args.lab.floor_only => {
+                sites(&lab.gateways(args.lab.tcp))
+            }
             _ => sites(&args.target.nbd),
         };
         let (floors, floor) = match &lab {
@@ -59,23 +70,41 @@ impl Rig {
         };
         check_sites(&mirror, &floor)?;
 
-        let prefix = format!("bench-{:06x}", rand::random::<u32>() >> 8);
-        let (volumes, scratch) = match &lab {
-            _ if !args.target.volume.is_empty() => (Volumes::given(args)?, None),
-            Some(lab) => {
-                let volumes = Volumes::invented(&prefix, args);
-                let scratch = lab.provision(&prefix, &volumes, &args.lab, stop)?;
-                (volumes, Some(scratch))
+        if let Some(layout) = args.layout.layout() {
+            for Site { name, .. } in mirror.iter().chain(&floor) {
+                ensure!(name == "a" || name == "b", "a profile's sites are a and b, not {name}");
             }
-            None if mirror.is_empty() => (Volumes::invented(&prefix, args), None),
+            if let Some(lab) = lab.as_ref().filter(|_| !mirror.is_empty()) {
+                lab.import(&layout, args.lab.copies_per_site)?;
+            }
+            let (volumes, profile) = (layout.volumes(), &args.profile);
+            let plan = Some(Plan::new(&layout, args.run.seed, profile.heat_period, profile.part));
+            return Ok(Target {
+                mirror,
+                floor,
+                volumes,
+                plan,
+                lab,
+                temporary: None,
+                _floors: floors,
+            });
+        }
+        let prefix = format!("bench-{:06x}", rand::random::<u32>() >> 8);
+        let (volumes, temporary) = match &lab {
+            _ if !args.target.volume.is_empty() => (Volumes::given(args)?, None),
+            _ if mirror.is_empty() => (Volumes::numbered(&prefix, args), None),
+            Some(lab) => {
+                let volumes = Volumes::numbered(&prefix, args);
+                let temporary = lab.create_temporary(&prefix, &volumes, &args.lab, stop)?;
+                (volumes, Some(temporary))
+            }
             None => bail!("--nbd needs --volume, to name the volumes that may be overwritten"),
         };
-        let meter = lab.map(|lab| lab.meter(&args.lab)).transpose()?.flatten();
-        Ok(Rig { mirror, floor, volumes, meter, scratch, _floors: floors })
+        Ok(Target { mirror, floor, volumes, plan: None, lab, temporary, _floors: floors })
     }
 
     pub(crate) fn volumes_are_new(&self) -> bool {
-        self.scratch.is_some()
+        self.temporary.is_some()
     }
 }
 
@@ -101,24 +130,24 @@ fn check_sites(mirror: &[Site], floor: &[Site]) -> anyhow::Result<()> {
 
 impl Site {
     /// The threads of a site take its addresses in turn.
-    pub(crate) fn job(
-        &self,
-        thread: usize,
-        volumes: Vec<u32>,
-        ops: impl Iterator<Item = Op> + Send + 'static,
-        pace: Pace,
-    ) -> Job {
-        let address = self.addresses[thread % self.addresses.len()].clone();
-        Job { site: self.name.clone(), address, volumes, ops: Box::new(ops), pace }
+    pub(crate) fn job(&self, thread: usize, volumes: Vec<u32>, requests: Requests) -> Job {
+        let address = &self.addresses[thread % self.addresses.len()];
+        let connections = volumes.into_iter().map(|volume| (volume, address.clone())).collect();
+        Job { site: self.name.clone(), connections, requests }
     }
 }
 
 impl Volumes {
     pub(crate) fn new(names: Vec<String>, journal: Option<String>, load: &LoadArgs) -> Volumes {
+        let cell = load.cell();
         let mut all: Vec<_> =
-            names.into_iter().map(|name| Volume { name, used: load.volume_size }).collect();
+            names.into_iter().map(|name| Volume { name, used: load.volume_size, cell }).collect();
         let journal = journal.filter(|_| load.journal_rate > 0).map(|name| {
-            all.push(Volume { name, used: u64::from(load.journal_blocks) * u64::from(BLOCK) });
+            all.push(Volume {
+                name,
+                used: u64::from(load.journal_blocks) * u64::from(BLOCK),
+                cell,
+            });
             all.len() as u32 - 1
         });
         Volumes { all, journal }
@@ -137,8 +166,10 @@ impl Volumes {
         Ok(Volumes::new(names, journal, &args.load))
     }
 
-    fn invented(prefix: &str, args: &BenchArgs) -> Volumes {
-        let names = (0..args.lab.volumes.get()).map(|index| format!("{prefix}-v{index}")).collect();
+    fn numbered(prefix: &str, args: &BenchArgs) -> Volumes {
+        let names = (0..args.layout.volumes.unwrap_or(CUSTOM_VOLUMES))
+            .map(|index| format!("{prefix}-v{index}"))
+            .collect();
         Volumes::new(names, Some(format!("{prefix}-journal")), &args.load)
     }
 
@@ -146,7 +177,7 @@ impl Volumes {
         &self.all[volume as usize]
     }
 
-    /// The ordinary volumes of one site. If there are too few to go round, the sites share them.
+    /// The ordinary volumes of one site. The sites share them if there are fewer volumes than sites.
     pub(crate) fn home_of(&self, site: usize, sites: usize) -> Vec<u32> {
         let count = self.journal.unwrap_or(self.all.len() as u32);
         (0..count)

@@ -11,10 +11,10 @@ use rustc_hash::FxHashSet;
 
 use super::ResyncArgs;
 use super::testbed::Testbed;
-use crate::check::Checker;
-use crate::engine::{self, Context, Length, Tally};
-use crate::load::{self, BLOCK, Job, Op, Pace};
-use crate::rig::{Volume, Volumes};
+use crate::check::{Checker, Initial};
+use crate::engine::{self, Context, Length, Stats};
+use crate::load::{self, BLOCK, Job, Op, Requests};
+use crate::target::{Volume, Volumes};
 
 /// The long cut makes 2.7 billion writes to 195 billion blocks.
 const BLOCKS_PER_WRITE: u64 = 72;
@@ -23,18 +23,18 @@ const STALE_GROUPS_PER_PAIR: u32 = 2;
 const BYSTANDER_BLOCKS: u64 = 16 << 10;
 const BACKLOG_DEPTH: usize = 128;
 
-/// What a mirrored write of one block takes on the link, as measured.
+/// The bytes that a mirrored write of one block takes on the link, as measured.
 const WRITE_ON_LINK: f64 = 4150.0;
 
 const POLL: Duration = Duration::from_millis(100);
 
-pub(super) struct Scene<'a> {
+pub(super) struct Scenario<'a> {
     pub(super) args: &'a ResyncArgs,
     pub(super) testbed: Testbed,
     /// The volumes that site b falls behind on.
-    pub(super) stale: Cast,
+    pub(super) stale: VolumeSet,
     /// The volumes that are created after the cut, and so are mirrored throughout.
-    pub(super) bystanders: Cast,
+    pub(super) bystanders: VolumeSet,
     volumes: Volumes,
     checker: Checker,
     skew: f64,
@@ -43,7 +43,7 @@ pub(super) struct Scene<'a> {
 }
 
 /// Volumes of one size, each in a group of the same name.
-pub(super) struct Cast {
+pub(super) struct VolumeSet {
     volumes: Vec<u32>,
     blocks: u64,
 }
@@ -54,37 +54,38 @@ pub(super) struct Backlog {
     pub(super) distinct_bytes: u64,
 }
 
-impl<'a> Scene<'a> {
-    pub(super) fn set(
+impl<'a> Scenario<'a> {
+    pub(super) fn start(
         args: &'a ResyncArgs,
         skew: f64,
         seed: u64,
         stop: &'a AtomicBool,
-    ) -> anyhow::Result<Scene<'a>> {
+    ) -> anyhow::Result<Scenario<'a>> {
         let mut volumes = Volumes { all: Vec::new(), journal: None };
         let groups = args.pairs * STALE_GROUPS_PER_PAIR;
         let blocks = (backlog_blocks(args) * BLOCKS_PER_WRITE).div_ceil(groups.into());
-        let scene = Scene {
+        let scenario = Scenario {
             args,
             testbed: Testbed::start(args)?,
-            stale: Cast::enrol(&mut volumes, "stale", groups, blocks),
-            bystanders: Cast::enrol(&mut volumes, "bystander", args.pairs, BYSTANDER_BLOCKS),
+            stale: VolumeSet::add_to(&mut volumes, "stale", groups, blocks),
+            bystanders: VolumeSet::add_to(&mut volumes, "bystander", args.pairs, BYSTANDER_BLOCKS),
+            checker: Checker::new(&volumes, 1.0, Initial::Zeros),
             volumes,
-            checker: Checker::new(BLOCK, 1.0),
             skew,
             seed: AtomicU64::new(seed << 16),
             stop,
         };
-        scene.create(&scene.stale)?;
-        Ok(scene)
+        scenario.create(&scenario.stale)?;
+        Ok(scenario)
     }
 
-    pub(super) fn create(&self, cast: &Cast) -> anyhow::Result<()> {
-        for Volume { name, used } in cast.volumes.iter().map(|volume| self.volumes.get(*volume)) {
+    pub(super) fn create(&self, set: &VolumeSet) -> anyhow::Result<()> {
+        for Volume { name, used, .. } in set.volumes.iter().map(|volume| self.volumes.get(*volume))
+        {
             self.testbed.admin(&format!("group create {name} --prefer a"))?;
             self.testbed.admin(&format!("volume create {name} --group {name} --size {used}"))?;
         }
-        self.await_state(cast, "in-sync")
+        self.await_state(set, "in-sync")
     }
 
     /// Returns once site a carries on alone.
@@ -116,33 +117,32 @@ impl<'a> Scene<'a> {
     pub(super) fn write(
         &self,
         ops: impl Iterator<Item = Op> + Send + 'static,
-    ) -> anyhow::Result<Tally> {
-        let pace = Pace::Closed { depth: BACKLOG_DEPTH };
-        let job = self.testbed.site("a")?.job(0, self.stale.volumes.clone(), ops, pace);
+    ) -> anyhow::Result<Stats> {
+        let requests = Requests::closed(BACKLOG_DEPTH, ops);
+        let job = self.testbed.site("a")?.job(0, self.stale.volumes.clone(), requests);
         self.run("writing", vec![job], Length::Exhaustive)
     }
 
     /// While `observe` runs, writes at the rate that would take this share of the link if it were
-    /// mirrored. What falls due during the warm-up is left out of the tally.
+    /// mirrored. What falls due during the warm-up is left out of the stats.
     pub(super) fn under_load<T>(
         &self,
-        cast: &Cast,
+        set: &VolumeSet,
         share: f64,
-        warmup: Duration,
+        warm_up: Duration,
         observe: impl FnOnce() -> anyhow::Result<T>,
-    ) -> anyhow::Result<(Tally, T)> {
+    ) -> anyhow::Result<(Stats, T)> {
         let over = Arc::new(AtomicBool::new(false));
-        let ops = self.ops(cast).take_while({
+        let ops = self.ops(set).take_while({
             let over = over.clone();
             move |_| !over.load(Relaxed)
         });
-        let pace =
-            Pace::Open { per_second: self.write_rate(share), burst: 1.0, seed: self.next_seed() };
-        let job = self.testbed.site("a")?.job(0, cast.volumes.clone(), ops.fuse(), pace);
-        let length = Length::Timed { warmup, duration: self.patience() };
+        let requests = Requests::poisson(self.write_rate(share), self.next_seed(), ops.fuse());
+        let job = self.testbed.site("a")?.job(0, set.volumes.clone(), requests);
+        let length = Length::Timed { warm_up, duration: self.timeout(), start_at: None };
         thread::scope(|scope| {
             let load = scope.spawn(|| self.run("live", vec![job], length));
-            let observed = self.sleep(warmup).and_then(|()| observe());
+            let observed = self.sleep(warm_up).and_then(|()| observe());
             over.store(true, Relaxed);
             Ok((engine::join(load)?, observed?))
         })
@@ -155,24 +155,24 @@ impl<'a> Scene<'a> {
     /// Reads every block that was written at each site, and has the nodes compare the rest.
     pub(super) fn verify(&self) -> anyhow::Result<()> {
         self.testbed.admin("wait in-sync --timeout 60s")?;
-        let cells = self.checker.touched();
+        let cells = self.checker.written(usize::MAX);
         for site in ["b", "a"] {
-            let jobs = load::read_back(&self.testbed.site(site)?, &cells, BLOCK);
+            let jobs = load::read_back(&self.testbed.site(site)?, &cells, &self.volumes);
             self.run("read-back", jobs, Length::Exhaustive)?.require_success()?;
         }
         let compare = |name| self.testbed.admin(&format!("group verify {name}")).map(drop);
         self.testbed.groups()?.into_iter().map(|group| group.name).try_for_each(compare)
     }
 
-    /// Calls `done` a few times a second until it says so.
+    /// Calls `done` a few times a second until it returns true.
     pub(super) fn poll(
         &self,
         awaited: &str,
         mut done: impl FnMut() -> anyhow::Result<bool>,
     ) -> anyhow::Result<()> {
-        let (began, patience) = (Instant::now(), self.patience());
+        let (began, timeout) = (Instant::now(), self.timeout());
         while !done()? {
-            ensure!(began.elapsed() < patience, "waited {patience:?} for {awaited}");
+            ensure!(began.elapsed() < timeout, "waited {timeout:?} for {awaited}");
             self.sleep(POLL)?;
         }
         Ok(())
@@ -184,44 +184,49 @@ impl<'a> Scene<'a> {
         Ok(())
     }
 
-    fn patience(&self) -> Duration {
+    fn timeout(&self) -> Duration {
         Duration::from_secs(60) + 10 * self.args.backlog
     }
 
-    fn await_state(&self, cast: &Cast, state: &str) -> anyhow::Result<()> {
-        let in_cast = |name: &str| cast.volumes.iter().any(|it| self.volumes.get(*it).name == name);
+    fn await_state(&self, set: &VolumeSet, state: &str) -> anyhow::Result<()> {
+        let in_set = |name: &str| set.volumes.iter().any(|it| self.volumes.get(*it).name == name);
         self.poll(&format!("the groups to be {state}"), || {
             let groups = self.testbed.groups()?;
-            Ok(groups.iter().all(|group| group.state == state || !in_cast(&group.name)))
+            Ok(groups.iter().all(|group| group.state == state || !in_set(&group.name)))
         })
     }
 
-    fn ops(&self, cast: &Cast) -> impl Iterator<Item = Op> + use<> {
-        load::block_writes(cast.volumes.clone(), cast.blocks, self.skew, self.next_seed())
+    fn ops(&self, set: &VolumeSet) -> impl Iterator<Item = Op> + use<> {
+        load::block_writes(set.volumes.clone(), set.blocks, self.skew, self.next_seed())
     }
 
     fn next_seed(&self) -> u64 {
         self.seed.fetch_add(1, Relaxed)
     }
 
-    fn run(&self, title: &str, jobs: Vec<Job>, length: Length) -> anyhow::Result<Tally> {
+    fn run(&self, title: &str, jobs: Vec<Job>, length: Length) -> anyhow::Result<Stats> {
         let context = Context { volumes: &self.volumes, checker: &self.checker, stop: self.stop };
-        let mut total = Tally::default();
-        engine::run(title, jobs, length, context)?.into_values().for_each(|it| total.absorb(it));
+        let mut total = Stats::default();
+        let all = engine::run(title, jobs, length, context, &mut || ())?;
+        engine::each(&all).for_each(|(_, stats)| total.add(stats));
         ensure!(total.wrong == 0, "{} wrong reads: {}", total.wrong, total.examples.join("; "));
         Ok(total)
     }
 }
 
-impl Cast {
-    fn enrol(volumes: &mut Volumes, prefix: &str, count: u32, blocks: u64) -> Cast {
+impl VolumeSet {
+    fn add_to(volumes: &mut Volumes, prefix: &str, count: u32, blocks: u64) -> VolumeSet {
         let (first, used) = (volumes.all.len() as u32, blocks * u64::from(BLOCK));
-        volumes.all.extend((0..count).map(|it| Volume { name: format!("{prefix}-{it}"), used }));
-        Cast { volumes: (first..first + count).collect(), blocks }
+        volumes.all.extend((0..count).map(|it| Volume {
+            name: format!("{prefix}-{it}"),
+            used,
+            cell: BLOCK,
+        }));
+        VolumeSet { volumes: (first..first + count).collect(), blocks }
     }
 }
 
-impl Tally {
+impl Stats {
     pub(super) fn require_success(&self) -> anyhow::Result<()> {
         ensure!(self.errors == 0, "{} requests failed", self.errors);
         Ok(())

@@ -1,4 +1,4 @@
-//! The measured load: endless, random and skewed.
+//! The load that is described by flags instead of a profile. It isolates one case on a few volumes.
 
 use std::num::NonZero;
 use std::ops::Range;
@@ -8,38 +8,32 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 
-use super::{BLOCK, Class, Job, Op, Pace};
-use crate::args::LoadArgs;
+use super::{BLOCK, Class, Job, Mix, Op, Requests, THREAD_RATE, scatter};
+use crate::args::{BenchArgs, LoadArgs};
 use crate::check::Place;
-use crate::rig::{Site, Volumes};
+use crate::target::{Site, Volumes};
 
-/// A rate that one thread keeps with time to spare, so that its own queue stays out of the tail.
-const THREAD_RATE: f64 = 25_000.0;
-
-/// The depth that one thread is given.
+/// In a closed loop, one thread keeps this many requests in flight.
 const THREAD_DEPTH: usize = 32;
 
-/// A prime larger than any volume's count of blocks, so multiplying by it shuffles them.
-const SCATTER: u128 = 1_425_089_352_415_399_969;
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Mix {
-    Everything,
-    /// The same writes at the same rate, for the floor, which keeps nothing to read.
-    WritesOnly,
-}
-
 /// The jobs of all sites.
-pub(crate) fn traffic(args: &LoadArgs, sites: &[Site], volumes: &Volumes, mix: Mix) -> Vec<Job> {
-    let mut seeds = SmallRng::seed_from_u64(args.seed);
+pub(crate) fn custom(
+    bench: &BenchArgs,
+    rate: u32,
+    sites: &[Site],
+    volumes: &Volumes,
+    mix: Mix,
+) -> Vec<Job> {
+    let mut seeds = SmallRng::seed_from_u64(bench.run.seed);
+    let args = &bench.load;
     let mut jobs = Vec::new();
     for (index, site) in sites.iter().enumerate() {
-        let own = Stream::ordinary(args, volumes.home_of(index, sites.len()), sites.len());
+        let own = Stream::ordinary(args, rate, volumes.home_of(index, sites.len()), sites.len());
         let journal = volumes.journal.map(|volume| Stream::journal(args, volume, sites.len()));
         for stream in [Some(own), journal].into_iter().flatten() {
             let mut seeds = SmallRng::from_rng(&mut seeds);
             if let Some(stream) = stream.mixed(mix) {
-                jobs.extend(stream.jobs(site, args.threads, &mut seeds));
+                jobs.extend(stream.jobs(site, bench.run.threads, &mut seeds));
             }
         }
     }
@@ -73,8 +67,7 @@ struct Stream {
     volumes: Vec<(u32, Range<f64>)>,
     shape: Shape,
     per_second: f64,
-    burst: f64,
-    /// Overrides the rate.
+    /// If this is present, the rate is ignored.
     depth: Option<usize>,
 }
 
@@ -92,7 +85,7 @@ struct Shape {
 }
 
 impl Stream {
-    fn ordinary(args: &LoadArgs, volumes: Vec<u32>, sites: usize) -> Stream {
+    fn ordinary(args: &LoadArgs, rate: u32, volumes: Vec<u32>, sites: usize) -> Stream {
         let weights = args.sizes.iter().map(|size| u64::from(size.weight.get()));
         Stream {
             volumes: shares(volumes, args.volume_skew),
@@ -106,8 +99,7 @@ impl Stream {
                 blocks: args.volume_size / u64::from(BLOCK),
                 block_skew: args.block_skew,
             },
-            per_second: f64::from(args.rate) / sites as f64,
-            burst: args.burst,
+            per_second: f64::from(rate) / sites as f64,
             depth: args.depth.map(NonZero::get),
         }
     }
@@ -126,7 +118,6 @@ impl Stream {
                 block_skew: 0.0,
             },
             per_second: f64::from(args.journal_rate) / sites as f64,
-            burst: 1.0,
             depth: None,
         }
     }
@@ -151,16 +142,12 @@ impl Stream {
                 .map(|(volume, share)| (*volume, overlap(share)))
                 .filter(|(_, weight)| *weight > 0.0)
                 .unzip();
-            let pace = match self.depth {
-                Some(depth) => Pace::Closed { depth: (depth + thread) / threads },
-                None => Pace::Open {
-                    per_second: self.per_second / threads as f64,
-                    burst: self.burst,
-                    seed: seeds.random(),
-                },
-            };
             let ops = self.shape.clone().ops(volumes.clone(), weights, SmallRng::from_rng(seeds));
-            site.job(thread, volumes, ops, pace)
+            let requests = match self.depth {
+                Some(depth) => Requests::closed((depth + thread) / threads, ops),
+                None => Requests::poisson(self.per_second / threads as f64, seeds.random(), ops),
+            };
+            site.job(thread, volumes, requests)
         };
         (0..threads).map(job).collect()
     }
@@ -202,12 +189,12 @@ impl Shape {
             let volume = volumes[rng.sample(&volume_choice)];
             let len = self.sizes[rng.sample(&self.size_choice)];
             let offset = self.offset(rng.sample(ranks) as u64, len, &mut rng);
-            Op { class, place: Place { volume, offset }, len }
+            Op::new(class, Place { volume, offset }, len)
         })
     }
 
     fn offset(&self, rank: u64, len: u32, rng: &mut SmallRng) -> u64 {
-        let block = (u128::from(rank) * SCATTER % u128::from(self.blocks)) as u64;
+        let block = scatter(rank, self.blocks);
         let within = rng.random_range(0..=BLOCK.saturating_sub(len) / self.cell) * self.cell;
         let last = self.blocks * u64::from(BLOCK) - u64::from(len);
         last.min(block * u64::from(BLOCK) + u64::from(within))
@@ -225,18 +212,22 @@ mod tests {
     #[derive(Parser)]
     struct Line {
         #[command(flatten)]
-        load: LoadArgs,
+        args: BenchArgs,
     }
 
     /// 20,000 requests from each thread of one site with eight volumes of 256 blocks.
     fn sample(flags: &str) -> Vec<Op> {
         let line = format!("bench --volume-size 1MiB --threads 4 {flags}");
-        let args = Line::parse_from(line.split_whitespace()).load;
+        let args = Line::parse_from(line.split_whitespace()).args;
         let site = Site { name: "a".into(), addresses: vec![String::new()] };
-        let volumes = Volumes::new(vec![String::new(); 8], None, &args);
-        let jobs = traffic(&args, &[site], &volumes, Mix::Everything);
-        assert!(jobs.iter().map(|job| job.volumes.len()).sum::<usize>() < 8 + 4);
-        jobs.into_iter().flat_map(|job| job.ops.take(20_000)).collect()
+        let volumes = Volumes::new(vec![String::new(); 8], None, &args.load);
+        let jobs = custom(&args, 10_000, &[site], &volumes, Mix::Everything);
+        assert!(jobs.iter().map(|job| job.connections.len()).sum::<usize>() < 8 + 4);
+        let ops = |job: Job| match job.requests {
+            Requests::Open(requests) => requests.take(20_000).map(|(_, op)| op),
+            Requests::Closed { .. } => unreachable!(),
+        };
+        jobs.into_iter().flat_map(ops).collect()
     }
 
     /// How many keys occur, and the share of the commonest.

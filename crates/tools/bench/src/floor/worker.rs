@@ -20,39 +20,39 @@ use super::ring::Ring;
 const EXPORT_SIZE: u64 = 1 << 60;
 
 #[derive(Default)]
-struct Lane {
-    /// Bounded by each connection's limits.
+struct Worker {
+    /// The writes for the next commit. Each connection's limits bound their number.
     waiting: RefCell<Vec<(Bytes, Reply)>>,
     arrived: Notify,
 }
 
 /// Serves the connections that it is sent, until their channel closes.
 pub(super) async fn run(ring: Ring, mut connections: mpsc::Receiver<std::net::TcpStream>) {
-    let lane = Rc::new(Lane::default());
-    tokio::task::spawn_local(lane.clone().commit_for_ever(ring));
+    let worker = Rc::new(Worker::default());
+    tokio::task::spawn_local(worker.clone().commit_for_ever(ring));
     while let Some(stream) = connections.recv().await {
-        let lane = lane.clone();
+        let worker = worker.clone();
         tokio::task::spawn_local(async move {
-            if let Err(error) = lane.attend(stream).await {
+            if let Err(error) = worker.serve(stream).await {
                 tracing::debug!(%error, "a connection to the floor ended");
             }
         });
     }
 }
 
-impl Lane {
-    async fn attend(&self, stream: std::net::TcpStream) -> anyhow::Result<()> {
+impl Worker {
+    async fn serve(&self, stream: std::net::TcpStream) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
         let mut stream = TcpStream::from_std(stream)?;
         let (reader, writer) = stream.split();
-        // The lane never asks whose a request is, so connections need no ids of their own.
+        // The worker never looks at a request's connection, so all connections share one id.
         Ok(serve_connection(reader, writer, self, ConnectionId(0), Limits::default()).await?)
     }
 
     async fn commit_for_ever(self: Rc<Self>, mut ring: Ring) {
         loop {
             self.arrived.notified().await;
-            // Lets the last replies leave, and all that has arrived join this commit.
+            // Yielding lets the last replies be sent, and adds all that has arrived to this commit.
             tokio::task::yield_now().await;
             let mut waiting = self.waiting.borrow_mut();
             let result = ring.commit(waiting.iter().map(|(data, _)| &data[..])).map_err(|error| {
@@ -66,7 +66,7 @@ impl Lane {
     }
 }
 
-impl Backend for Lane {
+impl Backend for Worker {
     type Volume = ();
     type Permit = ();
 
