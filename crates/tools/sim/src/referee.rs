@@ -287,6 +287,9 @@ impl Referee {
         }
         self.diverged.on_promotion(world, evidence, group, &config);
         evidence.replies.on_promotion(group);
+        if config.era != evidence.membership(group).newest().era {
+            p10_fences::on_new_era(world, evidence, group);
+        }
         // A shard loses nothing for the sake of another shard's older image.
         for (shard, split) in splits {
             let candidates = config.members_of(shard).map(|placement| placement.node);

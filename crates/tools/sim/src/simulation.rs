@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use twinsite_protocol::gateway::{ConnectionId, HostEffect};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::extent::{Extent, SECTOR};
-use twinsite_protocol::types::fence::FencingToken;
+use twinsite_protocol::types::fence::Fenced;
 use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::{GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
-use crate::actors::{Clients, Failovers, Hosts, Manager};
+use crate::actors::{Clients, Hosts, Manager, sockets};
 use crate::agenda::{Time, ms};
 use crate::check::p9_aftershocks::{self, Situation};
 use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
@@ -83,7 +85,9 @@ impl Simulation {
         }
         self.converge()?;
         trace!(self.world, "phase", "converged");
-        Hosts::probe(&mut self.world, &mut self.evidence);
+        self.hosts.probe(&mut self.world, &mut self.evidence);
+        self.await_answers()?;
+        sockets::close_outdated(&mut self.world, &mut self.evidence);
         self.probe(Verb::Write)?;
         self.verify()?;
         // Reads and the scrub have repaired most of the storm's rot, and left a comparison little to do.
@@ -177,25 +181,30 @@ impl Simulation {
         let volumes = self.evidence.history.live_volumes();
         let volumes: Vec<_> = volumes.map(|volume| (volume.address.volume, volume.size)).collect();
         let mut probes = Vec::new();
+        if verb == Verb::Write {
+            probes.extend(self.hosts.restart(&mut self.world, &mut self.evidence));
+        }
         for gateway in self.world.topology.gateways() {
             for &(volume, size) in &volumes {
                 let extent =
                     Extent { offset: 0, len: if verb == Verb::Read { size } else { SECTOR } };
                 self.world.advance(self.world.now);
                 let (world, evidence) = (&mut self.world, &mut self.evidence);
-                let (through, verb) = (
-                    (gateway, FencingToken::default()),
-                    evidence.connections.permitted(volume, verb),
-                );
-                probes.push(Clients::issue(world, evidence, through, volume, verb, extent));
+                let verb = evidence.connections.permitted(volume, verb);
+                let connection = sockets::ordinary(world, evidence, (gateway, volume));
+                probes.push(Clients::issue(world, evidence, connection, verb, extent));
                 self.take_notices()?;
             }
         }
-        self.wait_for(CONVERGENCE_TIME, |simulation| simulation.evidence.history.open.is_empty())?;
+        self.await_answers()?;
         let history = &self.evidence.history;
         probes
             .iter()
             .try_for_each(|tag| p9_recovery::on_probe(&self.evidence, history.request(*tag)))
+    }
+
+    fn await_answers(&mut self) -> Verdict {
+        self.wait_for(CONVERGENCE_TIME, |it| it.evidence.history.open.is_empty()).map(drop)
     }
 
     fn verify(&mut self) -> Verdict {
@@ -290,7 +299,7 @@ impl Simulation {
             }
             Notice::Stopped(peer) => {
                 if let Peer::Gateway(gateway) = peer {
-                    self.hosts.on_stop(world, evidence, gateway);
+                    sockets::on_stop(world, evidence, gateway);
                 }
                 referee.on_stop(world, evidence, peer)?;
             }
@@ -352,21 +361,36 @@ impl Simulation {
                 }
                 self.mark(Peer::Witness(witness), Mark::of("promotion", &result));
             }
-            Notice::Confirm(tag, stamp) => {
-                self.clients.failovers.check_host(world, evidence, tag, stamp)
+            Notice::Host { connection, effect, from } => {
+                self.take_effect(connection, effect, from)?
             }
-            Notice::Answer { tag, result, .. } if Failovers::owns(tag) => {
-                if let Some(write) = self.clients.failovers.on_answer(world, evidence, tag, &result)
-                {
-                    self.clients.rewrite(world.now, write);
-                }
-            }
-            Notice::Answer { tag, result, .. } if Hosts::owns(tag) => {
-                self.hosts.on_answer(world, evidence, tag, result);
-            }
-            Notice::Answer { tag, result, from } => {
+        }
+        Ok(())
+    }
+
+    fn take_effect(
+        &mut self,
+        id: ConnectionId,
+        effect: HostEffect,
+        from: Option<NodeId>,
+    ) -> Verdict {
+        let Simulation { world, evidence, referee, clients, .. } = self;
+        match effect {
+            HostEffect::Greet(greeting) => sockets::on_greeting(world, evidence, id, greeting),
+            HostEffect::Record(record) => sockets::record(world, evidence, id, record),
+            HostEffect::Check(check, _) => sockets::check(world, evidence, id, check),
+            HostEffect::Admitted | HostEffect::DropCheck(_) => {}
+            HostEffect::Done { tag, result, .. } => {
                 referee.on_answer(world, evidence, tag, &result, from)?;
-                self.clients.react(world, evidence.history.request(tag), result.is_ok());
+                clients.react(world, evidence.history.request(tag), result.is_ok());
+                match result {
+                    Ok(_) => {
+                        let left = clients.failovers.on_success(evidence, tag, world.now);
+                        left.into_iter().for_each(|write| clients.rewrite(world.now, write));
+                    }
+                    Err(Failure::Fenced(Fenced::Promoted)) => sockets::close(world, evidence, id),
+                    Err(_) => {}
+                }
             }
         }
         Ok(())

@@ -1,15 +1,12 @@
 //! The hosts at both sites. They are mostly idle, and busy whenever something is going on.
 
-use std::time::Duration;
-
-use twinsite_protocol::gateway::{Command, GatewayInput, Tag};
+use twinsite_protocol::gateway::{ConnectionId, HostRequest, Tag};
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
-use twinsite_protocol::types::fence::FencingToken;
 use twinsite_protocol::types::ids::{GatewayId, Peer, VolumeId};
 
-use super::Failovers;
+use super::{Failovers, sockets};
 use crate::agenda::{Agenda, Time, ms, us};
-use crate::evidence::{Evidence, Request, Verb, sector};
+use crate::evidence::{Evidence, Guest, Request, Verb, sector};
 use crate::rng::Rng;
 use crate::scenario::Load;
 use crate::trace::trace;
@@ -77,8 +74,7 @@ impl Clients {
             }
             Some(Urge::Abandon(tag)) if evidence.history.open.contains(&tag) => {
                 trace!(world, "request", "{tag:?} is abandoned");
-                let gateway = Peer::Gateway(evidence.history.request(tag).gateway);
-                world.tell(gateway, Input::Gateway(GatewayInput::Abandon(tag)));
+                sockets::close(world, evidence, evidence.history.request(tag).connection);
             }
             Some(Urge::FailOver(tag)) if evidence.history.open.contains(&tag) => {
                 self.failovers.begin(world, evidence, tag)
@@ -142,14 +138,8 @@ impl Clients {
         let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
         if world.is_up(Peer::Gateway(gateway)) && evidence.history.open.len() < OPEN_REQUESTS_MAX {
             let verb = evidence.connections.permitted(volume, verb);
-            let tag = Clients::issue(
-                world,
-                evidence,
-                (gateway, FencingToken::default()),
-                volume,
-                verb,
-                extent,
-            );
+            let connection = sockets::ordinary(world, evidence, (gateway, volume));
+            let tag = Clients::issue(world, evidence, connection, verb, extent);
             if evidence.scenario.is_stormy() && world.rng.chance(0.03) {
                 let patience = world.rng.spread(us(100)..=ms(2000));
                 self.agenda.add(world.now + patience, Urge::Abandon(tag));
@@ -164,36 +154,44 @@ impl Clients {
     pub(crate) fn issue(
         world: &mut World,
         evidence: &mut Evidence,
-        (gateway, token): (GatewayId, FencingToken),
-        volume: VolumeId,
+        connection: ConnectionId,
         verb: Verb,
         extent: Extent,
     ) -> Tag {
         let tag = Tag(evidence.history.requests.len() as u64);
+        let Guest { gateway, volume, .. } = *evidence.connections.guest(connection);
         let address = evidence.history.volume(volume).address;
         let zeros = Piece { offset: extent.offset, content: Content::Zero(extent.len) };
         let pattern = evidence.scenario.pattern;
         let pattern = pattern.unwrap_or_else(|| world.rng.one_of(&sector::Pattern::ALL));
         let command = match verb {
-            Verb::Read => Command::Read(extent),
-            Verb::Write => Command::Write(sector::fill(tag, extent, pattern), token),
+            Verb::Read => HostRequest::Read(extent),
+            Verb::Write => HostRequest::Write(sector::fill(tag, extent, pattern)),
             // A host may also write zeros as ordinary data.
             Verb::Zero if extent.len < LARGE && world.rng.chance(0.3) => {
                 let content = Content::Data(vec![0; extent.len as usize].into());
-                Command::Write(Piece { content, ..zeros }, token)
+                HostRequest::Write(Piece { content, ..zeros })
             }
-            Verb::Zero => Command::Write(zeros, token),
-            Verb::Map => Command::Map(extent),
+            Verb::Zero => HostRequest::Write(zeros),
+            Verb::Map => HostRequest::Map(extent),
         };
         let has_payload =
-            matches!(command, Command::Write(Piece { content: Content::Data(_), .. }, _));
+            matches!(command, HostRequest::Write(Piece { content: Content::Data(_), .. }));
         let issued = world.now;
-        let request =
-            Request { tag, gateway, address, verb, has_payload, extent, issued, answer: None };
+        let request = Request {
+            tag,
+            gateway,
+            connection,
+            address,
+            verb,
+            has_payload,
+            extent,
+            issued,
+            answer: None,
+        };
         trace!(world, "request", "{request}");
         evidence.history.issue(request);
-        let input = GatewayInput::Request(tag, address, command, Duration::ZERO);
-        world.tell(Peer::Gateway(gateway), Input::Gateway(input));
+        world.tell(Peer::Gateway(gateway), Input::Request(connection, tag, command));
         tag
     }
 }

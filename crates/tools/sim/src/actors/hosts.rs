@@ -1,55 +1,41 @@
-//! Hosts that connect to one volume, move between gateways, and are detached by the operator.
+//! Guests that take one volume from each other. They start twice, are replaced, migrate and reconnect,
+//! and the operator detaches them.
 //!
-//! A host that has moved on keeps writing by its old connections. That stands for writes that were
-//! held up before they reached the gateway, for any length of time. The faults hold up the rest.
+//! A guest that has been replaced keeps writing by its old connections. That stands for one that was
+//! frozen, or whose writes were held up before they reached the gateway. The faults hold up the rest.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
-use twinsite_protocol::log::fence::{Ending, SessionChange};
+use twinsite_protocol::gateway::{ConnectionId, Identity, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
 use twinsite_protocol::types::fence::{
-    self, Access, AttachmentEpoch, FencePolicy, FencingToken, Revocations, SessionNumber,
+    Access, Attachment, AttachmentEpoch, FencePolicy, Revocations,
 };
 use twinsite_protocol::types::ids::{GatewayId, Peer};
-use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
-use super::{Clients, Manager};
+use super::{Clients, Manager, sockets};
 use crate::agenda::{Agenda, NEVER, Time, ms};
-use crate::check::p10_fences;
-use crate::evidence::{Connection, Evidence, Verb};
+use crate::coverage::Mark;
+use crate::evidence::{Evidence, Verb};
 use crate::scenario::Scenario;
-use crate::trace::trace;
-use crate::world::{Input, World};
-
-/// Few enough that the log's table of sessions never fills.
-const CONNECTIONS_MAX: usize = 40;
-
-/// The tags of changes to sessions lie above those of reads and writes.
-const FIRST_SESSION_TAG: u64 = 1 << 62;
+use crate::world::World;
 
 #[derive(Default)]
 pub(crate) struct Hosts {
     agenda: Agenda<Task>,
-    /// The change that each gateway is sending. As in the daemon, it sends one at a time.
-    changes: BTreeMap<GatewayId, Change>,
-    changes_sent: u64,
+    /// The oldest first.
+    guests: Vec<usize>,
     attachments: BTreeMap<GatewayId, AttachmentEpoch>,
     next_epoch: AttachmentEpoch,
 }
 
 enum Task {
     Act,
-    /// Send again the change that had this tag.
-    Resend(GatewayId, Tag),
-}
-
-struct Change {
-    tag: Tag,
-    connection: usize,
-    change: SessionChange,
+    /// The source of a migration ends.
+    Quit(usize),
+    /// Its destination runs, which may be a little earlier.
+    Resume(usize),
 }
 
 impl Hosts {
@@ -65,10 +51,6 @@ impl Hosts {
         self.agenda.next_at()
     }
 
-    pub(crate) fn owns(tag: Tag) -> bool {
-        tag.0 >= FIRST_SESSION_TAG
-    }
-
     pub(crate) fn step(
         &mut self,
         world: &mut World,
@@ -82,13 +64,12 @@ impl Hosts {
                     self.act(world, evidence, manager, address);
                 }
             }
-            Some(Task::Resend(gateway, tag)) => {
-                if self.changes.get(&gateway).is_some_and(|change| change.tag == tag)
-                    && let Some(Change { connection, change, .. }) = self.changes.remove(&gateway)
-                {
-                    self.send(world, evidence, connection, change);
+            Some(Task::Quit(guest)) => {
+                for id in connections_of(evidence, guest) {
+                    sockets::close(world, evidence, id);
                 }
             }
+            Some(Task::Resume(guest)) => _ = request(world, evidence, guest, Verb::Write),
             None => {}
         }
     }
@@ -100,10 +81,9 @@ impl Hosts {
         manager: &mut Manager,
         address: VolumeAddress,
     ) {
-        let all = &evidence.connections.all;
-        let open = Vec::from_iter((0..all.len()).filter(|index| all[*index].is_open()));
-        let (any, newest) = (world.rng.pick(open.iter().copied()), open.last().copied());
-        match (world.rng.within(0..=99), any.zip(newest)) {
+        let among = world.rng.one_of(&[1, 2, 3, usize::MAX]);
+        let guest = world.rng.pick(self.guests.iter().rev().take(among).copied());
+        match (world.rng.within(0..=99), guest) {
             (0..8, _) => {
                 let before = policy(evidence, address).clone();
                 self.operate(world, evidence, address);
@@ -111,10 +91,29 @@ impl Hosts {
                     manager.publish(world, evidence, address.group);
                 }
             }
-            (8..24, _) | (_, None) => self.connect(world, evidence, address),
-            (24..34, Some((any, _))) => self.disconnect(world, evidence, any),
-            (34..60, Some((_, newest))) => write(world, evidence, newest),
-            (_, Some((any, _))) => write(world, evidence, any),
+            (8..18, _) | (_, None) => {
+                let identity = match world.rng.within(0..=9) {
+                    0 => Identity::Anonymous,
+                    1..4 => claim(evidence, false),
+                    _ => new_process(evidence),
+                };
+                let guest = self.start(world, evidence, address, identity);
+                // Now and then its gateway has not heard of a detachment.
+                if world.rng.chance(0.1) {
+                    let epoch = AttachmentEpoch(world.rng.below(self.next_epoch.0));
+                    evidence.connections.guests[guest].attachment = attachment(epoch);
+                }
+                connect(world, evidence, guest);
+            }
+            (18..22, Some(source)) => self.migrate(world, evidence, address, source),
+            (22..29, Some(guest)) => _ = connect(world, evidence, guest),
+            (29..35, Some(guest)) => {
+                if let Some(id) = world.rng.pick(connections_of(evidence, guest).into_iter()) {
+                    sockets::close(world, evidence, id);
+                }
+            }
+            (35..45, Some(guest)) => _ = request(world, evidence, guest, Verb::Read),
+            (_, Some(guest)) => _ = request(world, evidence, guest, Verb::Write),
         }
     }
 
@@ -123,6 +122,7 @@ impl Hosts {
         let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
         let may_roll_back = evidence.is_in_sync(address.group)
             && evidence.membership(address.group).timeline_began().is_zero();
+        let has_seats = evidence.connections.seat.is_some();
         let policy = policy(evidence, address);
         match world.rng.within(0..=19) {
             0..9 => {
@@ -130,8 +130,11 @@ impl Hosts {
                 let live = self.attachments.values().copied();
                 policy.revoked.merge(&Revocations::below(self.next_epoch, live));
             }
-            9..15 => policy.access = policy.access.with(Access::Exclusive),
-            15 => policy.unfence_requests += 1,
+            9..16 if has_seats || policy.access.access != Access::Shared => {}
+            9..16 => {
+                let access = world.rng.one_of(&[Access::Auto, Access::Exclusive]);
+                policy.access = policy.access.changed_to(access);
+            }
             // An old catalog, which knows of no detachment, makes one of its own.
             _ if may_roll_back => {
                 self.next_epoch.0 += 1;
@@ -141,106 +144,44 @@ impl Hosts {
             _ => {}
         }
         let policy = policy.clone();
-        evidence.connections.unfence_ordered = policy.unfence_requests > 0;
         evidence.connections.revoked.merge(&policy.revoked);
     }
 
-    fn connect(&mut self, world: &mut World, evidence: &mut Evidence, address: VolumeAddress) {
+    /// Returns a guest that has yet to connect.
+    fn start(
+        &mut self,
+        world: &mut World,
+        evidence: &mut Evidence,
+        address: VolumeAddress,
+        identity: Identity,
+    ) -> usize {
         let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
-        let index = evidence.connections.all.len();
-        if index == CONNECTIONS_MAX
-            || !world.is_up(Peer::Gateway(gateway))
-            || self.changes.contains_key(&gateway)
-        {
-            return;
-        }
         let epoch = *self.attachments.entry(gateway).or_insert_with(|| {
             self.next_epoch.0 += 1;
             AttachmentEpoch(self.next_epoch.0 - 1)
         });
-        // Now and then the gateway has not heard that the volume is exclusive.
-        let connection = match policy(evidence, address).access.access() {
-            Access::Exclusive if world.rng.chance(0.95) => {
-                fence::Connection::Session(SessionNumber(index as u64))
-            }
-            _ => fence::Connection::default(),
-        };
-        let attachment = fence::Attachment::Gateway(epoch, Default::default(), Default::default());
-        let token = FencingToken { attachment, connection, ..FencingToken::default() };
-        trace!(world, "fence", "connection {index} through {gateway:?} with {token:?}");
-        let mut connection = Connection::new(gateway, token, world.now);
-        let has_session = connection.has_session();
-        if !has_session {
-            connection.opened = world.now;
-        }
-        evidence.connections.all.push(connection);
-        if has_session {
-            self.send(world, evidence, index, SessionChange::Open { host: None, lost: Vec::new() });
-        }
+        let place = (gateway, address.volume);
+        let guest = evidence.connections.add_guest(place, attachment(epoch), identity);
+        self.guests.push(guest);
+        guest
     }
 
-    fn disconnect(&mut self, world: &mut World, evidence: &mut Evidence, index: usize) {
-        let connection = &mut evidence.connections.all[index];
-        if connection.has_session() && !self.changes.contains_key(&connection.gateway) {
-            (connection.ended, connection.by_client) = (world.now, world.rng.chance(0.85));
-            let ending = if connection.by_client { Ending::ByClient } else { Ending::Lost };
-            self.send(world, evidence, index, SessionChange::Close(ending));
-        }
-    }
-
-    fn send(
-        &mut self,
-        world: &mut World,
-        evidence: &Evidence,
-        index: usize,
-        change: SessionChange,
-    ) {
-        let Some(address) = address(evidence) else { return };
-        let (gateway, tag) =
-            (evidence.connections.all[index].gateway, Tag(FIRST_SESSION_TAG + self.changes_sent));
-        self.changes_sent += 1;
-        trace!(world, "fence", "connection {index}: {change:?}");
-        let command = Command::Session(SessionNumber(index as u64), change.clone());
-        self.changes.insert(gateway, Change { tag, connection: index, change });
-        let input = GatewayInput::Request(tag, address, command, Duration::ZERO);
-        world.tell(Peer::Gateway(gateway), Input::Gateway(input));
-    }
-
-    pub(crate) fn on_answer(
+    fn migrate(
         &mut self,
         world: &mut World,
         evidence: &mut Evidence,
-        tag: Tag,
-        result: Result<Outcome, Failure>,
+        address: VolumeAddress,
+        source: usize,
     ) {
-        let Some((&gateway, sent)) = self.changes.iter_mut().find(|(_, it)| it.tag == tag) else {
-            return;
-        };
-        let index = sent.connection;
-        trace!(world, "fence", "connection {index}: {:?} gave {result:?}", sent.change);
-        let connection = &mut evidence.connections.all[index];
-        match (&sent.change, result) {
-            (SessionChange::Close(_), Ok(_)) => connection.end_logged = world.now,
-            (_, Ok(_) | Err(Failure::Fenced(_))) => {
-                connection.opened = world.now;
-                p10_fences::on_open(world, evidence, index);
-            }
-            (change, Err(_)) => {
-                if !matches!(change, SessionChange::Close(_)) {
-                    (connection.ended, sent.change) =
-                        (world.now, SessionChange::Close(Ending::Unused));
-                }
-                return self.agenda.add(world.now + ms(250), Task::Resend(gateway, tag));
-            }
+        world.coverage.count(Mark::new("host", "Migration"));
+        let is_by_tcp = world.rng.chance(0.4);
+        let identity = if is_by_tcp { claim(evidence, true) } else { new_process(evidence) };
+        let destination = self.start(world, evidence, address, identity);
+        if let Some(id) = connect(world, evidence, destination).filter(|_| !is_by_tcp) {
+            Clients::issue(world, evidence, id, Verb::Read, Extent { offset: 0, len: SECTOR });
         }
-        self.changes.remove(&gateway);
-    }
-
-    pub(crate) fn on_stop(&mut self, world: &World, evidence: &mut Evidence, gateway: GatewayId) {
-        self.changes.remove(&gateway);
-        let connections = evidence.connections.all.iter_mut();
-        for lost in connections.filter(|it| it.gateway == gateway && it.ended == NEVER) {
-            (lost.ended, lost.end_logged) = (world.now, world.now);
+        for task in [Task::Quit(source), Task::Resume(destination)] {
+            self.agenda.add(world.now + world.rng.within(ms(20)..=ms(300)), task);
         }
     }
 
@@ -254,8 +195,8 @@ impl Hosts {
         let timeline = evidence.membership(copy.group).newest().id.timeline;
         let is_member = copy.state != ReplicaState::Out
             && copy.config.as_ref().is_some_and(|config| config.id.timeline == timeline);
-        if let Some((_, status)) = copy.fences.first().filter(|_| is_member)
-            && let Some(address) = address(evidence)
+        if let Some(address) = address(evidence).filter(|_| is_member)
+            && let Some((_, status)) = copy.fences.iter().find(|it| it.0 == address.volume)
             && !policy(evidence, address).includes(&status.policy)
         {
             policy(evidence, address).merge(&status.policy);
@@ -263,15 +204,18 @@ impl Hosts {
         }
     }
 
-    /// After all the restarts, resyncs and promotions, each fenced connection tries once more.
-    pub(crate) fn probe(world: &mut World, evidence: &mut Evidence) {
-        for index in 0..evidence.connections.all.len() {
-            let connection = &evidence.connections.all[index];
-            if connection.is_open() && connection.fence.is_some() {
-                world.advance(world.now);
-                write(world, evidence, index);
-            }
+    /// After all the restarts, resyncs and promotions, each guest tries once more.
+    pub(crate) fn probe(&self, world: &mut World, evidence: &mut Evidence) {
+        for guest in &self.guests {
+            world.advance(world.now);
+            request(world, evidence, *guest, Verb::Write);
         }
+    }
+
+    /// Starts one more. Whatever has gone before, its write must succeed if the others are quiet.
+    pub(crate) fn restart(&mut self, world: &mut World, evidence: &mut Evidence) -> Option<Tag> {
+        let guest = self.start(world, evidence, address(evidence)?, new_process(evidence));
+        request(world, evidence, guest, Verb::Write)
     }
 }
 
@@ -285,11 +229,41 @@ fn policy(evidence: &mut Evidence, address: VolumeAddress) -> &mut FencePolicy {
     &mut evidence.layouts[address.group.0 as usize].fences[0].1
 }
 
-fn write(world: &mut World, evidence: &mut Evidence, index: usize) {
-    let Some(address) = address(evidence) else { return };
-    let Connection { gateway, token, .. } = evidence.connections.all[index];
+fn attachment(epoch: AttachmentEpoch) -> Attachment {
+    Attachment::Gateway(epoch, Default::default(), Default::default())
+}
+
+fn new_process(evidence: &Evidence) -> Identity {
+    Identity::NewProcess { seat: evidence.connections.seat.clone(), is_inherited: false }
+}
+
+fn claim(evidence: &Evidence, is_handover: bool) -> Identity {
+    Identity::Claim { seat: evidence.connections.seat.clone(), is_handover }
+}
+
+fn connections_of(evidence: &Evidence, guest: usize) -> Vec<ConnectionId> {
+    evidence.connections.in_use().filter(|it| it.guest == guest).map(|it| it.id).collect()
+}
+
+/// A guest that came back without a grant would be another guest.
+fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> Option<ConnectionId> {
+    let it = &evidence.connections.guests[guest];
+    let may_connect = match it.identity {
+        Identity::Anonymous | Identity::NewProcess { .. } | Identity::Claim { .. } => {
+            it.started == NEVER
+        }
+        Identity::Process { .. } | Identity::Token { .. } => true,
+    };
+    (may_connect && world.is_up(Peer::Gateway(it.gateway)))
+        .then(|| sockets::connect(world, evidence, guest))
+}
+
+/// Uses any of the guest's connections, or else reconnects as QEMU does.
+fn request(world: &mut World, evidence: &mut Evidence, guest: usize, verb: Verb) -> Option<Tag> {
+    address(evidence)?;
+    let open = world.rng.pick(connections_of(evidence, guest).into_iter());
+    let id = open.or_else(|| connect(world, evidence, guest))?;
+    let is_claim = matches!(evidence.connections.guests[guest].identity, Identity::Claim { .. });
     let extent = Extent { offset: world.rng.within(0..=1) * SECTOR, len: SECTOR };
-    let tag =
-        Clients::issue(world, evidence, (gateway, token), address.volume, Verb::Write, extent);
-    evidence.connections.writes.insert(tag, index);
+    (!is_claim).then(|| Clients::issue(world, evidence, id, verb, extent))
 }

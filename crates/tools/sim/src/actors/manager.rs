@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use twinsite_protocol::gateway::{GatewayInput, VolumeAddress};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::{BLOCK, SECTOR};
-use twinsite_protocol::types::fence::{Access, AccessEpoch, FencePolicy};
+use twinsite_protocol::types::fence::{Access, AccessSetting, FencePolicy};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupId, NodeId, Peer, ShardIndex, VolumeId, WitnessId,
 };
@@ -226,8 +226,14 @@ impl Manager {
         }
         if evidence.scenario.fenced_volume && evidence.connections.volume.is_none() {
             let volume = create_volume(evidence, group, ShardIndex(0), 3 * BLOCK);
-            let access = if world.rng.chance(0.7) { Access::Exclusive } else { Access::Shared };
-            let access = AccessEpoch::default().with(access);
+            let access = match world.rng.within(0..=9) {
+                0..6 => AccessSetting::default()
+                    .changed_to(world.rng.one_of(&[Access::Auto, Access::Exclusive])),
+                draw => {
+                    evidence.connections.seat = (draw >= 8).then(|| "db1".into());
+                    AccessSetting::default()
+                }
+            };
             let policy = FencePolicy { access, ..FencePolicy::default() };
             evidence.layouts[group.0 as usize].fences.push((volume, policy));
             evidence.connections.volume = Some(volume);

@@ -121,7 +121,12 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let possible = match failure {
         Failure::Unavailable => true,
         Failure::NoSpace => request.has_payload && met_a_full_member(evidence, request),
-        Failure::TooManySessions
+        Failure::InDoubt => super::p10_fences::may_repeat(evidence, request),
+        Failure::Held
+        | Failure::Shared
+        | Failure::NotSeated
+        | Failure::TooManySeats
+        | Failure::Unrecorded
         | Failure::IdReused
         | Failure::OldStamp(_)
         | Failure::StampHeld(..)

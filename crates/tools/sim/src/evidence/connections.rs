@@ -1,44 +1,56 @@
-//! The hosts' connections to the one volume that is fenced, and what is known about each.
+//! The guests that use the volumes, their connections, and what is known about each.
 
 use std::collections::BTreeMap;
 
-use twinsite_protocol::gateway::Tag;
-use twinsite_protocol::types::fence::{self, AttachmentEpoch, FencingToken, Revocations};
+use twinsite_protocol::gateway::{ConnectionId, Identity};
+use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, VolumeId};
 
 use super::Verb;
 use crate::agenda::{NEVER, Time};
 
 pub(crate) struct Connections {
-    /// Only these connections write to it.
+    /// The one volume that guests take from each other. Ordinary clients only read it.
     pub(crate) volume: Option<VolumeId>,
-    pub(crate) all: Vec<Connection>,
-    /// The connection that each write came by.
-    pub(crate) writes: BTreeMap<Tag, usize>,
-    /// Since when the current history is known to treat the volume as exclusive.
-    pub(crate) exclusive_since: Time,
+    /// The seat that they all ask for, if it is a shared volume for good.
+    pub(crate) seat: Option<String>,
+    /// Since when the current history is known to let only one guest write to it.
+    pub(crate) guarded_since: Time,
+    /// Since when it is known to have revoked each attachment.
+    pub(crate) detached: BTreeMap<AttachmentEpoch, Time>,
     /// All that the operator has ever ordered revoked.
     pub(crate) revoked: Revocations,
-    pub(crate) unfence_ordered: bool,
+    pub(crate) guests: Vec<Guest>,
+    /// Indexed by id.
+    pub(crate) all: Vec<Connection>,
 }
 
-/// Each time is [`NEVER`] until that has happened.
-pub(crate) struct Connection {
+/// What has one grant, or else one anonymous connection. Each time is [`NEVER`] until that has happened.
+pub(crate) struct Guest {
     pub(crate) gateway: GatewayId,
-    pub(crate) token: FencingToken,
-    /// When its handshake began, and when that completed.
+    pub(crate) volume: VolumeId,
+    pub(crate) attachment: Attachment,
+    /// What it will say in its next handshake.
+    pub(crate) identity: Identity,
+    /// When its first handshake began, and when one first succeeded.
+    pub(crate) started: Time,
+    pub(crate) accepted: Time,
+    /// When a write that was issued to the guarded volume was first acknowledged.
+    pub(crate) became_writer: Time,
+    pub(crate) replaced: Option<Fence>,
+    /// When a promotion that lost writes has ended it.
+    pub(crate) outdated: Time,
+}
+
+pub(crate) struct Connection {
+    pub(crate) id: ConnectionId,
+    pub(crate) guest: usize,
+    /// When its handshake began, when that succeeded, and when its host stopped using it.
     pub(crate) requested: Time,
     pub(crate) opened: Time,
-    /// When it ended, and whether its client ended it.
     pub(crate) ended: Time,
-    pub(crate) by_client: bool,
-    /// When the log was known to have heard of its end. A gateway's death counts at once.
-    pub(crate) end_logged: Time,
-    /// When a write that was issued to the exclusive volume was first acknowledged.
-    pub(crate) became_writer: Time,
-    /// A promotion has made it uncertain what the log knows of it.
-    pub(crate) in_doubt: bool,
-    pub(crate) fence: Option<Fence>,
+    /// When its guest had shown its grant on a newer connection.
+    pub(crate) superseded: Time,
 }
 
 /// No write of the connection may take effect after `since`.
@@ -50,9 +62,10 @@ pub(crate) struct Fence {
 
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub(crate) enum Cause {
-    Detachment(AttachmentEpoch),
-    /// With the number of a takeover that includes it, if the manager is known to have heard.
-    Takeover(Option<fence::TakeoverNumber>),
+    Detachment,
+    Promotion,
+    Takeover,
+    Claim,
     Reconnection,
 }
 
@@ -60,54 +73,90 @@ impl Default for Connections {
     fn default() -> Connections {
         Connections {
             volume: None,
-            all: Vec::new(),
-            writes: BTreeMap::new(),
-            exclusive_since: NEVER,
+            seat: None,
+            guarded_since: NEVER,
+            detached: BTreeMap::new(),
             revoked: Revocations::default(),
-            unfence_ordered: false,
+            guests: Vec::new(),
+            all: Vec::new(),
         }
     }
 }
 
 impl Connections {
-    /// What any other client does, in place of `verb`.
+    /// What an ordinary client does, in place of `verb`.
     pub(crate) fn permitted(&self, volume: VolumeId, verb: Verb) -> Verb {
         if self.volume == Some(volume) { Verb::Read } else { verb }
     }
 
-    pub(crate) fn of_write(&self, tag: Tag) -> Option<&Connection> {
-        self.writes.get(&tag).map(|index| &self.all[*index])
+    pub(crate) fn add_guest(
+        &mut self,
+        (gateway, volume): (GatewayId, VolumeId),
+        attachment: Attachment,
+        identity: Identity,
+    ) -> usize {
+        let [started, accepted, became_writer, outdated] = [NEVER; 4];
+        self.guests.push(Guest {
+            gateway,
+            volume,
+            attachment,
+            identity,
+            started,
+            accepted,
+            became_writer,
+            replaced: None,
+            outdated,
+        });
+        self.guests.len() - 1
     }
 
-    /// The other connections through the same gateway as this one.
-    pub(crate) fn siblings(&self, index: usize) -> impl Iterator<Item = &Connection> {
-        let gateway = self.all[index].gateway;
-        let others = self.all.iter().enumerate().filter(move |(other, _)| *other != index);
-        others.map(|(_, it)| it).filter(move |it| it.gateway == gateway)
+    pub(crate) fn get(&self, id: ConnectionId) -> &Connection {
+        &self.all[id.0 as usize]
+    }
+
+    pub(crate) fn get_mut(&mut self, id: ConnectionId) -> &mut Connection {
+        &mut self.all[id.0 as usize]
+    }
+
+    pub(crate) fn guest(&self, id: ConnectionId) -> &Guest {
+        &self.guests[self.get(id).guest]
+    }
+
+    pub(crate) fn guest_mut(&mut self, id: ConnectionId) -> &mut Guest {
+        &mut self.guests[self.all[id.0 as usize].guest]
+    }
+
+    /// The connections that their hosts still use, the oldest first.
+    pub(crate) fn in_use(&self) -> impl DoubleEndedIterator<Item = &Connection> {
+        self.all.iter().filter(|it| it.ended == NEVER)
+    }
+
+    /// The earliest reason why the connection may no longer read, or write if it `writes`.
+    pub(crate) fn fence(&self, id: ConnectionId, writes: bool) -> Option<Fence> {
+        let guest = self.guest(id);
+        let detached = guest.attachment.epoch().and_then(|epoch| self.detached.get(&epoch));
+        let fences = [
+            detached.map(|since| Fence { since: *since, cause: Cause::Detachment }),
+            Some(Fence { since: guest.outdated, cause: Cause::Promotion }),
+            Some(Fence { since: self.get(id).superseded, cause: Cause::Reconnection }),
+            guest.replaced,
+        ];
+        let applies =
+            |it: &Fence| writes || matches!(it.cause, Cause::Detachment | Cause::Promotion);
+        fences
+            .into_iter()
+            .flatten()
+            .filter(|it| it.since < NEVER && applies(it))
+            .min_by_key(|it| it.since)
     }
 }
 
-impl Connection {
-    pub(crate) fn new(gateway: GatewayId, token: FencingToken, now: Time) -> Connection {
-        Connection {
-            gateway,
-            token,
-            requested: now,
-            opened: NEVER,
-            ended: NEVER,
-            by_client: false,
-            end_logged: NEVER,
-            became_writer: NEVER,
-            in_doubt: false,
-            fence: None,
-        }
+impl Guest {
+    pub(crate) fn is_anonymous(&self) -> bool {
+        self.identity == Identity::Anonymous
     }
 
-    pub(crate) fn has_session(&self) -> bool {
-        matches!(self.token.connection, fence::Connection::Session(_))
-    }
-
-    pub(crate) fn is_open(&self) -> bool {
-        self.opened < NEVER && self.ended == NEVER
+    pub(crate) fn has_claimed(&self) -> bool {
+        matches!(self.identity, Identity::Claim { .. } | Identity::Token { .. })
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use twinsite_protocol::gateway::{Tag, VolumeAddress};
+use twinsite_protocol::gateway::{ConnectionId, Tag, VolumeAddress};
 use twinsite_protocol::types::extent::{BLOCK, Extent};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::outcome::Failure;
@@ -46,6 +46,7 @@ pub(crate) enum Verb {
 pub(crate) struct Request {
     pub(crate) tag: Tag,
     pub(crate) gateway: GatewayId,
+    pub(crate) connection: ConnectionId,
     pub(crate) address: VolumeAddress,
     pub(crate) verb: Verb,
     /// Whether it sends data. Zeros may be sent as data or as a trim.
@@ -83,10 +84,10 @@ impl Request {
 
 impl fmt::Display for Request {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Request { tag, gateway, address, verb, extent, .. } = *self;
+        let Request { tag, gateway, connection, address, verb, extent, .. } = *self;
         let (gateway, group, volume) =
             (Name(Peer::Gateway(gateway)), address.group, address.volume);
-        write!(f, "{tag:?} {gateway} {verb:?} G{} V{} ", group.0, volume.0)?;
+        write!(f, "{tag:?} {gateway} {connection:?} {verb:?} G{} V{} ", group.0, volume.0)?;
         write!(f, "sectors {:?}", sectors(extent))
     }
 }
@@ -164,6 +165,12 @@ impl History {
     pub(crate) fn revoke(&mut self, tag: Tag, since: Time) {
         let request = *self.request(tag);
         self.written_by(request).iter_mut().for_each(|register| register.revoke(tag, since));
+    }
+
+    /// The write's host has left it, and has made `next` on a new connection.
+    pub(crate) fn follow(&mut self, tag: Tag, next: Tag) {
+        let request = *self.request(tag);
+        self.written_by(request).iter_mut().for_each(|register| register.follow(tag, next));
     }
 
     /// A gateway died, so its open requests will never be answered.

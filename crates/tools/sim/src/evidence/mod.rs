@@ -20,7 +20,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
 use twinsite_protocol::types::layout::{Layout, Placement};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 
-pub(crate) use self::connections::{Cause, Connection, Connections, Fence};
+pub(crate) use self::connections::{Cause, Connection, Connections, Fence, Guest};
 use self::departures::Departures;
 use self::fullness::Fullness;
 pub(crate) use self::history::{History, Request, Verb, Volume};

@@ -35,6 +35,8 @@ struct Version {
     orphaned: Time,
     /// If it takes effect at all, it has done so by this time.
     deadline: Time,
+    /// If it takes effect at all, it does so before this write.
+    next: Option<Tag>,
 }
 
 /// Why a sector cannot hold a value.
@@ -59,6 +61,7 @@ impl Version {
             revoked,
             orphaned,
             deadline,
+            next: None,
         }
     }
 
@@ -67,6 +70,7 @@ impl Version {
         let orphaned = if self.gateway == other.gateway { self.orphaned } else { NEVER };
         self.write != other.write
             && (self.known < other.current
+                || self.next.is_some() && self.next == other.write
                 || self.fenced.min(orphaned).min(self.revoked) < other.issued)
     }
 
@@ -100,6 +104,10 @@ impl Register {
 
     pub(crate) fn revoke(&mut self, write: Tag, since: Time) {
         self.version(write).revoked = since;
+    }
+
+    pub(crate) fn follow(&mut self, write: Tag, next: Tag) {
+        self.version(write).next = Some(next);
     }
 
     /// The write's gateway died. It may not land on top of a write of that gateway's next run.

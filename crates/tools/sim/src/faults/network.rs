@@ -1,9 +1,9 @@
 //! Faults of the network.
 
-use twinsite_protocol::gateway::GatewayInput;
 use twinsite_protocol::types::ids::{Peer, Site};
 
 use super::{Blow, Nemesis, Step};
+use crate::actors::sockets;
 use crate::agenda::{Time, ms};
 use crate::evidence::Evidence;
 use crate::scenario::Fault;
@@ -84,12 +84,11 @@ pub(super) fn clear(world: &mut World, routes: &[Route], obstacle: Obstacle) {
 }
 
 /// The gateways lose their connections as well, so they need not wait for answers.
-pub(super) fn desert(world: &mut World, evidence: &Evidence, site: Site) {
+pub(super) fn desert(world: &mut World, evidence: &mut Evidence, site: Site) {
     trace!(world, "fault", "the hosts at {site} give up");
     let open = evidence.history.open.iter().map(|tag| evidence.history.request(*tag));
-    for request in open.filter(|request| request.site() == site) {
-        let abandon = Input::Gateway(GatewayInput::Abandon(request.tag));
-        world.tell(Peer::Gateway(request.gateway), abandon);
+    for id in Vec::from_iter(open.filter(|it| it.site() == site).map(|it| it.connection)) {
+        sockets::close(world, evidence, id);
     }
     let routes = between(world.topology, Some(site), Some(site));
     routes.into_iter().filter(|route| !is_node(route.from)).for_each(|route| world.reset(route));

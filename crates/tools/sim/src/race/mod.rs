@@ -8,7 +8,10 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use twinsite_protocol::gateway::{Command, GatewayInput, Tag, VolumeAddress};
+use twinsite_protocol::gateway::{
+    ConnectionId, GatewayInput, Handshake, HostEffect, HostEvent, HostRequest, Identity, Tag,
+    VolumeAddress,
+};
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId};
@@ -64,6 +67,7 @@ struct Race {
     /// The groups that a node has last reported to have one site.
     exposed: BTreeSet<GroupId>,
     writes: u64,
+    connections: BTreeSet<ConnectionId>,
     /// What each shard's source last said while it had a resync.
     resyncs: BTreeMap<(GroupId, NodeId), ResyncStatus>,
 }
@@ -87,7 +91,15 @@ impl Race {
         let world =
             World::new(TOPOLOGY, Medium::Narrow(LINK), true, Rng::new(seed), Trace::new(false));
         let (layouts, open, exposed, resyncs) = Default::default();
-        let mut race = Race { world, layouts, open, exposed, writes: 0, resyncs };
+        let mut race = Race {
+            world,
+            layouts,
+            open,
+            exposed,
+            writes: 0,
+            connections: BTreeSet::new(),
+            resyncs,
+        };
         let volumes: Vec<_> =
             (0..).zip(shards).map(|(id, it)| race.add(VolumeId(id), *it)).collect();
         TOPOLOGY.peers().for_each(|peer| race.world.start(peer));
@@ -167,13 +179,16 @@ impl Race {
     fn request(&mut self, address: VolumeAddress, piece: impl FnOnce(Tag) -> Piece) -> Tag {
         self.writes += 1;
         let tag = Tag(self.writes);
-        let input = GatewayInput::Request(
-            tag,
-            address,
-            Command::Write(piece(tag), Default::default()),
-            Duration::ZERO,
-        );
-        self.world.tell(GATEWAY, Input::Gateway(input));
+        let id = ConnectionId(address.volume.0);
+        if self.connections.insert(id) {
+            let (host, is_certified, attachment) = Default::default();
+            let identity = Identity::Anonymous;
+            let handshake =
+                Box::new(Handshake { address, host, is_certified, attachment, identity });
+            let connected = GatewayInput::Host(id, HostEvent::Connected(handshake));
+            self.world.tell(GATEWAY, Input::Gateway(connected));
+        }
+        self.world.tell(GATEWAY, Input::Request(id, tag, HostRequest::Write(piece(tag))));
         tag
     }
 
@@ -190,7 +205,11 @@ impl Race {
 
     fn take(&mut self, notice: Notice) {
         match notice {
-            Notice::Answer { tag, result, .. } => {
+            Notice::Host { connection, effect: HostEffect::Check(check, _), .. } => {
+                let seen = HostEvent::Seen { check, is_there: true, checks: 0 };
+                self.world.tell(GATEWAY, Input::Gateway(GatewayInput::Host(connection, seen)));
+            }
+            Notice::Host { effect: HostEffect::Done { tag, result, .. }, .. } => {
                 assert!(result.is_ok(), "a write failed: {result:?}");
                 if let Some(stream) = self.open.remove(&tag)
                     && (!stream.ends_in_sync || self.exposed.contains(&stream.address.group))

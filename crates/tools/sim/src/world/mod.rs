@@ -11,18 +11,17 @@ mod network;
 mod process;
 mod program;
 mod salvage;
+mod server;
 mod wire;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use twinsite_protocol::gateway::Tag;
+use twinsite_protocol::gateway::{ConnectionId, HostEffect, PointChanges, Saved};
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Seal, TailLimit};
 use twinsite_protocol::types::extent::Piece;
-use twinsite_protocol::types::fence::WriterStamp;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
-use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
 use twinsite_protocol::types::time::WallTime;
@@ -63,6 +62,7 @@ pub(crate) struct World {
     /// All that a member has sent to a copy, or a witness has saved.
     tail_limits: Vec<(GroupId, TailLimit)>,
     cabinets: Vec<cabinet::Cabinet>,
+    gateway_folders: BTreeMap<GatewayId, Saved>,
 }
 
 /// Something that can be seen from outside a machine.
@@ -102,11 +102,10 @@ pub(crate) enum Notice {
     Groups(WitnessId, Vec<GroupStatus>),
     Arbitration(WitnessId, Arbitration),
     Promotion(WitnessId, GroupId, Result<(), PromotionRefused>),
-    /// A gateway asks whether the host still waits for this write.
-    Confirm(Tag, WriterStamp),
-    Answer {
-        tag: Tag,
-        result: Result<Outcome, Failure>,
+    /// A gateway answers a host, or asks about one.
+    Host {
+        connection: ConnectionId,
+        effect: HostEffect,
         /// The node whose message completed the request, where that can be told.
         from: Option<NodeId>,
     },
@@ -134,6 +133,7 @@ enum Happening {
     Poll(Peer, u32),
     Disk(NodeId, u32, engine::Worker),
     Save(WitnessId, u32),
+    SavePoints(GatewayId, u32, PointChanges),
     Handshake(Route),
     Arrival(Route, Channel),
 }
@@ -163,6 +163,7 @@ impl World {
             drives: topology.nodes().map(|_| drive::Drive::new(&mut rng, roomy)).collect(),
             has_harmed_a_disk: false,
             tail_limits: Vec::new(),
+            gateway_folders: BTreeMap::new(),
             cabinets: topology.witnesses().map(|_| Default::default()).collect(),
             rng,
         }
@@ -190,6 +191,11 @@ impl World {
                 if self.process(Peer::Witness(witness)).run == run =>
             {
                 self.save(witness);
+            }
+            Some(Happening::SavePoints(id, run, changes))
+                if self.process(Peer::Gateway(id)).run == run =>
+            {
+                self.save_points(id, changes);
             }
             Some(Happening::Handshake(route)) => self.handshake(route),
             Some(Happening::Arrival(route, channel)) => self.arrive(route, channel),

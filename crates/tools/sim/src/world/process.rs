@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use twinsite_protocol::gateway::{Gateway, GatewayOutput};
+use twinsite_protocol::gateway::{Gateway, GatewayInput, GatewayOutput, PointChanges};
 use twinsite_protocol::types::config::TailLimit;
-use twinsite_protocol::types::ids::{GroupId, NodeId, Peer};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{
@@ -15,6 +15,7 @@ use twinsite_protocol::{Effect, Event};
 
 use super::clock::Clock;
 use super::program::{Input, Output, Program};
+use super::server::Server;
 use super::{Happening, Notice, Route, World};
 use crate::agenda::{Time, ms, us};
 use crate::coverage::Mark;
@@ -47,6 +48,8 @@ pub(super) struct Process {
     /// What arrived while it was paused.
     inbox: VecDeque<Event<Input>>,
     batch: Batch,
+    /// The node whose commit has made a gateway save its points, where that can be told.
+    saves_for: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -119,7 +122,13 @@ impl World {
             Peer::Node(id) => Program::Node(Box::new(self.boot_node(id, seed, now))),
             Peer::Witness(id) => Program::Witness(Box::new(self.boot_witness(id, seed, now))),
             Peer::Gateway(id) => {
-                Program::Gateway(Box::new(Gateway::new(id, site_of_gateway(id), seed, now)))
+                // No promise may depend on a gateway's folder, so it is often empty.
+                if self.rng.chance(0.5) {
+                    self.gateway_folders.remove(&id);
+                }
+                let saved = self.gateway_folders.get(&id).cloned().unwrap_or_default();
+                let gateway = Gateway::new(id, site_of_gateway(id), seed, now, saved);
+                Program::Gateway(Box::new(Server::new(gateway)))
             }
         };
         let run = self.process(peer).run + 1;
@@ -222,7 +231,7 @@ impl World {
                 process.clock.stop(self.now);
             }
         }
-        process.batch.add(&event);
+        process.batch.add(&event, process.saves_for);
         program.handle(process.clock.read(self.now), event);
         let (run, first) = (process.run, process.batch.events == 1);
         if self.rng.chance(0.85) {
@@ -256,6 +265,11 @@ impl World {
         for effect in effects {
             self.carry_out(peer, effect, batch.last_sender.filter(|_| batch.events == 1));
         }
+    }
+
+    pub(super) fn save_points(&mut self, gateway: GatewayId, changes: PointChanges) {
+        self.gateway_folders.entry(gateway).or_default().change_points(changes);
+        self.tell(Peer::Gateway(gateway), Input::Gateway(GatewayInput::PointsSaved));
     }
 
     pub(super) fn note_tail_limit(&mut self, group: GroupId, limit: TailLimit) {
@@ -309,26 +323,26 @@ impl World {
             (Effect::Local(Output::Witness(output)), Peer::Witness(witness)) => {
                 self.file(witness, output);
             }
-            (Effect::Local(Output::Gateway(GatewayOutput::Done(tag, result, _))), _) => {
-                self.notices.push_back(Notice::Answer { tag, result, from: cause });
-            }
-            // A simulated gateway starts on an empty folder.
-            (
-                Effect::Local(Output::Gateway(
-                    GatewayOutput::SaveCuts(_) | GatewayOutput::SavePoints(_),
-                )),
-                _,
-            ) => {}
-            (Effect::Local(Output::Gateway(GatewayOutput::Confirm(tag, stamp))), _) => {
-                self.notices.push_back(Notice::Confirm(tag, stamp));
-            }
+            (Effect::Local(Output::Gateway(output)), Peer::Gateway(id)) => match output {
+                GatewayOutput::Host(connection, effect) => {
+                    self.notices.push_back(Notice::Host { connection, effect, from: cause });
+                }
+                GatewayOutput::SaveCuts(cuts) => {
+                    self.gateway_folders.entry(id).or_default().cuts = cuts
+                }
+                GatewayOutput::SavePoints(changes) => {
+                    let (delay, run) = (self.rng.spread(us(50)..=ms(2)), self.process(from).run);
+                    self.process(from).saves_for = cause;
+                    self.after(delay, Happening::SavePoints(id, run, changes));
+                }
+            },
             (Effect::Local(_), _) => unreachable!("an output came from a process of another role"),
         }
     }
 }
 
 impl Batch {
-    fn add(&mut self, event: &Event<Input>) {
+    fn add(&mut self, event: &Event<Input>, saves_for: Option<NodeId>) {
         self.events += 1;
         self.eventful |= match event {
             Event::Tick => false,
@@ -339,6 +353,7 @@ impl Batch {
             Event::Message(Peer::Node(node), message) if message.channel() == Channel::Data => {
                 Some(*node)
             }
+            Event::Local(Input::Gateway(GatewayInput::PointsSaved)) => saves_for,
             _ => None,
         };
     }

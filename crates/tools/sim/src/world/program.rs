@@ -1,21 +1,25 @@
 //! The three machines behind one face, so that one driver serves them all.
 
-use twinsite_protocol::gateway::{Gateway, GatewayInput, GatewayOutput};
+use twinsite_protocol::gateway::{ConnectionId, GatewayInput, GatewayOutput, HostRequest, Tag};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::witness::{Witness, WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
 
+use super::server::{Server, ServerInput};
+
 pub(super) enum Program {
     Node(Box<Node>),
     Witness(Box<Witness>),
-    Gateway(Box<Gateway>),
+    Gateway(Box<Server>),
 }
 
 pub(crate) enum Input {
     Node(NodeInput),
     Witness(WitnessInput),
     Gateway(GatewayInput),
+    /// A host's request arrives in a gateway's socket.
+    Request(ConnectionId, Tag, HostRequest),
 }
 
 pub(super) enum Output {
@@ -34,7 +38,10 @@ impl Program {
                 witness.handle(now, Event::Local(input));
             }
             (Program::Gateway(gateway), Event::Local(Input::Gateway(input))) => {
-                gateway.handle(now, Event::Local(input));
+                gateway.handle(now, Event::Local(ServerInput::Gateway(input)));
+            }
+            (Program::Gateway(gateway), Event::Local(Input::Request(id, tag, request))) => {
+                gateway.handle(now, Event::Local(ServerInput::Request(id, tag, request)));
             }
             (Program::Node(node), event) => node.handle(now, common(event)),
             (Program::Witness(witness), event) => witness.handle(now, common(event)),
@@ -51,7 +58,7 @@ impl Program {
     }
 }
 
-fn common<Local>(event: Event<Input>) -> Event<Local> {
+pub(super) fn common<From, To>(event: Event<From>) -> Event<To> {
     match event {
         Event::Connected(peer) => Event::Connected(peer),
         Event::Disconnected(peer) => Event::Disconnected(peer),

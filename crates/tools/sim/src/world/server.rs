@@ -8,6 +8,7 @@ use twinsite_protocol::gateway::{
     Tag,
 };
 use twinsite_protocol::machine::Rejection;
+use twinsite_protocol::types::extent::SECTOR;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
@@ -110,11 +111,12 @@ fn tell(gateway: &mut Gateway, now: Instant, id: ConnectionId, event: HostEvent)
 }
 
 fn demand(request: &HostRequest, since: Instant) -> Demand {
-    match request {
-        HostRequest::Read(extent) => Demand { bytes: extent.len, writes: false, since },
-        HostRequest::Write(piece) => Demand { bytes: piece.payload(), writes: true, since },
-        HostRequest::Map(_) => Demand { bytes: 0, writes: false, since },
-    }
+    let (bytes, writes, is_glance) = match request {
+        HostRequest::Read(extent) => (extent.len, false, extent.end() <= SECTOR),
+        HostRequest::Write(piece) => (piece.payload(), true, false),
+        HostRequest::Map(extent) => (0, false, extent.end() <= SECTOR),
+    };
+    Demand { bytes, writes, is_glance, since }
 }
 
 impl Machine for Server {
@@ -148,11 +150,12 @@ impl Machine for Server {
             let (first, sockets) = (effects.len(), self.sockets.len());
             self.gateway.poll(now, effects);
             for effect in &effects[first..] {
-                if let Effect::Local(GatewayOutput::Host(id, HostEffect::Greet(greeting))) = effect {
-                    match greeting {
-                        Ok(_) => _ = self.sockets.entry(*id).and_modify(|it| it.is_accepted = true),
-                        Err(failure) => self.close(now, *id, false, *failure),
-                    }
+                let Effect::Local(GatewayOutput::Host(id, effect)) = effect else { continue };
+                match (effect, self.sockets.get_mut(id)) {
+                    (HostEffect::Greet(Ok(_)), Some(socket)) => socket.is_accepted = true,
+                    (HostEffect::Greet(Err(failure)), _) => self.close(now, *id, false, *failure),
+                    (HostEffect::Done { .. }, Some(socket)) => socket.checks = 0,
+                    _ => {}
                 }
             }
             if !self.read_sockets(now) && self.sockets.len() == sockets {

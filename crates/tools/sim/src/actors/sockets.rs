@@ -1,0 +1,134 @@
+//! How every host opens and closes a connection, and answers its gateway.
+
+use twinsite_protocol::gateway::{
+    Accepted, CheckId, ConnectionId, GatewayInput, Handshake, HostEvent, Identity,
+};
+use twinsite_protocol::types::fence::ProcessRecord;
+use twinsite_protocol::types::ids::{GatewayId, Peer, VolumeId};
+use twinsite_protocol::types::outcome::Failure;
+
+use crate::agenda::NEVER;
+use crate::check::p10_fences;
+use crate::coverage::Mark;
+use crate::evidence::{Connection, Evidence};
+use crate::trace::trace;
+use crate::world::{Input, World};
+
+fn tell(world: &mut World, evidence: &Evidence, id: ConnectionId, event: HostEvent) {
+    let gateway = Peer::Gateway(evidence.connections.guest(id).gateway);
+    world.tell(gateway, Input::Gateway(GatewayInput::Host(id, event)));
+}
+
+/// Requests may follow at once. They wait for the handshake, and fail if that does.
+pub(super) fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> ConnectionId {
+    let (id, requested) = (ConnectionId(evidence.connections.all.len() as u64), world.now);
+    let [opened, ended, superseded] = [NEVER; 3];
+    evidence.connections.all.push(Connection { id, guest, requested, opened, ended, superseded });
+    let it = evidence.connections.guest_mut(id);
+    it.started = it.started.min(requested);
+    let handshake = Handshake {
+        address: evidence.history.volume(it.volume).address,
+        host: None,
+        is_certified: false,
+        attachment: it.attachment,
+        identity: it.identity.clone(),
+    };
+    trace!(world, "fence", "guest {guest} opens {id:?} through {:?}: {handshake:?}", it.gateway);
+    tell(world, evidence, id, HostEvent::Connected(Box::new(handshake)));
+    id
+}
+
+/// Opens a connection for ordinary clients, which have no attachment.
+pub(super) fn connect_ordinary(
+    world: &mut World,
+    evidence: &mut Evidence,
+    place: (GatewayId, VolumeId),
+) -> ConnectionId {
+    // Only a host that comes by TCP can leave unnoticed.
+    let identity = match evidence.scenario.failovers || world.rng.chance(0.5) {
+        true => Identity::Anonymous,
+        false => Identity::NewProcess { seat: None, is_inherited: false },
+    };
+    let guest = evidence.connections.add_guest(place, Default::default(), identity);
+    connect(world, evidence, guest)
+}
+
+/// The connection that ordinary clients use. One is opened if they have none.
+pub(crate) fn ordinary(
+    world: &mut World,
+    evidence: &mut Evidence,
+    place: (GatewayId, VolumeId),
+) -> ConnectionId {
+    let known = evidence.connections.in_use().map(|it| it.id).rfind(|id| {
+        let guest = evidence.connections.guest(*id);
+        (guest.gateway, guest.volume) == place && guest.attachment.epoch().is_none()
+    });
+    known.unwrap_or_else(|| connect_ordinary(world, evidence, place))
+}
+
+pub(crate) fn close(world: &mut World, evidence: &mut Evidence, id: ConnectionId) {
+    if evidence.connections.get(id).ended == NEVER {
+        trace!(world, "fence", "{id:?} is closed");
+        evidence.connections.get_mut(id).ended = world.now;
+        let history = &evidence.history;
+        let answered = history.open.iter().all(|tag| history.request(*tag).connection != id);
+        tell(world, evidence, id, HostEvent::Gone { answered });
+    }
+}
+
+/// Closes what a promotion has ended, as an operator does who restarts the guests.
+pub(crate) fn close_outdated(world: &mut World, evidence: &mut Evidence) {
+    let all = evidence.connections.in_use().map(|it| it.id);
+    for id in Vec::from_iter(all.filter(|id| p10_fences::may_be_outdated(evidence, *id))) {
+        close(world, evidence, id);
+    }
+}
+
+pub(crate) fn on_greeting(
+    world: &mut World,
+    evidence: &mut Evidence,
+    id: ConnectionId,
+    greeting: Result<Accepted, Failure>,
+) {
+    trace!(world, "fence", "{id:?} is greeted with {greeting:?}");
+    let Ok(accepted) = greeting else { return close(world, evidence, id) };
+    evidence.connections.get_mut(id).opened = world.now;
+    p10_fences::on_open(world, evidence, id);
+    let guest = evidence.connections.guest_mut(id);
+    guest.accepted = guest.accepted.min(world.now);
+    if let Identity::Claim { seat, .. } = guest.identity.clone() {
+        guest.identity =
+            Identity::Token { seat, grant: accepted.grant.expect("it has claimed one") };
+        close(world, evidence, id);
+    }
+}
+
+/// The record outlives the gateway.
+pub(crate) fn record(
+    world: &mut World,
+    evidence: &mut Evidence,
+    id: ConnectionId,
+    record: ProcessRecord,
+) {
+    let identity = &mut evidence.connections.guest_mut(id).identity;
+    let (Identity::NewProcess { seat, .. } | Identity::Process { seat, .. }) = identity.clone()
+    else {
+        panic!("only a process has a record, and not {identity:?}");
+    };
+    *identity = Identity::Process { seat, record };
+    tell(world, evidence, id, HostEvent::Recorded(true));
+}
+
+pub(crate) fn check(world: &mut World, evidence: &Evidence, id: ConnectionId, check: CheckId) {
+    let is_there = evidence.connections.get(id).ended == NEVER;
+    world.coverage.count(Mark::new("host", if is_there { "Confirmed" } else { "Gone" }));
+    tell(world, evidence, id, HostEvent::Seen { check, is_there, checks: 0 });
+}
+
+pub(crate) fn on_stop(world: &World, evidence: &mut Evidence, gateway: GatewayId) {
+    let connections = &mut evidence.connections;
+    let guests = &connections.guests;
+    for lost in connections.all.iter_mut().filter(|it| guests[it.guest].gateway == gateway) {
+        lost.ended = lost.ended.min(world.now);
+    }
+}
