@@ -31,20 +31,30 @@ pub enum Mutant {
     IgnoreRevocation,
     /// The revocations of an old catalog replace those in the log.
     ReviveAttachment,
-    /// A takeover does not fence the writer that it replaces.
+    /// A grant that has been replaced in its seat writes on.
     SpareFormerWriter,
-    /// A newer session through the writer's own gateway fences no older one.
-    SpareOlderSessions,
-    /// A writer that reconnects fences the destination of its migration.
-    RenewLostRank,
-    /// A write also fences newer sessions.
-    FenceNewerSessions,
-    /// A client that lost a fenced session is given a new one that may take over.
-    ForgetLostSessions,
-    /// A connection from before its volume became exclusive is never fenced.
-    SessionlessBypass,
-    /// A promoted log does not repeat a takeover that only the lost survivor made.
-    ForgetLostTakeover,
+    /// A grant's new path does not end its earlier ones.
+    KeepOldPath,
+    /// A claimed grant may be shown by several hosts.
+    ShareGrant,
+    /// A process takes a seat although another has written since it began to read.
+    TakeAfterStaleRead,
+    /// A process takes a seat without giving a connected holder the time to write.
+    TakeWithoutWaiting,
+    /// An anonymous client writes whoever holds the volume.
+    AnonymousBypass,
+    /// A grant works again once its host, which was detached, is attached again.
+    ReviveGrant,
+    /// Grants and connections outlive a promotion that loses writes.
+    OutlivePromotion,
+    /// A read is served whatever its token.
+    ReadUnchecked,
+    /// A release that arrives late empties the seat of a later holder.
+    ReleaseAnyHolder,
+    /// A write that a host sends again by a new path lands on another host's.
+    ApplyResend,
+    /// A request from one run of a gateway erases the history of its other runs.
+    ForgetOtherRuns,
     /// A leader acknowledges a write that the log has refused.
     AcknowledgeRefused,
     /// Resync writes into the image instead of the staged layer.
@@ -223,12 +233,6 @@ impl Mutant {
         Mutant::IgnoreRevocation,
         Mutant::ReviveAttachment,
         Mutant::SpareFormerWriter,
-        Mutant::SpareOlderSessions,
-        Mutant::RenewLostRank,
-        Mutant::FenceNewerSessions,
-        Mutant::ForgetLostSessions,
-        Mutant::SessionlessBypass,
-        Mutant::ForgetLostTakeover,
         Mutant::AcknowledgeRefused,
         Mutant::ResyncInPlace,
         Mutant::ForgetRedirtied,

@@ -2,21 +2,23 @@
 //! entries have built.
 
 pub mod fence;
+pub(crate) mod history;
 pub mod reservations;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::fence::{Fences, SessionChange};
+use crate::log::fence::{Fences, Now};
+use crate::log::history::{RequestHistories, Verdict};
 use crate::log::reservations::{Reservation, Reservations};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
-use crate::types::extent::{BLOCK, Content, Extent, Piece};
-use crate::types::fence::{FencePolicy, FencingToken, SessionNumber};
-use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId};
+use crate::types::extent::{BLOCK, Content, Extent, Piece, VOLUME_SIZE_MAX};
+use crate::types::fence::{FenceChange, FencePolicy, FencingToken};
+use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
-use crate::types::position::{Fingerprint, Index, Origin, Position, RequestId, View};
+use crate::types::position::{Index, Origin, Position, View};
 use crate::types::scrub::ScrubState;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 
@@ -46,7 +48,7 @@ pub enum Entry {
         volume: VolumeId,
         policy: Box<FencePolicy>,
     },
-    Session(Box<SessionUpdate>),
+    Change(Box<FenceUpdate>),
     /// Restarts the scrub at full speed, because this member has found damage.
     Rescrub(NodeId),
     /// Changes how many members a view needs.
@@ -76,13 +78,12 @@ pub struct Write {
     pub place: Option<Index>,
 }
 
-/// A gateway's notice that a connection to an exclusive volume has begun or ended.
+/// A gateway's request to change a volume's fences.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SessionUpdate {
+pub struct FenceUpdate {
     pub origin: Origin,
     pub volume: VolumeId,
-    pub number: SessionNumber,
-    pub change: SessionChange,
+    pub change: FenceChange,
 }
 
 impl Entry {
@@ -90,10 +91,11 @@ impl Entry {
     pub fn affects(&self, target: VolumeId, extent: Extent) -> bool {
         match self {
             Entry::Write(write) => write.volume == target && write.piece.extent().overlaps(extent),
-            Entry::Resize { volume, .. } | Entry::Delete { volume } => *volume == target,
+            Entry::Resize { volume, .. }
+            | Entry::Delete { volume }
+            | Entry::Fence { volume, .. } => *volume == target,
             Entry::Compare { .. }
-            | Entry::Fence { .. }
-            | Entry::Session(_)
+            | Entry::Change(_)
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
             | Entry::Reserve(_)
@@ -120,6 +122,8 @@ pub(crate) enum Applied {
     Deleted(VolumeId),
     /// The gateway that sent it is to be given this error.
     Refused(Failure),
+    /// Or this description, which names a new grant or path.
+    Described(Description),
     /// The scrub has been restarted for this member.
     Rescrub(NodeId),
 }
@@ -137,39 +141,6 @@ impl Applied {
             let parts = parts.into_iter().flatten().filter_map(|part| piece.clip(*part));
             whole.into_iter().chain(parts).map(move |piece| (volume, piece))
         })
-    }
-}
-
-/// The writes of one gateway that have been applied and might yet be sent again.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct RequestHistory {
-    incarnation: Incarnation,
-    low_water: RequestId,
-    ids: BTreeMap<RequestId, Fingerprint>,
-}
-
-impl RequestHistory {
-    /// Says whether a request is new, and not a repeat. It fails if it can be shown to be neither.
-    /// A gateway that has not gone back waits for no answer below its low-water mark.
-    fn is_new(&mut self, origin: Origin) -> Result<bool, Failure> {
-        // A gateway waits until its last incarnation's writes have expired, so incarnations never
-        // interleave in a log.
-        if self.incarnation != origin.incarnation {
-            *self = RequestHistory { incarnation: origin.incarnation, ..RequestHistory::default() };
-        }
-        self.low_water = self.low_water.max(origin.low_water);
-        while self.ids.first_key_value().is_some_and(|(id, _)| *id < self.low_water) {
-            self.ids.pop_first();
-        }
-        match self.ids.get(&origin.id) {
-            None if origin.id >= self.low_water => Ok(true),
-            Some(known) if *known == origin.fingerprint => Ok(false),
-            _ => Err(Failure::IdReused),
-        }
-    }
-
-    fn note(&mut self, origin: Origin) {
-        self.ids.insert(origin.id, origin.fingerprint);
     }
 }
 
@@ -218,7 +189,7 @@ pub struct Log {
     deleted: BTreeSet<VolumeId>,
     /// Those of `deleted` for which this log has no entry. See [`Log::delete_early`].
     deleted_early: BTreeSet<VolumeId>,
-    request_histories: BTreeMap<GatewayId, RequestHistory>,
+    request_histories: RequestHistories,
     scrub: Box<ScrubState>,
     fences: BTreeMap<VolumeId, Fences>,
     quorum: Quorum,
@@ -298,12 +269,22 @@ impl Log {
     }
 
     pub(crate) fn describe(&self, volume: VolumeId) -> Option<Description> {
-        let fences = self.fences.get(&volume);
         Some(Description {
             size: *self.volumes.get(&volume)?,
-            stamp: fences.map(Fences::stamp).unwrap_or_default(),
-            is_contested: fences.is_some_and(Fences::is_contested),
+            stamp: self.fences.get(&volume).map(Fences::stamp).unwrap_or_default(),
+            era: self.view.era,
+            now: self.tail.base.index,
         })
+    }
+
+    /// The verdict on a read whose barrier has committed.
+    pub(crate) fn check_read(&self, volume: VolumeId, token: FencingToken) -> Result<(), Failure> {
+        let now = Now { era: self.view.era, index: self.tail.last() };
+        match self.fences.get(&volume) {
+            _ if mutants::active(Mutant::ReadUnchecked) || self.is_deleted(volume) => Ok(()),
+            Some(fences) => fences.check_access(now, token),
+            None => Fences::default().check_access(now, token),
+        }
     }
 
     /// The sum of the committed volumes' sizes.
@@ -363,10 +344,20 @@ impl Log {
 
     /// The entry that must commit before `extents` can be read.
     pub(crate) fn barrier(&self, volume: VolumeId, extents: &[Extent]) -> Index {
-        let mut newest_first = self.unapplied().rev();
-        newest_first
-            .find(|(_, entry)| extents.iter().any(|extent| entry.affects(volume, *extent)))
-            .map_or(self.tail.base.index, |(position, _)| position.index)
+        self.last_that(|entry| extents.iter().any(|extent| entry.affects(volume, *extent)))
+    }
+
+    /// The entry that must commit before a description follows all that hosts have been told of the volume.
+    pub(crate) fn barrier_of_description(&self, volume: VolumeId) -> Index {
+        self.last_that(|entry| match entry {
+            Entry::Change(update) => update.volume == volume,
+            _ => entry.affects(volume, Extent { offset: 0, len: VOLUME_SIZE_MAX }),
+        })
+    }
+
+    fn last_that(&self, matters: impl Fn(&Entry) -> bool) -> Index {
+        let last = self.unapplied().rev().find(|(_, entry)| matters(entry));
+        last.map_or(self.tail.base.index, |(position, _)| position.index)
     }
 
     pub(crate) fn append(&mut self, entry: Entry) {
@@ -414,20 +405,23 @@ impl Log {
     /// writes and writes to deleted volumes are dropped here and the sequencer need check nothing.
     pub(crate) fn apply_next(&mut self) -> Option<Applied> {
         let (view, entry) = self.tail.entries.pop_front().expect("committed beyond the log");
-        if view.promotions > self.tail.base.view.promotions {
-            self.fences.values_mut().for_each(Fences::note_promotion);
+        if view.era != self.tail.base.view.era {
+            self.fences.values_mut().for_each(Fences::note_new_era);
         }
         self.tail.base = Position { view, index: self.tail.base.index.next() };
+        let refused = |failure| Some(Applied::Refused(failure));
         match entry {
-            Entry::Write(write) => self.apply_write(view, write),
-            Entry::Session(update) => self.apply_session(view, &update).err().map(Applied::Refused),
+            Entry::Write(write) => self.apply_write(view, write).unwrap_or_else(refused),
+            Entry::Change(update) => self
+                .apply_change(view, &update)
+                .map_or_else(refused, |it| it.map(Applied::Described)),
             Entry::Resize { volume, .. } | Entry::Fence { volume, .. }
                 if self.is_deleted(volume) =>
             {
                 None
             }
             Entry::Fence { volume, policy } => {
-                self.fences.entry(volume).or_default().follow(&policy);
+                self.fences.entry(volume).or_default().follow(self.tail.base.index, &policy);
                 None
             }
             Entry::Resize { volume, size } => {
@@ -465,56 +459,53 @@ impl Log {
     }
 
     /// The token is checked before repeats are dropped, or the repeat of a refused write would be
-    /// reported as a success. The stamp is checked afterwards, and a write that it refuses keeps its
-    /// id free, so a write is applied once however often it is sent with a newer stamp.
-    fn apply_write(&mut self, view: View, write: Write) -> Option<Applied> {
+    /// reported as a success. The seat and the stamp are checked afterwards, and a write that they refuse
+    /// keeps its id free, so a write is applied once however often it is sent again.
+    fn apply_write(&mut self, view: View, write: Write) -> Result<Option<Applied>, Failure> {
         let Write { origin, volume, token, .. } = write;
-        let fits = self.holds(volume, write.piece.extent());
-        let fences = self.fences.get_mut(&volume);
-        if let Some(Err(fenced)) = fences.as_ref().map(|fences| fences.check(origin, token)) {
-            return Some(Applied::Refused(Failure::Fenced(fenced)));
-        }
-        let history = self.request_histories.entry(origin.gateway).or_default();
+        let (now, extent) =
+            (Now { era: view.era, index: self.tail.base.index }, write.piece.extent());
+        let Some(size) = self.volumes.get(&volume) else { return Ok(None) };
+        let fits = extent.fits(*size);
+        let fences = self.fences.entry(volume).or_default();
+        let is_seated = fences.check_writer(now, origin.gateway, token)?;
+        let history = self.request_histories.of(origin);
         let new = match history.is_new(origin) {
             _ if mutants::active(Mutant::ApplyRetryTwice) => true,
-            Ok(new) => new,
-            Err(failure) => return Some(Applied::Refused(failure)),
+            verdict => verdict?,
         };
-        if let Some(stamp) = fences.as_ref().map(|fences| fences.stamp())
-            && new
-            && token.stamp != stamp
-            && !mutants::active(Mutant::IgnoreStamp)
-        {
-            return Some(Applied::Refused(Failure::OldStamp(stamp)));
+        if new && !is_seated {
+            // Its place must follow the writes of the holder that it will replace.
+            self.reservations.take(&write);
+            return Err(Failure::NotSeated);
+        }
+        if new {
+            fences.check_new_write(&write)?;
         }
         let parts = self.reservations.take(&write);
         if new && write.place.is_some() && parts.is_none() {
-            return Some(Applied::Refused(Failure::NotReserved));
+            return Err(Failure::NotReserved);
         }
         history.note(origin);
         if !(new && fits) {
-            return fits.then_some(Applied::Repeat(view, write));
+            return Ok(fits.then_some(Applied::Repeat(view, write)));
         }
-        if let Some(fences) = fences {
-            fences.note_write(view, origin, token);
-        }
-        self.reservations.note_write(self.tail.base.index, &write);
-        Some(Applied::Write(view, write, parts))
+        fences.note_write(now.index, &write, parts.as_ref().is_some_and(|it| *it != [extent]));
+        self.reservations.note_write(now.index, &write);
+        Ok(Some(Applied::Write(view, write, parts)))
     }
 
-    fn apply_session(&mut self, view: View, update: &SessionUpdate) -> Result<(), Failure> {
-        let SessionUpdate { origin, volume, .. } = update;
-        if !self.volumes.contains_key(volume) {
-            return Err(Failure::OutOfRange);
-        }
-        let fences = self.fences.entry(*volume).or_default();
-        let history = self.request_histories.entry(origin.gateway).or_default();
-        let stamp_before = fences.stamp();
-        if history.is_new(*origin)? {
-            history.note(*origin);
-            fences.change_session(view, update);
-        }
-        fences.outcome_of(update, stamp_before)
+    fn apply_change(&mut self, view: View, update: &FenceUpdate) -> Verdict {
+        let FenceUpdate { origin, volume, ref change } = *update;
+        let size = *self.volumes.get(&volume).ok_or(Failure::OutOfRange)?;
+        let now = Now { era: view.era, index: self.tail.base.index };
+        let fences = self.fences.entry(volume).or_default();
+        self.request_histories.of(origin).once(origin, || {
+            fences.change(now, origin.gateway, change)?;
+            let described =
+                Description { size, stamp: fences.stamp(), era: now.era, now: now.index };
+            Ok(change.is_described().then_some(described))
+        })
     }
 }
 

@@ -18,6 +18,7 @@ use crate::dirty::DirtyLogStep;
 use crate::dirty::at_risk::AtRisk;
 use crate::dirty::dirty_log::DirtyLog;
 use crate::log::fence::WantedFences;
+use crate::log::history::Verdict;
 use crate::log::{Applied, Entry, Log, Tail};
 use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::claim::{Claim, Claims};
@@ -26,7 +27,6 @@ use crate::types::extent::{Extent, Piece};
 use crate::types::fence::FencePolicy;
 use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
-use crate::types::outcome::Failure;
 use crate::types::position::{Index, Position, View};
 use crate::types::resync::Basis;
 use crate::types::scrub::Rescrub;
@@ -330,9 +330,9 @@ pub(super) struct DurableReplica {
     pub(super) staging: Option<Staging>,
     /// The sectors that this copy has replaced, and has yet to read and save.
     pub(super) kept: Kept,
-    /// The entries that the latest commit refused, for the leader that has to answer them.
+    /// The entries of the latest commit that have more to say than that, for the leader that answers them.
     #[serde(skip)]
-    pub(super) refused: Vec<(Index, Failure)>,
+    pub(super) verdicts: Vec<(Index, Verdict)>,
 }
 
 impl DurableReplica {
@@ -361,7 +361,7 @@ impl DurableReplica {
             former_witnesses: SmallVec::new(),
             staging: None,
             kept: Kept::default(),
-            refused: Vec::new(),
+            verdicts: Vec::new(),
         })
     }
 
@@ -495,7 +495,7 @@ impl DurableReplica {
     }
 
     pub(super) fn commit(&mut self, index: Index, changes: &mut Vec<Change>) {
-        self.refused.clear();
+        self.verdicts.clear();
         let passes = self.log.scrub().passes;
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
@@ -515,7 +515,10 @@ impl DurableReplica {
                     self.lacking.retain_volumes(|it| it != volume);
                     changes.push(Change::DropVolume { volume: self.image(volume) })
                 }
-                Applied::Refused(why) => self.refused.push((self.log.committed().index, why)),
+                Applied::Refused(why) => self.verdicts.push((self.log.committed().index, Err(why))),
+                Applied::Described(it) => {
+                    self.verdicts.push((self.log.committed().index, Ok(Some(it))))
+                }
                 // The pass finds again whatever the copy lacks.
                 Applied::Rescrub(node) if node == self.placement.node => {
                     (self.rescrub, self.lacking) = (Rescrub::Running, Lacking::default())

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::ids::{Incarnation, NodeId, ShardIndex, Site, WitnessId, newtype};
 use crate::types::layout::{Layout, Placement, Resume};
-use crate::types::position::{Index, View};
+use crate::types::position::{Era, Index, View};
 use crate::types::time::WallTime;
 use crate::util::rng::Rng;
 use crate::util::tables::SmallVec;
@@ -129,6 +129,8 @@ pub struct ConfigInner {
     /// The timeline in which each such shard last started again. An image from an earlier timeline holds
     /// volumes that the group no longer has anywhere.
     pub restarts: SmallVec<(ShardIndex, Timeline), 1>,
+    #[serde(default)]
+    pub era: Era,
 }
 
 impl From<ConfigInner> for Config {
@@ -171,6 +173,7 @@ impl Config {
             exposed: SmallVec::new(),
             started_empty: SmallVec::new(),
             restarts: SmallVec::new(),
+            era: Era::default(),
             proposed_to: SmallVec::new(),
         })
     }
@@ -467,6 +470,7 @@ mod tests {
                 exposed: SmallVec::new(),
                 started_empty: SmallVec::new(),
                 restarts: SmallVec::new(),
+                era: Era::default(),
                 proposed_to: SmallVec::new(),
             })
         };

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::extent::{Extent, Piece, Run, SECTOR};
 use crate::types::fence::{Fenced, StampHold, WriterStamp};
+use crate::types::position::{Era, Index};
 use crate::types::validate::{Invalid, Validity, require};
 
 /// The result of a request that succeeded.
@@ -24,8 +25,9 @@ pub struct Description {
     /// In bytes.
     pub size: u64,
     pub stamp: WriterStamp,
-    /// Whether some client would gain by a new session that is not known to be a reconnection.
-    pub is_contested: bool,
+    pub era: Era,
+    /// The last committed entry or, in the answer to a change of fences, that of the change.
+    pub now: Index,
 }
 
 /// Why a request failed.
@@ -40,20 +42,33 @@ pub enum Failure {
     #[error("the node's disk is nearly full")]
     NoSpace,
     #[error(transparent)]
-    Fenced(Fenced),
-    #[error("the exclusive volume has too many connections")]
-    TooManySessions,
+    Fenced(#[from] Fenced),
+    #[error("the volume has too many seats; empty one with `twinsite volume release`")]
+    TooManySeats,
     #[error("the gateway has used this request's id before, so its memory has gone back")]
     IdReused,
     /// It names the current stamp. A host's write never fails so: see [`crate::gateway::GatewayOutput::Confirm`].
     #[error("another connection has begun to write to the volume")]
     OldStamp(WriterStamp),
-    /// Only [`SessionChange::StartWriting`] is answered so.
+    /// Only `FenceChange::StartWriting` is answered so.
     #[error("another connection holds the volume's stamp")]
     StampHeld(WriterStamp, StampHold),
     /// A host's write never fails so, because it reserves again.
     #[error("the log has dropped the write's reservation")]
     NotReserved,
+    /// Only `FenceChange::Take` is answered so, and the gateway asks again.
+    #[error("the volume's holder is still connected")]
+    Held,
+    #[error("the volume is shared, so only a named seat of it can be claimed")]
+    Shared,
+    /// The gateway asks for the seat, and sends the write again.
+    #[error("the grant has not taken its seat")]
+    NotSeated,
+    #[error("the write may have been applied already, and another host has written there since")]
+    InDoubt,
+    /// Only a gateway says so.
+    #[error("the gateway cannot record this process's grant in its runtime folder")]
+    Unrecorded,
 }
 
 impl Outcome {

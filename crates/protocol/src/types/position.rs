@@ -20,6 +20,12 @@ newtype! {
     Fingerprint(u32)
 }
 
+newtype! {
+    /// A period in which a group has given up no write. A promotion that may lose some begins another,
+    /// and that ends every grant and connection. Eras are only compared for equality.
+    Era(u32)
+}
+
 impl Index {
     pub fn next(self) -> Index {
         Index(self.0 + 1)
@@ -34,9 +40,8 @@ impl Index {
 pub struct View {
     pub number: u32,
     pub nonce: u32,
-    /// How many promotions the group had had, as its timeline counts them. Only the order of
-    /// takeovers depends on it.
-    pub promotions: u32,
+    /// That of the configuration in which it was opened.
+    pub era: Era,
 }
 
 /// An index with a view. Two logs that have an entry at the same position are equal up to there,

@@ -10,7 +10,7 @@ use crate::types::config::{
     Config, ConfigInner, ExposedShard, LogPoint, RemovedReplica, TailLimit,
 };
 use crate::types::extent::{BLOCK, Extent, VOLUME_SIZE_MAX};
-use crate::types::fence::{FencePolicy, Takeover};
+use crate::types::fence::SEAT_NAME_MAX;
 use crate::types::ids::ShardIndex;
 use crate::types::layout::{PLACEMENTS_MAX, Placement, SHARDS_MAX, VolumeSpec};
 use crate::types::position::{Index, Position, View};
@@ -41,7 +41,7 @@ pub(crate) const ITEMS_MAX: usize = 1 << 16;
 /// The most checksums of lost sectors in one chunk. A source's read has about half as many at most.
 pub(crate) const SUMS_MAX: usize = 2 * (PART_MAX / BLOCK) as usize;
 
-/// The most attachments or sessions that one fence policy lists.
+/// The most attachments or names that one fence policy lists.
 pub(crate) const FENCE_ITEMS_MAX: usize = 1 << 16;
 
 /// The most bytes in the encoding of a tail or a sealed state. The rest of [`RECORD_LEN_MAX`] is for
@@ -66,15 +66,12 @@ pub trait Validate {
 
 pub(crate) const HOST_NAME_MAX: usize = 255;
 
-pub(crate) const SESSIONS_MAX: usize = 256;
+pub(crate) fn host_name(name: &Option<String>) -> Validity {
+    require(name.as_ref().is_none_or(|it| it.len() <= HOST_NAME_MAX), "a host's name is too long")
+}
 
-/// Validates the hosts of a list of sessions.
-pub(crate) fn validate_hosts<'a>(
-    mut hosts: impl ExactSizeIterator<Item = &'a Option<String>>,
-) -> Validity {
-    at_most(hosts.len(), SESSIONS_MAX + 1)?;
-    let are_short = hosts.all(|host| host.as_ref().is_none_or(|name| name.len() <= HOST_NAME_MAX));
-    require(are_short, "a host's name is too long")
+pub(crate) fn seat_name(name: &Option<String>) -> Validity {
+    require(name.as_ref().is_none_or(|it| it.len() <= SEAT_NAME_MAX), "a seat's name is too long")
 }
 
 pub fn require(holds: bool, otherwise: &'static str) -> Validity {
@@ -184,6 +181,7 @@ impl Validate for Config {
             exposed,
             started_empty,
             restarts,
+            era: _,
         } = &**self;
         per_copy(proposed_to)?;
         per_copy(members).and(per_copy(absent)).and(per_copy(removed_replicas))?;
@@ -216,27 +214,6 @@ impl Validate for Placement {
 impl Validate for ShardIndex {
     fn validate(&self) -> Validity {
         require(self.0 < SHARDS_MAX, "a shard is out of range")
-    }
-}
-
-impl Validate for FencePolicy {
-    fn validate(&self) -> Validity {
-        let FencePolicy { revoked, access: _, unfence_requests: _, takeover } = self;
-        revoked.validate()?;
-        let Some(Takeover {
-            number: _,
-            writer: _,
-            access: _,
-            sessionless_floor: _,
-            spared,
-            fenced,
-            unfence_requests: _,
-        }) = takeover
-        else {
-            return Ok(());
-        };
-        validate_hosts(fenced.iter().map(|(_, host)| host))?;
-        validate_hosts(spared.iter().map(|(_, host)| host))
     }
 }
 
@@ -290,7 +267,7 @@ impl Validate for Position {
 
 impl Validate for View {
     fn validate(&self) -> Validity {
-        let View { number, nonce: _, promotions: _ } = *self;
+        let View { number, nonce: _, era: _ } = *self;
         small_counter(number)
     }
 }

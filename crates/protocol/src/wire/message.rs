@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::dirty::{MapPart, SealedState};
 use crate::log::reservations::Reservation;
-use crate::log::{Entry, SessionUpdate, Tail, Write};
+use crate::log::{Entry, FenceUpdate, Tail, Write};
 use crate::membership::{Announcement, Report};
 use crate::types::claim::Claim;
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term};
 use crate::types::extent::{Extent, Piece};
-use crate::types::fence::FencePolicy;
+use crate::types::fence::{FencePolicy, FencingToken};
 use crate::types::ids::{
     GroupId, GroupKey, Incarnation, NodeId, ShardIndex, Site, VolumeId, newtype,
 };
@@ -204,8 +204,8 @@ pub enum Preference {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    Read(VolumeId, Extent),
-    Map(VolumeId, Extent),
+    Read(VolumeId, Extent, FencingToken),
+    Map(VolumeId, Extent, FencingToken),
     Describe(VolumeId),
     /// It must be numbered before `expires` on the receiver's clock, or not at all.
     Write {
@@ -216,8 +216,8 @@ pub enum Request {
         mark: Option<Instant>,
     },
     /// It expires as a write does.
-    Session {
-        update: Box<SessionUpdate>,
+    Change {
+        update: Box<FenceUpdate>,
         expires: Instant,
     },
     /// So does this.
@@ -230,7 +230,7 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done(Outcome),
-    /// A write or a session's change has committed at this point of the log.
+    /// A write or a change of fences has committed at this point of the log.
     Committed(LogPoint),
     Failed(Failure),
     /// Send it again. A write may or may not be in the log.

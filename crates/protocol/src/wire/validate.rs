@@ -13,7 +13,7 @@
 //! what values it may have, and bind it to `_` only if every value is harmless.
 
 use crate::log::reservations::Reservation;
-use crate::log::{Entry, SessionUpdate, Tail, Write};
+use crate::log::{Entry, FenceUpdate, Tail, Write};
 use crate::membership::{Announcement, Omissions, Report};
 use crate::types::extent::{BLOCK, Content, Piece};
 use crate::types::ids::{NodeId, Peer};
@@ -63,7 +63,7 @@ impl GroupMessage {
                 Request::Reserve { reservation, .. } => {
                     sender == Peer::Gateway(reservation.origin.gateway)
                 }
-                Request::Session { update, .. } => sender == Peer::Gateway(update.origin.gateway),
+                Request::Change { update, .. } => sender == Peer::Gateway(update.origin.gateway),
             },
             GroupMessage::Announcement(it) => sender == Peer::Witness(it.term.witness),
             GroupMessage::Watermark(it) => {
@@ -101,12 +101,12 @@ impl Validate for GroupMessage {
             // A host may ask for a range that no volume has, so a node answers such a request with
             // an error. It validates the entry of a write before it queues it.
             GroupMessage::Request(_, request) => match request {
-                Request::Read(_, _)
-                | Request::Map(_, _)
+                Request::Read(_, _, _)
+                | Request::Map(_, _, _)
                 | Request::Describe(_)
                 | Request::Write { write: _, expires: _, mark: _ }
                 | Request::Reserve { reservation: _, expires: _ }
-                | Request::Session { update: _, expires: _ } => Ok(()),
+                | Request::Change { update: _, expires: _ } => Ok(()),
             },
             GroupMessage::Reply(_, reply, _) => reply.validate(),
             GroupMessage::Report(_, report) => report.validate(),
@@ -243,8 +243,8 @@ impl Validate for Entry {
             Entry::Compare { volume: _, from } => block_or_end(*from),
             Entry::Scrubbed(state) => state.validate(),
             Entry::Fence { volume: _, policy } => policy.validate(),
-            Entry::Session(update) => {
-                let SessionUpdate { origin: _, volume: _, number: _, change } = &**update;
+            Entry::Change(update) => {
+                let FenceUpdate { origin: _, volume: _, change } = &**update;
                 change.validate()
             }
             Entry::Delete { volume: _ } | Entry::Rescrub(_) | Entry::Quorum(_) => Ok(()),

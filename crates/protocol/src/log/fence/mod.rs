@@ -1,43 +1,63 @@
-//! Decides whose writes a volume still accepts (P10).
+//! Decides whose requests a volume still accepts (P10).
 //!
-//! Every write carries a [`FencingToken`], and each member checks it when it applies the write.
+//! Every request carries a [`FencingToken`], and each member checks a write's when it applies it.
 //! The state that it is checked against is part of the shard's log and is changed only by log
-//! entries, so all members reach the same verdict, and no clock is involved. A token that has been
-//! fenced once is fenced for good.
+//! entries, so all members reach the same verdict, and neither a clock nor the manager is involved.
 //!
-//! - `sessions` is the table of connections to an exclusive volume.
+//! - A detachment and a new era end a token altogether.
+//! - `seats` says which grant may write.
+//! - `stamp` and `resends` guard the writers that no seat keeps apart.
 //! - `wanted` is what a copy has been told to put into its log.
-//! - This module holds the rule for takeovers, which joins the policy and the sessions.
 
-mod sessions;
+#[cfg(test)]
+mod model;
+mod resends;
+mod seats;
+mod stamp;
 #[cfg(test)]
 mod tests;
 mod wanted;
 
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 
-pub use self::sessions::{ANY_GATEWAY, Ending, LostSession, RECALLS_MAX, SessionChange};
-use self::sessions::{Rank, SessionTable};
+use self::resends::LastWrites;
+use self::seats::{Occupant, Seats};
+use self::stamp::Stamp;
 pub(crate) use self::wanted::WantedFences;
-use crate::log::SessionUpdate;
+use crate::log::Write;
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{
-    Access, AccessEpoch, Connection, FencePolicy, FenceStatus, Fenced, FencingToken, NameHash,
-    SessionId, StampHold, Takeover, Writer, WriterStamp,
+    Access, Applicant, Authority, Client, Era, FenceChange, FencePolicy, FenceStatus, Fenced,
+    FencingToken, GrantId, NameHash, Refusal, SeatId, Taker, WriterStamp,
 };
+use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
-use crate::types::position::{Origin, View};
-use crate::types::validate::{Validate, Validity};
+use crate::types::position::Index;
+use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
 
-/// The fence state of one volume. A volume that is shared, and was never detached or used, has none.
+/// Where the log is when it judges a request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Now {
+    pub(crate) era: Era,
+    pub(crate) index: Index,
+}
+
+/// The fence state of one volume.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Fences {
     policy: FencePolicy,
-    sessions: SessionTable,
-    stamp: WriterStamp,
-    hold: Option<StampHold>,
-    /// The connection that has asked for `hold`, unless several have.
-    holder: Option<SessionId>,
+    /// When each host or gateway was last detached. To attach it again revives no older token.
+    detached: BTreeMap<NameHash, Index>,
+    seats: Seats,
+    /// When a grant last took the plain seat. Older anonymous connections never write again.
+    anonymous_floor: Index,
+    stamp: Stamp,
+    last_writes: LastWrites,
+    /// The writer that was last refused, with its [`Authority::since`].
+    refused: Option<(Index, Refusal)>,
 }
 
 impl Fences {
@@ -46,253 +66,303 @@ impl Fences {
     }
 
     pub(crate) fn stamp(&self) -> WriterStamp {
-        self.stamp
+        self.stamp.current
     }
 
-    /// A promotion may have given up a change of the stamp, so it makes one too. No write
-    /// from before it carries the default stamp, so that can stay.
-    pub(crate) fn note_promotion(&mut self) {
-        if self.stamp != WriterStamp::default() {
-            self.stamp.0 = self.stamp.0.wrapping_add(1);
-        }
+    fn is_shared(&self) -> bool {
+        self.policy.access.access == Access::Shared
     }
 
-    pub(crate) fn is_contested(&self) -> bool {
-        self.sessions.is_contested()
-    }
-
-    /// There is none for a volume that has always been shared, and was never detached.
+    /// There is none for a volume that has nothing to report.
     pub(crate) fn status(&self) -> Option<FenceStatus> {
-        (!self.policy.is_default()).then(|| FenceStatus {
-            policy: self.policy.clone(),
-            fenced: self.sessions.fenced_clients(),
-            bars_a_client: self.sessions.bars_a_client(),
-        })
+        let refused = self.refused.map(|(_, refusal)| refusal);
+        Some(FenceStatus { policy: self.policy.clone(), seats: self.seats.status(), refused })
+            .filter(|status| *status != FenceStatus::default())
+    }
+
+    pub(crate) fn note_new_era(&mut self) {
+        self.seats.note_new_era();
+        (self.last_writes, self.refused) = Default::default();
     }
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
-    pub(crate) fn follow(&mut self, wanted: &FencePolicy) {
-        let unfences = wanted.unfence_requests > self.policy.unfence_requests;
-        if unfences {
-            self.sessions.unfence(self.policy.writer());
-        }
-        if wanted.access > self.policy.access {
-            self.sessions.make_equally_old();
-        }
-        // Only a log that has been promoted can lack a takeover that the manager has heard of.
-        if let Some(takeover) = wanted.takeover_after(&self.policy)
-            && !mutants::active(Mutant::ForgetLostTakeover)
-        {
-            self.sessions.fence_all_but(&takeover.spared);
-            if takeover.unfence_requests
-                >= wanted.unfence_requests.max(self.policy.unfence_requests)
-            {
-                self.sessions.add_fenced(&takeover.fenced);
-            } else if unfences {
-                // The request came after the takeover, so it lifts those fences too.
-                self.sessions.unfence(Some(takeover.writer));
-                takeover.fenced.iter().for_each(|(id, _)| self.sessions.note_ended(*id));
-            }
-        }
+    pub(crate) fn follow(&mut self, now: Index, wanted: &FencePolicy) {
+        let (was_shared, before) = (self.is_shared(), self.policy.clone());
         self.policy.merge(wanted);
+        let detached = self.policy.revoked.detached_since(&before.revoked);
+        self.detached.extend(detached.map(|name| (name, now)));
+        if self.policy.release != before.release {
+            self.seats.release(&self.policy.release.grants, now);
+        }
+        if self.policy.release != before.release || self.policy.access != before.access {
+            self.refused = None;
+        }
+        if was_shared && !self.is_shared() {
+            self.seats.forget_shared_writes();
+        }
         if mutants::active(Mutant::ReviveAttachment) {
-            self.policy.revoked = wanted.revoked.clone();
+            (self.policy.revoked, self.detached) = (wanted.revoked.clone(), BTreeMap::new());
         }
     }
 
-    /// The verdict on a write.
-    pub(crate) fn check(&self, origin: Origin, token: FencingToken) -> Result<(), Fenced> {
-        if self.policy.revoked.revokes(token.attachment, token.host)
-            && !mutants::active(Mutant::IgnoreRevocation)
-        {
-            return Err(Fenced::Detached);
+    /// The verdict on a read, and the first on every other request.
+    pub(crate) fn check_access(&self, now: Now, token: FencingToken) -> Result<(), Failure> {
+        let FencingToken { attachment, host, era, authority, stamp: _ } = token;
+        // A log that has not reached a grant or its path has gone back, promoted or not.
+        let is_ahead = matches!(authority, Authority::Granted { grant, path, .. }
+            if grant.max(path) > now.index);
+        if is_ahead || era != now.era && !mutants::active(Mutant::OutlivePromotion) {
+            return Err(Fenced::Promoted.into());
         }
-        match token.connection {
-            Connection::Session(number) => self.sessions.check(SessionId::of(origin, number)),
-            Connection::Sessionless(_) if mutants::active(Mutant::SessionlessBypass) => Ok(()),
-            Connection::Sessionless(epoch) => {
-                self.check_sessionless(Writer { gateway: origin.gateway, host: token.host }, epoch)
-            }
-        }
-    }
-
-    fn check_sessionless(&self, writer: Writer, epoch: AccessEpoch) -> Result<(), Fenced> {
-        if epoch < self.policy.sessionless_floor(writer) { Err(Fenced::Replaced) } else { Ok(()) }
-    }
-
-    /// Makes the client of an accepted write the volume's writer, and fences the connections of
-    /// other clients that are no newer. Those include every earlier writer. A session that the last
-    /// takeover does not list makes another, so that a promoted log learns of it from the manager.
-    pub(crate) fn note_write(&mut self, view: View, origin: Origin, token: FencingToken) {
-        let (mut is_recorded, mut first_loss) = (true, None);
-        if let Connection::Session(number) = token.connection {
-            let id = SessionId::of(origin, number);
-            self.sessions.note_write(id);
-            first_loss = self.sessions.take_first_loss(id).map(|loss| (loss, id));
-            is_recorded = self.policy.takeover.as_ref().is_some_and(|last| last.spares(id));
-        }
-        if self.policy.access.access() == Access::Shared {
-            return;
-        }
-        // A promotion may have given up a later sharing, which a gateway still has. The connections
-        // made under it count as older than this write. The sessions keep their order.
-        let least = AccessEpoch::first_after(view.promotions).with(Access::Exclusive);
-        let access = self.policy.access.max(least);
-        let (writer, rank) = match token.connection {
-            // Its gateway has heard before the log that the volume is shared again.
-            Connection::Sessionless(epoch) if epoch > access => return,
-            Connection::Sessionless(_) => {
-                (Writer { gateway: origin.gateway, host: token.host }, Rank::OLDEST)
-            }
-            Connection::Session(number) => {
-                self.sessions.writer_and_rank(SessionId::of(origin, number))
-            }
+        let is_detached_since = |name: NameHash| {
+            self.detached.get(&name).is_some_and(|at| *at > authority.since())
+                && !mutants::active(Mutant::ReviveGrant)
         };
-        let former = self.policy.writer().filter(|former| *former != writer);
-        // The writer may be an idle guest, which reconnects only after its migration has begun.
-        if let Some((loss, id)) = first_loss.filter(|_| self.policy.writer() != Some(writer)) {
-            self.sessions.fence_opened_since(loss, id);
+        let is_detached = self.policy.revoked.revokes(attachment, host)
+            || host.into_iter().chain(attachment.gateway()).any(is_detached_since);
+        if is_detached && !mutants::active(Mutant::IgnoreRevocation) {
+            return Err(Fenced::Detached.into());
         }
-        self.policy.access = access;
-        if self.policy.writer() == Some(writer)
-            && is_recorded
-            && (!self.sessions.has_any_replaced_by(writer, rank)
-                || mutants::active(Mutant::SpareOlderSessions))
-        {
-            return;
+        match self.policy.revoked.is_behind(attachment, host) {
+            true => Err(Failure::Unavailable),
+            false => Ok(()),
         }
-        if let (Some(former), Connection::Session(number)) = (former, token.connection) {
-            self.sessions.fence_former_writer(former, SessionId::of(origin, number));
-        }
-        let spared = self.sessions.not_replaced_by(writer, rank);
-        self.sessions.fence_all_but(&spared);
-        self.policy.takeover = Some(Takeover {
-            number: Takeover::next_number(self.policy.takeover.as_ref(), view),
-            writer,
-            access,
-            sessionless_floor: self.policy.sessionless_floor(writer),
-            spared,
-            fenced: self.sessions.fenced_sessions(),
-            unfence_requests: self.policy.unfence_requests,
+    }
+
+    /// Requires that the token may write, if need be after it has taken its seat. Says whether it has.
+    pub(crate) fn check_writer(
+        &mut self,
+        now: Now,
+        gateway: GatewayId,
+        token: FencingToken,
+    ) -> Result<bool, Failure> {
+        let verdict = self.check_access(now, token).and_then(|()| match token.authority {
+            Authority::Anonymous { since, is_certified } => {
+                Ok(self.check_anonymous(gateway, token.host, since, is_certified).map(|()| true)?)
+            }
+            Authority::Granted { seat: SeatId::NONE, grant, path } => {
+                Ok(self.seats.plain.is_held_by(grant, path)? || self.is_shared())
+            }
+            Authority::Granted { .. } if !self.is_shared() => Err(Fenced::NoSeats.into()),
+            Authority::Granted { seat, grant, path } => {
+                Ok(self.seats.get(seat).is_held_by(grant, path)?)
+            }
         });
+        verdict.inspect_err(|failure| self.note_refusal(gateway, token, *failure))
     }
 
-    /// Applies a change to the table of sessions.
-    pub(crate) fn change_session(&mut self, view: View, update: &SessionUpdate) {
-        let SessionUpdate { origin, number, change, .. } = update;
-        let id = SessionId::of(*origin, *number);
-        match change {
-            SessionChange::Open { host, lost } => {
-                self.recall(view, id, lost);
-                self.sessions.open(id, host, self.policy.writer());
-            }
-            SessionChange::Register { host, since, writes } => {
-                let writer =
-                    Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
-                let may_crowd = *writes || self.policy.access.access() == Access::Exclusive;
-                let is_listed = self.sessions.contains(id);
-                if may_crowd || is_listed || self.sessions.has_ample_room_for(id.gateway) {
-                    let fenced = self.check_sessionless(writer, *since).err();
-                    self.sessions.register(id, host, fenced, *writes);
-                } else {
-                    self.sessions.register_unlisted(id);
-                }
-            }
-            SessionChange::StartWriting { token, stamp, waited, .. } => {
-                let is_its_turn = match *waited {
-                    None => self.hold.is_none(),
-                    Some((held, hold)) => held == self.stamp && Some(hold) >= self.hold,
-                };
-                if is_its_turn && self.check(*origin, *token).is_ok() {
-                    (self.stamp, self.hold) = (*stamp, None);
-                }
-            }
-            SessionChange::HoldStamp { token, hold } => {
-                if self.check(*origin, *token).is_ok() {
-                    self.holder = (self.hold.is_none() || self.holder == Some(id)).then_some(id);
-                    self.hold = self.hold.max(Some(*hold));
-                }
-            }
-            SessionChange::ReleaseStamp => {
-                self.hold = self.hold.filter(|_| self.holder != Some(id))
-            }
-            SessionChange::Close(ending) => self.sessions.close(id, *ending),
-            SessionChange::Recall(lost) => self.recall(view, id, lost),
-        }
-    }
-
-    /// Takes in the sessions that the gateway of `sender` has lost. It does no harm to repeat that.
-    fn recall(&mut self, view: View, sender: SessionId, lost: &[LostSession]) {
-        self.sessions.note_run(sender);
-        for session in lost {
-            let id =
-                SessionId { incarnation: session.incarnation, number: session.number, ..sender };
-            // Without a promotion, a session that was logged is missing only if it was dropped.
-            if !self.sessions.has_had(id) && (!session.was_logged || view.promotions > 0) {
-                self.add_missed(id, session);
-                continue;
-            }
-            // A promotion may have given up its close alone.
-            if id != sender {
-                self.sessions.close(id, Ending::Lost);
-            }
-            self.sessions.note_ended(id);
-        }
-    }
-
-    /// Adds a lost session that the log has missed. It counts as older than any takeover in its own
-    /// epoch or a later one. A new epoch may have no writer yet, but the last one may still be there.
-    fn add_missed(&mut self, id: SessionId, session: &LostSession) {
-        let LostSession { host, since, .. } = session;
-        let client = Writer { gateway: id.gateway, host: host.as_deref().map(NameHash::of) };
-        let replaces = |last: &Takeover| last.writer != client && last.access >= *since;
-        let is_replaced = self.policy.takeover.as_ref().is_some_and(replaces);
-        let may_crowd = is_replaced || self.policy.access.access() == Access::Exclusive;
-        if !session.is_stand_in() && (may_crowd || self.sessions.has_ample_room_for(id.gateway)) {
-            self.sessions.add_missed(id, host, is_replaced);
-        } else {
-            self.sessions.add_missed_unlisted(id, is_replaced);
-        }
-    }
-
-    /// The verdict on a change that has been applied, now or when it was first sent. The volume's
-    /// stamp was `before` just before this entry.
-    pub(crate) fn outcome_of(
+    fn check_anonymous(
         &self,
-        update: &SessionUpdate,
-        before: WriterStamp,
+        gateway: GatewayId,
+        host: Option<NameHash>,
+        since: Index,
+        is_certified: bool,
+    ) -> Result<(), Fenced> {
+        // A client without a certificate may come back from another address.
+        let may_be = |barred: Option<&str>| match is_certified {
+            true => barred.map(NameHash::of) == host,
+            false => barred.is_none_or(is_address),
+        };
+        match self.policy.access.access {
+            _ if mutants::active(Mutant::AnonymousBypass) => Ok(()),
+            Access::Exclusive => Err(Fenced::NeedsGrant),
+            Access::Auto if self.seats.plain.has_holder() => Err(Fenced::NeedsGrant),
+            Access::Auto if self.is_barred(gateway, may_be) => Err(Fenced::Replaced),
+            _ if since < self.anonymous_floor => Err(Fenced::Replaced),
+            _ if self.policy.has_detached_host && !is_certified => Err(Fenced::NeedsCertificate),
+            Access::Auto | Access::Shared => Ok(()),
+        }
+    }
+
+    /// Whether release 0.3 had fenced a client of `gateway` that `may_be` the one in question.
+    fn is_barred(&self, gateway: GatewayId, may_be: impl Fn(Option<&str>) -> bool) -> bool {
+        self.policy.barred.iter().any(|Client { gateway: at, host }| {
+            [gateway, Client::ANY_GATEWAY].contains(at)
+                && (host.as_deref() == Some(Client::ANY_HOST) || may_be(host.as_deref()))
+        })
+    }
+
+    fn note_refusal(&mut self, gateway: GatewayId, token: FencingToken, failure: Failure) {
+        // The late write of a path that has ended says nothing about its host.
+        if let Failure::Fenced(reason) = failure
+            && reason != Fenced::OldPath
+        {
+            let is_connected = matches!(token.authority, Authority::Granted { .. });
+            let refusal = Refusal { gateway, reason, is_connected };
+            self.refused = Some((token.authority.since(), refusal));
+        }
+    }
+
+    /// The further checks on a write that is no repeat, unless a seat keeps all others off the volume.
+    pub(crate) fn check_new_write(&self, write: &Write) -> Result<(), Failure> {
+        let FencingToken { authority, stamp, .. } = write.token;
+        if !self.is_shared() && matches!(authority, Authority::Granted { .. }) {
+            Ok(())
+        } else if stamp != self.stamp() && !mutants::active(Mutant::IgnoreStamp) {
+            Err(Failure::OldStamp(self.stamp()))
+        } else if self.last_writes.may_repeat(write) && !mutants::active(Mutant::ApplyResend) {
+            Err(Failure::InDoubt)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes in a write that has been applied. It `is_overwritten` if it has left out sectors of later ones.
+    pub(crate) fn note_write(&mut self, now: Index, write: &Write, is_overwritten: bool) {
+        match write.token.authority {
+            Authority::Granted { seat, .. } => self.seats.note_write(seat, now),
+            Authority::Anonymous { .. } => self.seats.note_write(SeatId::NONE, now),
+        }
+        if self.is_shared() {
+            self.last_writes.note(write, is_overwritten);
+        }
+    }
+
+    /// Applies a change that `gateway` has asked for.
+    pub(crate) fn change(
+        &mut self,
+        now: Now,
+        gateway: GatewayId,
+        change: &FenceChange,
     ) -> Result<(), Failure> {
-        let SessionUpdate { origin, number, change, .. } = update;
-        let id = SessionId::of(*origin, *number);
-        match change {
-            SessionChange::StartWriting { token, known, stamp, waited } => {
-                self.check(*origin, *token).map_err(Failure::Fenced)?;
-                let has_changed =
-                    *stamp == self.stamp || waited.is_some_and(|(held, _)| held != self.stamp);
-                if let Some(hold) = self.hold.filter(|_| !has_changed) {
-                    return Err(Failure::StampHeld(self.stamp, hold));
+        let issued = GrantId { era: now.era, number: now.index };
+        match *change {
+            FenceChange::Issue(ref applicant) => self.check_applicant(now, applicant, issued),
+            FenceChange::Claim { ref applicant, is_handover } => {
+                self.check_applicant(now, applicant, issued)?;
+                self.claim(applicant, issued, is_handover)
+            }
+            FenceChange::Reopen { ref applicant, grant }
+            | FenceChange::Show { ref applicant, grant } => {
+                self.check_applicant(now, applicant, grant)?;
+                let client = Client { gateway, host: applicant.host.clone() };
+                match self.occupant(SeatId::of(applicant.seat.as_deref()), grant.number) {
+                    Some(occupant) => Ok(occupant.open(client, now.index)?),
+                    None if matches!(change, FenceChange::Reopen { .. }) => Ok(()),
+                    None => Err(Fenced::Replaced.into()),
                 }
-                // Others rely on the change that ends a hold, so its own client must be checked too.
-                let is_unopposed =
-                    waited.is_none() && *known == Some(before) && *stamp == self.stamp;
-                if is_unopposed { Ok(()) } else { Err(Failure::OldStamp(self.stamp)) }
             }
-            SessionChange::HoldStamp { token, .. } => {
-                self.check(*origin, *token).map_err(Failure::Fenced)?;
-                Err(Failure::OldStamp(self.stamp))
+            FenceChange::Take { token, ref taker } => {
+                if !self.check_writer(now, gateway, token)? {
+                    self.take(now.index, gateway, token, taker)
+                        .inspect_err(|failure| self.note_refusal(gateway, token, *failure))?;
+                }
+                if self.is_shared() { Err(Failure::Shared) } else { Ok(()) }
             }
-            SessionChange::Close(_) | SessionChange::ReleaseStamp | SessionChange::Recall(_) => {
+            FenceChange::Leave { token, was_answered } => {
+                self.leave(now, token, was_answered);
                 Ok(())
             }
-            _ if !self.sessions.contains(id) => Err(Failure::TooManySessions),
-            _ => self.sessions.check(id).map_err(Failure::Fenced),
+            FenceChange::StartWriting { token, known, stamp, waited } => {
+                self.check_writer(now, gateway, token)?.then_some(()).ok_or(Failure::NotSeated)?;
+                self.stamp.replace(known, stamp, waited)
+            }
+            FenceChange::HoldStamp { token, connection, hold } => {
+                self.check_writer(now, gateway, token)?.then_some(()).ok_or(Failure::NotSeated)?;
+                self.stamp.hold(connection, hold);
+                Err(Failure::OldStamp(self.stamp()))
+            }
+            FenceChange::ReleaseStamp { connection } => {
+                self.stamp.release(connection);
+                Ok(())
+            }
+        }
+    }
+
+    fn occupant(&mut self, seat: SeatId, grant: Index) -> Option<&mut Occupant> {
+        self.seats.listed(seat)?.occupant(grant)
+    }
+
+    fn check_applicant(&self, now: Now, who: &Applicant, grant: GrantId) -> Result<(), Failure> {
+        self.check_access(now, who.token(grant, now.index, self.stamp()))?;
+        if who.seat.is_some() && !self.is_shared() { Err(Fenced::NoSeats.into()) } else { Ok(()) }
+    }
+
+    fn claim(&mut self, who: &Applicant, grant: GrantId, is_handover: bool) -> Result<(), Failure> {
+        let name = who.seat.as_deref();
+        if name.is_none() && self.is_shared() {
+            return Err(Failure::Shared);
+        }
+        if self.policy.has_detached_host && who.host.as_deref().is_some_and(is_address) {
+            return Err(Fenced::NeedsCertificate.into());
+        }
+        let (seat, occupant) = (SeatId::of(name), Occupant::new(grant, grant.number, None));
+        match is_handover {
+            true => self.seats.list(seat, name).map(|seat| seat.promise_to(occupant)),
+            false => self.seat(grant.number, seat, name, occupant),
+        }
+    }
+
+    /// Gives its seat to a grant that is newer than the holder.
+    fn take(
+        &mut self,
+        now: Index,
+        gateway: GatewayId,
+        token: FencingToken,
+        taker: &Taker,
+    ) -> Result<(), Failure> {
+        let Authority::Granted { seat: id, grant, path } = token.authority else {
+            unreachable!("an anonymous writer needs no seat");
+        };
+        let seat = self.seats.get(id);
+        let Taker::Process { host, seat: name, first_use, has_waited, is_inherited } = taker else {
+            return self.seat(now, id, None, seat.heir(grant, path)?);
+        };
+        // Its grant is new, but the process is older than every other that has one.
+        if *is_inherited && (seat.has_been_taken() || self.is_barred(gateway, |it| it.is_none())) {
+            return Err(Fenced::Replaced.into());
+        }
+        seat.check_free(*first_use, *has_waited)?;
+        let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
+        let holder = Occupant::new(grant, path, Some(Client { gateway, host }));
+        self.seat(now, id, name.as_deref(), holder)
+    }
+
+    fn seat(
+        &mut self,
+        now: Index,
+        id: SeatId,
+        name: Option<&str>,
+        holder: Occupant,
+    ) -> Result<(), Failure> {
+        self.seats.list(id, name)?.give_to(holder);
+        self.refused = None;
+        if id == SeatId::NONE {
+            self.anonymous_floor = now;
+        }
+        Ok(())
+    }
+
+    fn leave(&mut self, now: Now, token: FencingToken, was_answered: bool) {
+        let Authority::Granted { seat, grant, path } = token.authority else { return };
+        if let Some((_, refusal)) = self.refused.as_mut().filter(|(since, _)| *since == grant) {
+            refusal.is_connected = false;
+        }
+        if token.era == now.era {
+            self.occupant(seat, grant).into_iter().for_each(|occupant| occupant.leave(path));
+            if was_answered {
+                self.last_writes.forget(path);
+            }
         }
     }
 }
 
+fn is_address(host: &str) -> bool {
+    host.parse::<IpAddr>().is_ok()
+}
+
 impl Validate for Fences {
     fn validate(&self) -> Validity {
-        let Fences { policy, sessions, stamp: _, hold: _, holder: _ } = self;
-        policy.validate().and(sessions.validate())
+        let Fences {
+            policy,
+            detached,
+            seats,
+            anonymous_floor: _,
+            stamp: _,
+            last_writes,
+            refused: _,
+        } = self;
+        at_most(detached.len(), 2 * FENCE_ITEMS_MAX)?;
+        policy.validate().and(seats.validate()).and(last_writes.validate())
     }
 }

@@ -27,7 +27,7 @@ pub(super) struct Candidate {
     pub(super) log_point: LogPoint,
     /// How far the log is known to have been committed with this copy. The members may never have had the rest.
     owed: LogPoint,
-    damaged: bool,
+    pub(super) damaged: bool,
     /// Whether another image at its site is known to have writes that were committed without it.
     behind_sibling: bool,
     age: Age,

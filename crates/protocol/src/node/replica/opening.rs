@@ -104,8 +104,8 @@ impl Replica {
         if number <= ours.view.number || numbers.iter().any(|promised| *promised != number) {
             return None;
         }
-        let promotions = config.id.timeline.promotions;
-        let view = View { number, nonce: cx.shared.rng.next_u32(), promotions };
+        let era = config.era;
+        let view = View { number, nonce: cx.shared.rng.next_u32(), era };
         let omitted = cx.durable.omitted.iter().copied().chain(self.omission.member).collect();
         let (committed, suffix) = (cx.durable.log.committed(), cx.durable.log.tail().clone());
         let opening = Opening { view, view_nonces, omitted, committed, suffix };

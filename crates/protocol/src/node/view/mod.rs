@@ -259,7 +259,7 @@ impl OpenView {
         }
         match message {
             ViewMessage::Forward {
-                entry: entry @ (Entry::Write(_) | Entry::Session(_) | Entry::Reserve(_)),
+                entry: entry @ (Entry::Write(_) | Entry::Change(_) | Entry::Reserve(_)),
                 expires,
                 mark,
             } if self.downstream.contains(&from) => {
@@ -373,7 +373,7 @@ impl OpenView {
         let was_wanted = cx.durable.rescrub == Rescrub::Wanted;
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
         self.follows_layout &= was_wanted || cx.durable.rescrub != Rescrub::Wanted;
-        self.service.note_refusals(&cx.durable.refused);
+        self.service.note_verdicts(&cx.durable.verdicts);
         if let Some((index, volume, from)) = comparison {
             let purpose = Purpose::View(self.id, ViewQuery::Compare(index, volume, from));
             cx.query(verify::digest_query(cx, volume, from), purpose);

@@ -15,12 +15,14 @@ use super::fair_queue::FairQueue;
 use super::recent_writes::Mark;
 use super::{OpenView, OutOfStep, ViewQuery, has_expired};
 use crate::log::Entry;
+use crate::log::history::Verdict;
 use crate::mutants::{self, Mutant};
 use crate::node::replica::{ClientQuery, Purpose};
 use crate::node::shared::{Caller, Cx, Written};
 use crate::types::class::{BULK_PART, Class};
 use crate::types::config::LogPoint;
 use crate::types::extent::{Extent, Piece};
+use crate::types::fence::FencingToken;
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
@@ -57,8 +59,8 @@ pub(super) struct Admitted {
     at: Instant,
     /// When it became durable at every member. From then on it waits only for a recorder.
     durable_at: Option<Instant>,
-    /// Set when its entry is applied, if the log refuses it.
-    refusal: Option<Failure>,
+    /// Set when its entry is applied.
+    verdict: Verdict,
     is_reservation: bool,
 }
 
@@ -86,8 +88,8 @@ impl Admitted {
 
 /// A read for a gateway, or a fetch for another member's repair.
 enum Read {
-    Data(Caller, VolumeId, Extent),
-    Map(Caller, VolumeId, Extent),
+    Data(Caller, VolumeId, Extent, FencingToken),
+    Map(Caller, VolumeId, Extent, FencingToken),
     Describe(Caller, VolumeId),
     Fetch(NodeId, FetchId, VolumeId, Vec<Extent>),
 }
@@ -142,12 +144,12 @@ impl Service {
         self.numbered.push_back((index, admitted));
     }
 
-    pub(super) fn note_refusals(&mut self, refused: &[(Index, Failure)]) {
-        for (index, failure) in refused {
+    pub(super) fn note_verdicts(&mut self, verdicts: &[(Index, Verdict)]) {
+        for (index, verdict) in verdicts {
             if let Ok(at) = self.numbered.binary_search_by_key(index, |(index, _)| *index)
-                && !mutants::active(Mutant::AcknowledgeRefused)
+                && (verdict.is_ok() || !mutants::active(Mutant::AcknowledgeRefused))
             {
-                self.numbered[at].1.refusal = Some(*failure);
+                self.numbered[at].1.verdict = *verdict;
             }
         }
     }
@@ -266,11 +268,12 @@ impl Service {
             done.caller.peer_wait += cx.now.since(done.durable_at.expect("it has been released"));
             cx.shared.writes.unrecorded -= done.cost;
             self.uncommitted[done.class] -= done.cost;
-            let reply = match done.refusal {
+            let reply = match done.verdict {
                 _ if cx.durable.log.is_deleted(done.volume) => Reply::Failed(Failure::OutOfRange),
-                Some(failure) => Reply::Failed(failure),
-                None if done.is_reservation => Reply::Reserved(index),
-                None => Reply::Committed(LogPoint { timeline: cx.durable.timeline, index }),
+                Err(failure) => Reply::Failed(failure),
+                Ok(Some(description)) => Reply::Done(Outcome::Described(description)),
+                Ok(None) if done.is_reservation => Reply::Reserved(index),
+                Ok(None) => Reply::Committed(LogPoint { timeline: cx.durable.timeline, index }),
             };
             cx.reply(done.caller, reply);
         }
@@ -280,12 +283,10 @@ impl Service {
         for read in self.new_reads.drain(..) {
             let barrier = match read {
                 _ if mutants::active(Mutant::ReadPastTail) => Index(0),
-                Read::Data(_, volume, extent) | Read::Map(_, volume, extent) => {
+                Read::Data(_, volume, extent, _) | Read::Map(_, volume, extent, _) => {
                     cx.durable.log.barrier(volume, &[extent])
                 }
-                Read::Describe(_, volume) => {
-                    cx.durable.log.barrier(volume, &[Extent { offset: 0, len: 0 }])
-                }
+                Read::Describe(_, volume) => cx.durable.log.barrier_of_description(volume),
                 Read::Fetch(..) => unreachable!("a fetch is parked when it arrives"),
             };
             self.parked.push((barrier, cx.now, read));
@@ -313,7 +314,7 @@ impl OpenView {
             Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
                 !mutants::active(Mutant::ReadOnLease)
             }
-            Request::Write { .. } | Request::Session { .. } | Request::Reserve { .. } => {
+            Request::Write { .. } | Request::Change { .. } | Request::Reserve { .. } => {
                 cx.durable.at_risk.is_exposed()
                     && cx.membership().is_some_and(|config| config.is_crossed())
                     && !mutants::active(Mutant::WriteCrossedOnLease)
@@ -356,16 +357,18 @@ impl OpenView {
             Request::Write { write, expires, mark } => {
                 enqueue(write.volume, Entry::Write(write), expires, mark);
             }
-            Request::Session { update, expires } => {
-                enqueue(update.volume, Entry::Session(update), expires, None);
+            Request::Change { update, expires } => {
+                enqueue(update.volume, Entry::Change(update), expires, None);
             }
             Request::Reserve { reservation, expires } => {
                 enqueue(reservation.volume, Entry::Reserve(reservation), expires, None);
             }
-            Request::Read(volume, extent) if extent.len <= PART_MAX => {
-                new_reads.push(Read::Data(caller, volume, extent));
+            Request::Read(volume, extent, token) if extent.len <= PART_MAX => {
+                new_reads.push(Read::Data(caller, volume, extent, token));
             }
-            Request::Map(volume, extent) => new_reads.push(Read::Map(caller, volume, extent)),
+            Request::Map(volume, extent, token) => {
+                new_reads.push(Read::Map(caller, volume, extent, token))
+            }
             Request::Describe(volume) => new_reads.push(Read::Describe(caller, volume)),
             Request::Read(..) => cx.reply(caller, Reply::Failed(Failure::OutOfRange)),
         }
@@ -397,16 +400,22 @@ impl OpenView {
 
         let committed = cx.durable.log.committed().index;
         for (.., read) in service.parked.extract_if(.., |(barrier, ..)| *barrier <= committed) {
+            if let Read::Data(caller, volume, _, token) | Read::Map(caller, volume, _, token) = read
+                && let Err(failure) = cx.durable.log.check_read(volume, token)
+            {
+                cx.reply(caller, Reply::Failed(failure));
+                continue;
+            }
             match read {
-                Read::Data(caller, volume, extent) | Read::Map(caller, volume, extent)
+                Read::Data(caller, volume, extent, _) | Read::Map(caller, volume, extent, _)
                     if !cx.durable.log.holds(volume, extent) =>
                 {
                     cx.reply(caller, Reply::Failed(Failure::OutOfRange));
                 }
-                Read::Data(caller, volume, extent) => {
+                Read::Data(caller, volume, extent, _) => {
                     cx.query(read_query(volume, vec![extent]), for_client(caller, volume));
                 }
-                Read::Map(caller, volume, extent) => {
+                Read::Map(caller, volume, extent, _) => {
                     cx.query(Query::Map { volume, extent }, for_client(caller, volume));
                 }
                 Read::Describe(caller, volume) => {
@@ -496,7 +505,7 @@ impl OpenView {
                     class,
                     at: cx.now,
                     durable_at: None,
-                    refusal: None,
+                    verdict: Ok(None),
                     is_reservation: matches!(entry, Entry::Reserve(_)),
                 };
                 self.submit(cx, admitted, entry, expires, mark.map(|_| cx.durable.log.end().index));

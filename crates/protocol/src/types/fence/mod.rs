@@ -1,90 +1,108 @@
 //! What is said about who may write. The rules are in [`crate::log::fence`].
 //!
+//! - `grant` names a writer, and `change` is what a gateway asks of the log on its behalf.
 //! - `policy` is the part that the manager also keeps: revoked attachments and the access mode.
 //! - `stamp` is the check on hosts that have gone without being fenced.
+//! - `status` is what a node tells the manager.
 
+mod change;
+mod grant;
 mod policy;
 mod stamp;
+mod status;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::change::{Applicant, FenceChange, QUIET, Taker};
+pub use self::grant::{BadGrant, Grant, GrantId, ProcessRecord, SEAT_NAME_MAX, SEATS_MAX, SeatId};
 pub use self::policy::{
-    Access, AccessEpoch, Attachment, AttachmentEpoch, Detachment, FencePolicy, NameHash,
-    Revocations, Takeover, TakeoverNumber, Writer,
+    Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, Detachment, FencePolicy,
+    NameHash, Release, Revocations,
 };
-pub use self::stamp::{StampHold, WriterStamp};
-use crate::types::ids::{GatewayId, Incarnation, newtype};
-use crate::types::position::Origin;
+pub use self::stamp::{ConnectionNonce, StampHold, WriterStamp};
+pub use self::status::{FenceStatus, Refusal, SeatStatus, Tenant};
+use crate::types::ids::GatewayId;
+pub use crate::types::position::Era;
+use crate::types::position::Index;
 
-/// Says on what authority a write is made. All but the stamp is fixed when the host connects.
+/// Says on what authority a request is made. All but the stamp is fixed when the host connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencingToken {
     pub attachment: Attachment,
-    /// The name in the client's certificate, or else its address. See [`Writer::host`].
+    /// The hash of [`Client::host`].
     pub host: Option<NameHash>,
-    pub connection: Connection,
+    /// The era that the indexes of `authority` belong to.
+    pub era: Era,
+    pub authority: Authority,
     pub stamp: WriterStamp,
 }
 
-/// How the log knows the connection that a write came by.
+/// How the log knows the sender of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Connection {
-    /// It was made in this epoch, in which the volume was shared, so it needed no session.
-    Sessionless(AccessEpoch),
-    /// Its session was opened in the log before its handshake completed.
-    Session(SessionNumber),
+pub enum Authority {
+    /// Only by how far the log had got at its handshake, and by whether it has shown a certificate.
+    Anonymous { since: Index, is_certified: bool },
+    /// By the entry that issued its grant, and by the one that opened its path.
+    Granted { seat: SeatId, grant: Index, path: Index },
 }
 
-impl Default for Connection {
-    fn default() -> Connection {
-        Connection::Sessionless(AccessEpoch::default())
+impl Authority {
+    /// The entries after this one are news to the sender, and may end its authority.
+    pub fn since(self) -> Index {
+        match self {
+            Authority::Anonymous { since, .. } | Authority::Granted { grant: since, .. } => since,
+        }
     }
 }
 
-/// Why a connection may not write any more.
+impl Default for Authority {
+    fn default() -> Authority {
+        Authority::Anonymous { since: Index::default(), is_certified: false }
+    }
+}
+
+/// Why the log refuses a host. The first two apply to reads too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Fenced {
-    #[error("the volume has been detached from this host")]
+    #[error("the volume has been detached from this host since the client began to use it")]
     Detached,
-    #[error("another connection has taken over as the volume's exclusive writer")]
+    #[error("a promotion may have given up writes that this client has seen; restart the client")]
+    Promoted,
+    #[error("another writer has taken the volume, or it has been released; restart the client")]
     Replaced,
-    #[error("this host lost a connection that was fenced, and may be reconnecting by itself")]
-    Reconnected,
+    #[error(
+        "another client has written since this one began to use the volume; stop that one or run \
+         `twinsite claim`, and restart this one"
+    )]
+    Outrun,
+    #[error("a newer connection has shown the same grant")]
+    OldPath,
+    #[error("the grant belongs to another host or gateway; get a new one with `twinsite claim`")]
+    Bound,
+    #[error(
+        "the volume is exclusive or has a holder, so a writer needs a grant; use the gateway's Unix \
+         socket, or the export name that `twinsite claim` prints"
+    )]
+    NeedsGrant,
+    #[error(
+        "a host has been detached from the volume, so a writer must show a certificate or use the \
+         gateway's Unix socket"
+    )]
+    NeedsCertificate,
+    #[error("only a shared volume has seats")]
+    NoSeats,
 }
 
-/// What a node tells the manager about one volume's fences.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FenceStatus {
-    pub policy: FencePolicy,
-    /// The clients that have a fenced session which they have not closed.
-    pub fenced: Vec<Client>,
-    /// Whether one of them is known to have lost it, so that its new connections are fenced too.
-    pub bars_a_client: bool,
-}
-
-newtype! {
-    /// Counts the sessions of one run of a gateway.
-    SessionNumber(u64)
-}
-
-/// The gateway chooses it, so it names the same connection before and after a promotion.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SessionId {
-    pub gateway: GatewayId,
-    pub incarnation: Incarnation,
-    pub number: SessionNumber,
-}
-
-impl SessionId {
-    pub(crate) fn of(origin: Origin, number: SessionNumber) -> SessionId {
-        SessionId { gateway: origin.gateway, incarnation: origin.incarnation, number }
-    }
-}
-
-/// All that tells one client from another.
+/// Where a connection comes from.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Client {
     pub gateway: GatewayId,
-    /// The name in its certificate, or else its address. See [`Writer::host`].
+    /// The name in the client's certificate, or else its address, unless that is the gateway's own.
     pub host: Option<String>,
+}
+
+impl Client {
+    /// These two stand for all in [`FencePolicy::barred`].
+    pub const ANY_GATEWAY: GatewayId = GatewayId(u32::MAX);
+    pub const ANY_HOST: &str = "*";
 }

@@ -8,10 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::SessionId;
-use crate::types::ids::{GatewayId, newtype};
-use crate::types::position::View;
-use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
+use super::{Client, GrantId, SEATS_MAX};
+use crate::types::ids::newtype;
+use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most, host_name};
 
 newtype! {
     /// Names one attachment of a volume to a host. A later attachment has a greater epoch.
@@ -22,23 +21,22 @@ newtype! {
     Detachment(u64)
 }
 newtype! {
-    /// Counts the changes of a volume's [`Access`], which is shared in even epochs.
+    /// Counts the changes of a volume's [`Access`].
     AccessEpoch(u64)
 }
 
 /// Whether a volume takes writes from several clients at once, or from one at a time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "lowercase")]
 pub enum Access {
+    /// Any number of clients write at once, but only one in each named seat.
     #[default]
     Shared,
-    // Exclusive access fences a replaced host, so that its late writes never land on its
-    // successor's. It is off by default because both sites must be able to write one volume, and
-    // because each connection then costs a round trip and needs the group to serve. Turn it on for
-    // every disk that belongs to one guest. The gain has no figure, and the check has not been
-    // timed. See `journal/fencing-writers.md`.
+    /// One grant writes at a time, and no anonymous client does.
     Exclusive,
+    /// One grant writes at a time. Anonymous clients may write while none holds the volume.
+    Auto,
 }
 
 impl std::fmt::Display for Access {
@@ -46,24 +44,21 @@ impl std::fmt::Display for Access {
         f.write_str(match self {
             Access::Shared => "shared",
             Access::Exclusive => "exclusive",
+            Access::Auto => "auto",
         })
     }
 }
 
-impl AccessEpoch {
-    pub fn access(self) -> Access {
-        if self.0.is_multiple_of(2) { Access::Shared } else { Access::Exclusive }
-    }
+/// A volume's access. Of two settings the greater holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AccessSetting {
+    pub epoch: AccessEpoch,
+    pub access: Access,
+}
 
-    /// Exceeds every epoch that was chosen before so many `promotions` of the group. The limit leaves
-    /// the epoch room to rise, whatever a member says.
-    pub fn first_after(promotions: u32) -> AccessEpoch {
-        AccessEpoch(u64::from(promotions.min(1 << 16)) << 44)
-    }
-
-    /// The first epoch, from this one on, that has `access`.
-    pub fn with(self, access: Access) -> AccessEpoch {
-        AccessEpoch(self.0.saturating_add(u64::from(self.access() != access)))
+impl AccessSetting {
+    pub fn changed_to(self, access: Access) -> AccessSetting {
+        AccessSetting { epoch: AccessEpoch(self.epoch.0.saturating_add(1)), access }
     }
 }
 
@@ -97,6 +92,14 @@ impl Attachment {
         match self {
             Attachment::Host(epoch, _) | Attachment::Gateway(epoch, ..) => Some(epoch),
             Attachment::Unattached(_) => None,
+        }
+    }
+
+    /// The gateway whose detachment would end it.
+    pub(crate) fn gateway(self) -> Option<NameHash> {
+        match self {
+            Attachment::Gateway(_, name, _) | Attachment::Unattached(name) => Some(name),
+            Attachment::Host(..) => None,
         }
     }
 }
@@ -171,6 +174,26 @@ impl Revocations {
         }
     }
 
+    /// Whether the attachment follows a detachment that is not known here. It counts only once that is,
+    /// since a later detachment that had forgotten the same one would miss it.
+    pub fn is_behind(&self, attachment: Attachment, host: Option<NameHash>) -> bool {
+        match (attachment, host) {
+            (Attachment::Host(_, heard), Some(name)) | (Attachment::Gateway(_, name, heard), _) => {
+                heard > self.last_detachment(name)
+            }
+            _ => false,
+        }
+    }
+
+    /// The names that have a detachment which `earlier` lacks.
+    pub(crate) fn detached_since<'a>(
+        &'a self,
+        earlier: &'a Revocations,
+    ) -> impl Iterator<Item = NameHash> {
+        let again = self.detachments.iter().filter(|it| *it.1 > earlier.last_detachment(*it.0));
+        self.names.difference(&earlier.names).chain(again.map(|(name, _)| name)).copied()
+    }
+
     pub fn merge(&mut self, other: &Revocations) {
         let candidates = self.except.union(&other.except).copied();
         let live = candidates.filter(|epoch| !self.contains(*epoch) && !other.contains(*epoch));
@@ -185,66 +208,24 @@ impl Revocations {
     }
 }
 
-/// Orders a volume's takeovers, across promotions too, by the view in which each write was made.
-///
-/// A survivor goes on in a later view than the uncommitted tail of a copy that it left behind,
-/// which that copy commits if it is promoted. What is written after the promotion comes later than
-/// both, however many views the survivor went through.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TakeoverNumber {
-    promotions: u32,
-    view: u32,
-    /// Counts the takeovers within that view.
-    pub count: u64,
-}
-
-/// What may write to an exclusive volume at one time, by any number of connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Writer {
-    pub gateway: GatewayId,
-    /// The name in the client's certificate, or else its address, unless that is the gateway's own.
-    pub host: Option<NameHash>,
-}
-
-/// The latest write that fenced others, or was a session's first. It says enough to repeat that in a log that missed it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Takeover {
-    pub number: TakeoverNumber,
-    pub writer: Writer,
-    /// When it happened. Other writers' sessionless connections from earlier epochs are fenced.
-    pub access: AccessEpoch,
-    /// The sessionless connections of `writer` itself from before this epoch are fenced.
-    pub sessionless_floor: AccessEpoch,
-    /// The sessions that it left able to write, each with the name in its client's certificate.
-    pub spared: Vec<(SessionId, Option<String>)>,
-    /// The other sessions that their clients had not closed, which it or an earlier one has fenced.
-    #[serde(default)]
-    pub fenced: Vec<(SessionId, Option<String>)>,
-    /// The policy's count at the time. A later request has let the clients of `fenced` in again.
-    #[serde(default)]
-    pub unfence_requests: u64,
-}
-
-impl Takeover {
-    pub(crate) fn spares(&self, id: SessionId) -> bool {
-        self.spared.iter().any(|(spared, _)| *spared == id)
-    }
-
-    /// The number of the takeover that follows `last`, by a write in `view`.
-    pub(crate) fn next_number(last: Option<&Takeover>, view: View) -> TakeoverNumber {
-        let start = TakeoverNumber { promotions: view.promotions, view: view.number, count: 0 };
-        let latest = last.map_or(start, |last| last.number.max(start));
-        TakeoverNumber { count: latest.count.saturating_add(1), ..latest }
-    }
+/// The operator's latest order to empty seats. It names their grants, so it harms no later holder
+/// however late it arrives.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Release {
+    pub serial: u64,
+    pub grants: Vec<GrantId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencePolicy {
     pub revoked: Revocations,
-    pub access: AccessEpoch,
-    /// Raised by the operator, to let the clients that lost a fenced session connect afresh.
-    pub unfence_requests: u64,
-    pub takeover: Option<Takeover>,
+    pub access: AccessSetting,
+    /// Whether a host has been detached. It could come back as any client that shows no certificate.
+    pub has_detached_host: bool,
+    pub release: Release,
+    /// The clients that release 0.3 had fenced, until the next [`Release`]. They write only with a
+    /// claimed grant, or from a process that has started since the upgrade.
+    pub barred: BTreeSet<Client>,
 }
 
 impl FencePolicy {
@@ -252,12 +233,20 @@ impl FencePolicy {
         *self == FencePolicy::default()
     }
 
+    /// Orders the seats of these grants to be emptied.
+    pub fn add_release(&mut self, grants: Vec<GrantId>) {
+        self.release = Release { serial: self.release.serial.saturating_add(1), grants };
+        self.barred.clear();
+    }
+
     pub fn merge(&mut self, other: &FencePolicy) {
         self.revoked.merge(&other.revoked);
         self.access = self.access.max(other.access);
-        self.unfence_requests = self.unfence_requests.max(other.unfence_requests);
-        if let Some(takeover) = other.takeover_after(self) {
-            self.takeover = Some(takeover.clone());
+        self.has_detached_host |= other.has_detached_host;
+        if other.release > self.release {
+            (self.release, self.barred) = (other.release.clone(), other.barred.clone());
+        } else if other.release == self.release {
+            self.barred.extend(other.barred.iter().cloned());
         }
     }
 
@@ -267,25 +256,14 @@ impl FencePolicy {
         merged.merge(other);
         merged == *self
     }
+}
 
-    /// Who has written last, if any has since the volume became exclusive.
-    pub fn writer(&self) -> Option<Writer> {
-        self.takeover.as_ref().filter(|last| last.access == self.access).map(|last| last.writer)
-    }
-
-    /// Our takeover, if `other` has not got that far.
-    pub(crate) fn takeover_after(&self, other: &FencePolicy) -> Option<&Takeover> {
-        let theirs = other.takeover.as_ref().map(|last| last.number);
-        self.takeover.as_ref().filter(|ours| Some(ours.number) > theirs)
-    }
-
-    /// The writer's sessionless connections from before this epoch are fenced.
-    pub(crate) fn sessionless_floor(&self, writer: Writer) -> AccessEpoch {
-        match &self.takeover {
-            None => AccessEpoch::default(),
-            Some(last) if last.writer == writer => last.sessionless_floor,
-            Some(last) => last.access,
-        }
+impl Validate for FencePolicy {
+    fn validate(&self) -> Validity {
+        let FencePolicy { revoked, access: _, has_detached_host: _, release, barred } = self;
+        at_most(release.grants.len(), 2 * (SEATS_MAX + 1))?;
+        at_most(barred.len(), FENCE_ITEMS_MAX).and(revoked.validate())?;
+        barred.iter().try_for_each(|client| host_name(&client.host))
     }
 }
 

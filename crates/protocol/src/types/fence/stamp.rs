@@ -7,7 +7,7 @@
 //!
 //! So a write that lands after a new connection's first write was still awaited after that
 //! connection had begun to write, and the two are concurrent. Unlike a fence, this shuts no live
-//! host out, and so it applies to shared volumes too.
+//! host out. It applies wherever no seat keeps the writers apart: to shared volumes and anonymous clients.
 //!
 //! A client can be checked only a few times for each reply. So a connection whose writes keep being
 //! refused puts a [`StampHold`] on the stamp, and new writers then wait before they change it.
@@ -22,6 +22,11 @@ newtype! {
     /// A random number. Stamps are only compared for equality, so a log that has gone back in a
     /// promotion does not take a later one for current.
     WriterStamp(u32)
+}
+
+newtype! {
+    /// A random number by which the log knows the connection that has asked for a hold.
+    ConnectionNonce(u64)
 }
 
 /// How long a new writer must wait before it changes the stamp. Such a change ends the hold.

@@ -128,7 +128,9 @@ impl Proposer {
         }
         // The hosts of either site may have seen writes that these images lack, and the operator may
         // have acknowledged every earlier loss. So this counts as a new loss for both.
-        if !older.is_empty() || candidates.iter().any(|it| !base.has(it.placement.node)) {
+        let goes_back =
+            !older.is_empty() || candidates.iter().any(|it| !base.has(it.placement.node));
+        if goes_back {
             for site in Site::BOTH {
                 promoted.losses[site.index()] = base.losses[site.index()] + 1;
                 promoted.mark_unclean_exit(site);
@@ -139,6 +141,9 @@ impl Proposer {
         promoted.id.timeline =
             Timeline { promotions, term: self.term.expect("a term has just begun") };
         let timeline = promoted.id.timeline;
+        if goes_back || candidates.iter().any(|it| it.damaged) {
+            promoted.era.0 = promoted.era.0.wrapping_add(timeline.term.nonce | 1);
+        }
         promoted.restarts.retain(|(shard, _)| !lost.contains(shard));
         promoted.restarts.extend(lost.iter().map(|shard| (*shard, timeline)));
         self.propose(promoted, Rule::Promotion, context);

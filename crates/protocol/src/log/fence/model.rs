@@ -1,0 +1,1 @@
+//! Explores every short history of a few hosts against the real log.

@@ -1,0 +1,97 @@
+//! Keeps a write that a host sends again, by a new path, from landing on another host's.
+//!
+//! NBD gives a write no identity. So when a path has ended with replies unaccounted for, the same
+//! bytes for the same sectors may be a repeat, which must not be applied, or a new write, which must.
+//! That matters only if another writer has since written there, and an error is then right for both.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::log::Write;
+use crate::types::extent::{Content, Extent};
+use crate::types::fence::Authority;
+use crate::types::position::Index;
+use crate::types::validate::{Validate, Validity, at_most, in_range};
+
+/// How many grants' writes are kept.
+const GRANTS_MAX: usize = 16;
+
+/// How many writes of each are kept. QEMU has 16 in flight, and the largest request has 128 parts.
+const WRITES_MAX: usize = 128;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Kept {
+    path: Index,
+    extent: Extent,
+    digest: u32,
+    is_overwritten: bool,
+}
+
+/// The last writes of each grant on a shared volume. The newest grant and write come last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct LastWrites(Vec<(Index, VecDeque<Kept>)>);
+
+fn digest(write: &Write) -> u32 {
+    match &write.piece.content {
+        Content::Data(data) => XxHash3_64::oneshot(data) as u32,
+        Content::Zero(_) | Content::Lost(_) => 0,
+    }
+}
+
+impl LastWrites {
+    /// Whether `write` is the same as one by an earlier path that another writer has overwritten.
+    pub(super) fn may_repeat(&self, write: &Write) -> bool {
+        let Authority::Granted { grant, path, .. } = write.token.authority else { return false };
+        let extent = write.piece.extent();
+        let own = self.0.iter().filter(|it| it.0 == grant).flat_map(|it| &it.1);
+        own.take_while(|it| it.path < path)
+            .any(|it| it.is_overwritten && it.extent == extent && it.digest == digest(write))
+    }
+
+    /// Takes in a write that has been applied. It `is_overwritten` if it has left out sectors of later ones.
+    pub(super) fn note(&mut self, write: &Write, is_overwritten: bool) {
+        let extent = write.piece.extent();
+        let own = match write.token.authority {
+            Authority::Granted { grant, path, .. } => {
+                let at = self.0.iter().position(|it| it.0 == grant);
+                Some((grant, path, at.map(|at| self.0.remove(at).1).unwrap_or_default()))
+            }
+            Authority::Anonymous { .. } => None,
+        };
+        for other in self.0.iter_mut().flat_map(|it| &mut it.1) {
+            other.is_overwritten |= other.extent.overlaps(extent);
+        }
+        let Some((grant, path, mut kept)) = own else { return };
+        // A host that writes the same sectors again has had its reply, or has given the write up.
+        if let Some(at) = kept.iter().rposition(|it| it.extent == extent) {
+            kept.remove(at);
+        } else if kept.len() >= WRITES_MAX {
+            kept.pop_front();
+        }
+        let at = kept.partition_point(|it| it.path <= path);
+        kept.insert(at, Kept { path, extent, digest: digest(write), is_overwritten });
+        if self.0.len() >= GRANTS_MAX {
+            self.0.remove(0);
+        }
+        self.0.push((grant, kept));
+    }
+
+    /// Forgets the writes of a path whose host has had every reply.
+    pub(super) fn forget(&mut self, path: Index) {
+        self.0.retain_mut(|(_, kept)| {
+            kept.retain(|it| it.path != path);
+            !kept.is_empty()
+        });
+    }
+}
+
+impl Validate for LastWrites {
+    fn validate(&self) -> Validity {
+        at_most(self.0.len(), GRANTS_MAX)?;
+        self.0.iter().try_for_each(|(_, kept)| {
+            at_most(kept.len(), WRITES_MAX).and(in_range(kept.iter().map(|it| it.extent)))
+        })
+    }
+}

@@ -1,0 +1,217 @@
+//! Which grant may write in each of a volume's seats, and by which path.
+//!
+//! Grants and paths are indexes of the log, so "older" is a comparison, and a seat needs no list of
+//! those that it has shut out.
+
+use serde::{Deserialize, Serialize};
+
+use crate::mutants::{self, Mutant};
+use crate::types::fence::{Client, Fenced, GrantId, SEATS_MAX, SeatId, SeatStatus, Tenant};
+use crate::types::outcome::Failure;
+use crate::types::position::Index;
+use crate::types::validate::{Validate, Validity, at_most, seat_name};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Occupant {
+    tenant: Tenant,
+    /// The grant's earlier paths have ended.
+    path: Index,
+}
+
+impl Occupant {
+    pub(super) fn new(grant: GrantId, path: Index, client: Option<Client>) -> Occupant {
+        Occupant { tenant: Tenant { grant, is_connected: client.is_some(), client }, path }
+    }
+
+    fn number(&self) -> Index {
+        self.tenant.grant.number
+    }
+
+    fn check_path(&self, path: Index) -> Result<(), Fenced> {
+        let has_ended = path < self.path && !mutants::active(Mutant::KeepOldPath);
+        if has_ended { Err(Fenced::OldPath) } else { Ok(()) }
+    }
+
+    /// Makes `path` the only one, if the grant is `client`'s or nobody's yet.
+    pub(super) fn open(&mut self, client: Client, path: Index) -> Result<(), Fenced> {
+        let is_anothers = self.tenant.client.as_ref().is_some_and(|bound| *bound != client);
+        if is_anothers && !mutants::active(Mutant::ShareGrant) {
+            return Err(Fenced::Bound);
+        }
+        *self = Occupant::new(self.tenant.grant, path, Some(client));
+        Ok(())
+    }
+
+    pub(super) fn leave(&mut self, path: Index) {
+        if path == self.path {
+            (self.path, self.tenant.is_connected) = (path.next(), false);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Seat {
+    name: Option<String>,
+    /// Older grants never write again.
+    floor: Index,
+    last_write: Index,
+    holder: Option<Occupant>,
+    heir: Option<Occupant>,
+}
+
+impl Seat {
+    pub(super) fn has_holder(&self) -> bool {
+        self.holder.is_some()
+    }
+
+    /// Whether any grant has ever held it.
+    pub(super) fn has_been_taken(&self) -> bool {
+        self.floor > Index(0)
+    }
+
+    /// Says whether `grant` holds the seat. It fails if that path of the grant can never write.
+    pub(super) fn is_held_by(&self, grant: Index, path: Index) -> Result<bool, Fenced> {
+        match &self.holder {
+            Some(holder) if holder.number() == grant => holder.check_path(path).map(|()| true),
+            _ if grant >= self.floor => Ok(false),
+            _ if mutants::active(Mutant::SpareFormerWriter) => Ok(true),
+            _ => Err(Fenced::Replaced),
+        }
+    }
+
+    /// The holder or the heir, if that is `grant`.
+    pub(super) fn occupant(&mut self, grant: Index) -> Option<&mut Occupant> {
+        self.holder.iter_mut().chain(&mut self.heir).find(|it| it.number() == grant)
+    }
+
+    /// Requires that a process has missed no write since its `first_use`, and that the holder has gone
+    /// or has had time to show that it is at work.
+    pub(super) fn check_free(&self, first_use: Index, has_waited: bool) -> Result<(), Failure> {
+        if self.last_write > first_use && !mutants::active(Mutant::TakeAfterStaleRead) {
+            return Err(Fenced::Outrun.into());
+        }
+        let is_held = self.holder.as_ref().is_some_and(|it| it.tenant.is_connected);
+        let must_wait = is_held && !has_waited && !mutants::active(Mutant::TakeWithoutWaiting);
+        if must_wait { Err(Failure::Held) } else { Ok(()) }
+    }
+
+    pub(super) fn give_to(&mut self, holder: Occupant) {
+        self.floor = self.floor.max(holder.number());
+        self.heir.take_if(|heir| heir.number() <= holder.number());
+        self.holder = Some(holder);
+    }
+
+    pub(super) fn promise_to(&mut self, heir: Occupant) {
+        self.heir = Some(heir);
+    }
+
+    /// The heir, if this is its grant and its path.
+    pub(super) fn heir(&self, grant: Index, path: Index) -> Result<Occupant, Fenced> {
+        let heir = self.heir.as_ref().filter(|it| it.number() == grant).ok_or(Fenced::Replaced)?;
+        heir.check_path(path).map(|()| heir.clone())
+    }
+
+    fn occupants(&self) -> impl Iterator<Item = &Occupant> {
+        self.holder.iter().chain(&self.heir)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.occupants().next().is_none()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Seats {
+    /// That of the volume's plain name. Every write counts as one of this seat's.
+    pub(super) plain: Seat,
+    named: Vec<(SeatId, Seat)>,
+    /// Stands for every seat that is not listed. It has the highest floor of those that were dropped.
+    unlisted: Seat,
+}
+
+impl Seats {
+    pub(super) fn get(&self, id: SeatId) -> &Seat {
+        match id {
+            SeatId::NONE => &self.plain,
+            _ => self.named.iter().find(|it| it.0 == id).map_or(&self.unlisted, |it| &it.1),
+        }
+    }
+
+    pub(super) fn listed(&mut self, id: SeatId) -> Option<&mut Seat> {
+        match id {
+            SeatId::NONE => Some(&mut self.plain),
+            _ => self.named.iter_mut().find(|it| it.0 == id).map(|it| &mut it.1),
+        }
+    }
+
+    /// Lists a seat, if need be in place of the one that has been empty for longest.
+    pub(super) fn list(&mut self, id: SeatId, name: Option<&str>) -> Result<&mut Seat, Failure> {
+        if self.listed(id).is_none() {
+            let seat = Seat { name: name.map(String::from), ..self.unlisted.clone() };
+            if self.named.len() >= SEATS_MAX {
+                let empty = self.named.iter().enumerate().filter(|(_, it)| it.1.is_empty());
+                let (at, _) =
+                    empty.min_by_key(|(_, it)| it.1.floor).ok_or(Failure::TooManySeats)?;
+                self.unlisted.floor = self.unlisted.floor.max(self.named.remove(at).1.floor);
+            }
+            self.named.push((id, seat));
+        }
+        Ok(self.listed(id).expect("it has just been listed"))
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Seat> {
+        std::iter::once(&self.plain).chain(self.named.iter().map(|(_, seat)| seat))
+    }
+
+    fn all_mut(&mut self) -> impl Iterator<Item = &mut Seat> {
+        std::iter::once(&mut self.plain).chain(self.named.iter_mut().map(|(_, seat)| seat))
+    }
+
+    pub(super) fn note_write(&mut self, id: SeatId, index: Index) {
+        self.plain.last_write = index;
+        self.listed(id).into_iter().for_each(|seat| seat.last_write = index);
+    }
+
+    /// For a volume that ceases to be shared, whose writers would otherwise all have been outrun.
+    pub(super) fn forget_shared_writes(&mut self) {
+        self.plain.last_write = Index(0);
+    }
+
+    /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`.
+    pub(super) fn release(&mut self, grants: &[GrantId], now: Index) {
+        let is_named = |it: &Occupant| {
+            grants.contains(&it.tenant.grant) || mutants::active(Mutant::ReleaseAnyHolder)
+        };
+        for seat in self.all_mut().filter(|seat| seat.occupants().any(is_named)) {
+            (seat.floor, seat.holder, seat.heir) = (now, None, None);
+        }
+    }
+
+    /// Every grant has ended. The holders stay, to keep anonymous clients off their guests' disks.
+    pub(super) fn note_new_era(&mut self) {
+        for seat in self.all_mut() {
+            seat.heir = None;
+            seat.holder.iter_mut().for_each(|holder| holder.tenant.is_connected = false);
+        }
+    }
+
+    pub(super) fn status(&self) -> Vec<SeatStatus> {
+        let tenant = |it: &Option<Occupant>| it.as_ref().map(|it| it.tenant.clone());
+        let status = |Seat { name, holder, heir, .. }: &Seat| SeatStatus {
+            name: name.clone(),
+            holder: tenant(holder),
+            heir: tenant(heir),
+        };
+        self.all().filter(|seat| !seat.is_empty()).map(status).collect()
+    }
+}
+
+impl Validate for Seats {
+    fn validate(&self) -> Validity {
+        at_most(self.named.len(), SEATS_MAX)?;
+        self.all().chain([&self.unlisted]).try_for_each(|seat| {
+            seat_name(&seat.name)?;
+            seat.occupants().try_for_each(|it| it.tenant.validate().and(it.path.validate()))
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! The gateways' requests that have been applied and might yet be sent again.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::mutants::{self, Mutant};
+use crate::types::ids::{GatewayId, Incarnation};
+use crate::types::outcome::{Description, Failure};
+use crate::types::position::{Fingerprint, Origin, RequestId};
+
+/// How many runs of one gateway are remembered. A dead run's requests may arrive among those of the
+/// live one, which is forgotten only if this many others come between two of its own.
+const RUNS_MAX: usize = 8;
+
+/// What a gateway is told of its entry, besides that it has committed.
+pub(crate) type Verdict = Result<Option<Description>, Failure>;
+
+/// For each gateway, the run that was heard last comes first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RequestHistories(BTreeMap<GatewayId, Vec<RequestHistory>>);
+
+impl RequestHistories {
+    pub(super) fn of(&mut self, origin: Origin) -> &mut RequestHistory {
+        let Origin { gateway, incarnation, .. } = origin;
+        let runs = self.0.entry(gateway).or_default();
+        match runs.iter().position(|run| run.incarnation == incarnation) {
+            Some(0) => {}
+            Some(at) => runs[..=at].rotate_right(1),
+            None => {
+                let forgets = mutants::active(Mutant::ForgetOtherRuns);
+                runs.truncate(if forgets { 0 } else { RUNS_MAX - 1 });
+                runs.reserve_exact(1);
+                runs.insert(0, RequestHistory { incarnation, ..RequestHistory::default() });
+            }
+        }
+        &mut runs[0]
+    }
+}
+
+/// Those of one run of one gateway.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RequestHistory {
+    incarnation: Incarnation,
+    low_water: RequestId,
+    ids: BTreeMap<RequestId, Fingerprint>,
+    /// For those of `ids` that are changes of fences. A repeat gets the same verdict.
+    verdicts: Vec<(RequestId, Verdict)>,
+}
+
+impl RequestHistory {
+    /// Says whether a request is new, and not a repeat. It fails if it can be shown to be neither.
+    /// A gateway that has not gone back waits for no answer below its low-water mark.
+    pub(super) fn is_new(&mut self, origin: Origin) -> Result<bool, Failure> {
+        if origin.low_water > self.low_water {
+            self.low_water = origin.low_water;
+            while self.ids.first_key_value().is_some_and(|(id, _)| *id < self.low_water) {
+                self.ids.pop_first();
+            }
+            self.verdicts.retain(|(id, _)| *id >= origin.low_water);
+        }
+        match self.ids.get(&origin.id) {
+            None if origin.id >= self.low_water => Ok(true),
+            Some(known) if *known == origin.fingerprint => Ok(false),
+            _ => Err(Failure::IdReused),
+        }
+    }
+
+    pub(super) fn note(&mut self, origin: Origin) {
+        self.ids.insert(origin.id, origin.fingerprint);
+    }
+
+    /// Makes a `change` unless it is a repeat, and returns the verdict that it had when it was made.
+    pub(super) fn once(&mut self, origin: Origin, change: impl FnOnce() -> Verdict) -> Verdict {
+        if self.is_new(origin)? {
+            self.note(origin);
+            self.verdicts.push((origin.id, change()));
+        }
+        let known = self.verdicts.iter().rfind(|(id, _)| *id == origin.id);
+        known.map_or(Err(Failure::IdReused), |(_, verdict)| *verdict)
+    }
+}

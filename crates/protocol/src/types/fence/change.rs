@@ -1,0 +1,123 @@
+//! What a gateway asks of a volume's fences on behalf of a host.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Attachment, Authority, ConnectionNonce, FencingToken, GrantId, NameHash, SeatId, StampHold,
+    WriterStamp,
+};
+use crate::types::position::Index;
+use crate::types::validate::{Validate, Validity, host_name, seat_name};
+
+/// How long a connected holder must have written nothing before a process may take its seat. The
+/// source of a migration is that quiet, and a guest at work is not.
+pub const QUIET: Duration = Duration::from_secs(1);
+
+/// A host in its handshake.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applicant {
+    pub attachment: Attachment,
+    /// See [`Client::host`](super::Client::host).
+    pub host: Option<String>,
+    pub seat: Option<String>,
+}
+
+impl Applicant {
+    pub fn token(&self, grant: GrantId, path: Index, stamp: WriterStamp) -> FencingToken {
+        let seat = SeatId::of(self.seat.as_deref());
+        FencingToken {
+            attachment: self.attachment,
+            host: self.host.as_deref().map(NameHash::of),
+            era: grant.era,
+            authority: Authority::Granted { seat, grant: grant.number, path },
+            stamp,
+        }
+    }
+}
+
+/// The first four are answered with a description, whose `now` names the new grant or path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FenceChange {
+    /// Gives a local process a grant and its first path. It disturbs nobody.
+    Issue(Applicant),
+    /// Issues a grant for a host to show. It takes the seat at once or, for a handover, when it asks to.
+    Claim { applicant: Applicant, is_handover: bool },
+    /// Gives a process a new path, and ends its earlier ones. One that has been replaced may still read.
+    Reopen { applicant: Applicant, grant: GrantId },
+    /// Does the same for a claimed grant, which from then on belongs to this gateway and host.
+    Show { applicant: Applicant, grant: GrantId },
+    /// Asks for the seat, before a path's first write. That ends the writes of all older grants.
+    /// The answer `Shared` lets the path write too, but only with stamps.
+    Take { token: FencingToken, taker: Taker },
+    /// Ends a path whose last connection has gone. It `was_answered` if its host has had every reply.
+    Leave { token: FencingToken, was_answered: bool },
+    /// Gives the volume a new stamp, before a connection's first write. The connection may use `stamp`
+    /// at once only if the one that it replaces is `known`, which is the one that the connection could
+    /// use so far. Otherwise the answer is `OldStamp`. If `token` is fenced the stamp stays, so that a
+    /// client which cannot write does not disturb those that can.
+    ///
+    /// If the stamp is held, the answer is `StampHeld`. The gateway then waits, and names that
+    /// answer in `waited`. If another new writer has changed the stamp by then, that serves both.
+    StartWriting {
+        token: FencingToken,
+        known: Option<WriterStamp>,
+        stamp: WriterStamp,
+        waited: Option<(WriterStamp, StampHold)>,
+    },
+    /// Holds the current stamp, unless `token` is fenced. The answer `OldStamp` names that stamp.
+    HoldStamp { token: FencingToken, connection: ConnectionNonce, hold: StampHold },
+    /// Ends the hold on the stamp, if no other connection has asked for it too.
+    ReleaseStamp { connection: ConnectionNonce },
+}
+
+/// Who asks for a seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Taker {
+    /// A host that has shown a claimed grant. The claim was the operator's word, so it never waits.
+    Claimed,
+    /// A local process. It is refused if the seat has been written since `first_use`, and is answered
+    /// `Held` while the holder is connected, unless it `has_waited` for [`QUIET`].
+    Process {
+        host: Option<String>,
+        seat: Option<String>,
+        first_use: Index,
+        has_waited: bool,
+        is_inherited: bool,
+    },
+}
+
+impl FenceChange {
+    /// Whether it is answered with a description.
+    pub fn is_described(&self) -> bool {
+        self.applicant().is_some()
+    }
+
+    fn applicant(&self) -> Option<&Applicant> {
+        match self {
+            FenceChange::Issue(applicant)
+            | FenceChange::Claim { applicant, .. }
+            | FenceChange::Reopen { applicant, .. }
+            | FenceChange::Show { applicant, .. } => Some(applicant),
+            FenceChange::Take { .. }
+            | FenceChange::Leave { .. }
+            | FenceChange::StartWriting { .. }
+            | FenceChange::HoldStamp { .. }
+            | FenceChange::ReleaseStamp { .. } => None,
+        }
+    }
+}
+
+/// The log itself refuses an index that it has not reached.
+impl Validate for FenceChange {
+    fn validate(&self) -> Validity {
+        match (self, self.applicant()) {
+            (FenceChange::Take { taker: Taker::Process { host, seat, .. }, .. }, _)
+            | (_, Some(Applicant { attachment: _, host, seat })) => {
+                host_name(host).and(seat_name(seat))
+            }
+            _ => Ok(()),
+        }
+    }
+}

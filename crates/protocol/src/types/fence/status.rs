@@ -1,0 +1,58 @@
+//! What a node tells the manager about one volume's fences.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Client, FencePolicy, Fenced, GrantId, SEATS_MAX};
+use crate::types::ids::GatewayId;
+use crate::types::validate::{Validate, Validity, at_most, host_name, seat_name};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FenceStatus {
+    pub policy: FencePolicy,
+    /// Those that have a holder or an heir.
+    pub seats: Vec<SeatStatus>,
+    /// The writer that was last refused, until the holder or the access changes.
+    pub refused: Option<Refusal>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatStatus {
+    pub name: Option<String>,
+    pub holder: Option<Tenant>,
+    /// The grant that was last claimed for a handover, until it takes the seat.
+    pub heir: Option<Tenant>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    pub grant: GrantId,
+    /// A claimed grant has none until it is shown.
+    pub client: Option<Client>,
+    /// It stays set if the gateway dies.
+    pub is_connected: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    pub gateway: GatewayId,
+    pub reason: Fenced,
+    /// Whether the writer has a grant, and is not known to have left.
+    pub is_connected: bool,
+}
+
+impl Validate for FenceStatus {
+    fn validate(&self) -> Validity {
+        let FenceStatus { policy, seats, refused: _ } = self;
+        at_most(seats.len(), SEATS_MAX + 1).and(policy.validate())?;
+        seats.iter().try_for_each(|SeatStatus { name, holder, heir }| {
+            seat_name(name).and(holder.validate()).and(heir.validate())
+        })
+    }
+}
+
+impl Validate for Tenant {
+    fn validate(&self) -> Validity {
+        let Tenant { grant, client, is_connected: _ } = self;
+        client.iter().try_for_each(|client| host_name(&client.host)).and(grant.number.validate())
+    }
+}
