@@ -1,65 +1,35 @@
-//! The gateway, which sends each request of a host to a replica that can serve it.
+//! The gateway, which decides everything between a host's bytes and the nodes.
 //!
-//! The gateway hides failures by sending a request again, to whichever replica then reports an open
-//! route. The log drops duplicates, so a resent write is applied once. Every write carries an
-//! expiry time, after which no sequencer accepts it. The gateway reports an error only after that
-//! time, so a write that failed cannot be ordered after a later one. In case a node's clock
-//! has stood still, a write also carries a mark: see `node/view/recent_writes.rs`. One that keeps
-//! being overtaken [reserves its place](crate::log::reservations) instead.
-//!
-//! A gateway whose process was paused may hold writes of hosts that gave up long ago and have since
-//! written the same blocks through another gateway. So it sends no write for a short time after it
-//! resumes, in which its driver finds out which hosts have disconnected. A gateway that
-//! was cut off may hold such writes too, and their hosts' closes may have been lost. So a write that
-//! has waited for its first turn or through an outage, or was overtaken while it was held up, is sent
-//! only once the driver has checked its host.
+//! - `interface` is what its driver says about hosts, whatever protocol they speak.
+//! - `hosts` knows who each host is, and whether its requests may still be sent.
+//! - `admission` says when there is room for a request.
+//! - `router` sends it to a replica, and again if that fails.
 
-mod acknowledged;
-mod cuts;
-mod job;
-mod shard;
-mod shards;
-#[cfg(test)]
-mod tests;
-mod timeout_scan;
+mod admission;
+mod hosts;
+mod interface;
+mod router;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::acknowledged::{Acknowledged, PointChanges};
-use self::acknowledged::{Commit, SavedPoints};
-pub use self::cuts::Cuts;
-use self::cuts::UnreportedCuts;
-use self::job::Jobs;
-pub use self::shard::SEND_DEADLINE;
-use self::shard::{Context, SendOutcome, Shard, WindowWait};
-use self::shards::Shards;
-use self::timeout_scan::TimeoutScan;
-use crate::connections::{Change, Connections, Heard};
-use crate::log::fence::SessionChange;
-use crate::machine::Rejection;
-use crate::types::class::Class;
-use crate::types::config::Timeline;
-use crate::types::extent::{Extent, Piece};
-use crate::types::fence::{FencingToken, SessionNumber, WriterStamp};
-use crate::types::ids::{
-    GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId, newtype,
+use self::hosts::{Hosts, Need};
+pub use self::interface::{
+    Accepted, CheckId, ConnectionId, Demand, Handshake, HostEffect, HostEvent, HostRequest,
+    Identity, Proof,
 };
+pub use self::router::{
+    Acknowledged, Command, Cuts, PointChanges, Router, RouterInput, RouterOutput, SEND_DEADLINE,
+};
+use crate::machine::Rejection;
+use crate::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
 use crate::types::layout::Placement;
-use crate::types::outcome::{Failure, Outcome};
 use crate::types::store::ImageId;
-use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
-use crate::types::validate::{Validity, require};
-use crate::util::ready_queue::ReadyQueue;
+use crate::types::time::Instant;
 use crate::util::rng::Rng;
-use crate::wire::message::{GroupMessage, Reply, Route};
 use crate::{Effect, Event, Machine};
-
-/// How long writes are held after a pause. It is long enough for the driver to read what the kernel
-/// has buffered for each socket, and so to see a close that is queued behind that data.
-const RESUME_DELAY: Duration = Duration::from_millis(250);
 
 newtype! {
     /// The driver's id for a request. It is unique among the requests that are not yet answered.
@@ -80,354 +50,125 @@ impl VolumeAddress {
     }
 }
 
-/// A host's request, of any size. The gateway splits it into parts.
-#[derive(Clone, Debug)]
-pub enum Command {
-    Read(Extent),
-    /// Writes data or zeros.
-    Write(Piece, FencingToken),
-    /// Asks which ranges of the extent hold data.
-    Map(Extent),
-    /// Asks for what a new connection must know of the volume. It is as fresh as a read.
-    Describe,
-    /// Opens, registers or closes a host's session on a volume. The answer is [`Outcome::Written`],
-    /// or [`Failure::Fenced`] if the command opens a session that may not write. The driver sends a
-    /// volume's session changes one at a time, to keep their order.
-    Session(SessionNumber, SessionChange),
+/// What the gateway's earlier runs have had its driver save.
+#[derive(Clone, Debug, Default)]
+pub struct Saved {
+    /// A group's copies are told these as soon as the driver has given its placements.
+    pub points: Acknowledged,
+    pub cuts: Cuts,
 }
 
-impl Command {
-    /// Checks that a node's `outcome` is an answer to this command.
-    fn validate_outcome(&self, outcome: &Outcome) -> Validity {
-        match self {
-            Command::Read(extent) => outcome.validate_read(*extent),
-            Command::Map(extent) => outcome.validate_map(*extent),
-            Command::Describe => {
-                require(matches!(outcome, Outcome::Described(_)), "it is not a description")
-            }
-            Command::Write(..) | Command::Session(..) => outcome.validate_written(),
+impl Saved {
+    /// Carries out a [`GatewayOutput::SavePoints`].
+    pub fn change_points(&mut self, changes: PointChanges) {
+        for (shard, point) in changes {
+            match point {
+                Some(point) => self.points.insert(shard, point),
+                None => self.points.remove(&shard),
+            };
         }
-    }
-
-    fn is_logged(&self) -> bool {
-        matches!(self, Command::Write(..) | Command::Session(..))
     }
 }
 
 /// What the driver tells the gateway.
 #[derive(Debug)]
 pub enum GatewayInput {
-    /// The nodes that hold a group's replicas, including replicas that are being moved away. The
-    /// driver sends this before the group's first request, and again whenever it changes.
+    Host(ConnectionId, HostEvent),
+    /// See [`RouterInput::Placements`].
     Placements(GroupId, Vec<Placement>),
-    /// The nodes to stay connected to although no request needs them, so that a path that is broken
-    /// shows before a host depends on it. It replaces the previous set.
+    /// See [`RouterInput::KeepConnected`].
     KeepConnected(BTreeSet<NodeId>),
-    /// The nodes that the operator has removed, of which the driver delivers no more messages. A thief
-    /// may have forged their commits, so those fail no write, and the shard's next commit replaces them.
-    /// Until then they still reveal a rollback. It replaces the previous set.
+    /// See [`RouterInput::Removed`].
     Removed(BTreeSet<NodeId>),
-    /// A request, and how long it has already waited in the driver. One [`GatewayOutput::Done`]
-    /// answers it within 10 seconds, including that wait. The driver bounds the number of
-    /// outstanding requests.
-    Request(Tag, VolumeAddress, Command, Duration),
-    /// The host has disconnected, so the request is not sent again. It is still answered, once it
-    /// can no longer be ordered after a later write.
-    Abandon(Tag),
-    /// The host was still waiting for this write after the driver had heard of this stamp.
-    Confirmed(Tag, WriterStamp),
-    /// The host still waits for this write.
-    HostChecked(Tag),
     /// The driver has carried out the last [`GatewayOutput::SavePoints`], or waits no longer for its disk.
     PointsSaved,
+    /// Begin no further request. The process ends once it [has no writes](Gateway::has_writes_under_way).
+    Stop,
 }
 
 /// What the gateway tells the driver.
 #[derive(Debug)]
 pub enum GatewayOutput {
-    /// The duration is the longest [peer wait](GroupMessage::Reply) of the request's parts, together
-    /// with the wait for the gateway's own disk.
-    Done(Tag, Result<Outcome, Failure>, Duration),
-    /// The log has refused a part of this write because the volume has this stamp. The write waits
-    /// for [`GatewayInput::Confirmed`] or [`GatewayInput::Abandon`], or else fails in time.
-    Confirm(Tag, WriterStamp),
-    /// This write has waited for its first turn, through an outage, or while its blocks were
-    /// rewritten. It waits for
-    /// [`GatewayInput::HostChecked`] or [`GatewayInput::Abandon`], or else fails in time.
-    /// See [`Gateway::with_host_checks`].
-    CheckHost(Tag),
-    /// Save these in place of the last, for [`Gateway::with_cuts`]. Nothing waits for that.
+    Host(ConnectionId, HostEffect),
+    /// Save these in place of the last. Nothing waits for that.
     SaveCuts(Cuts),
-    /// Save these changes, for [`Gateway::with_acknowledged`]. Writes wait for the answer, which is
-    /// [`GatewayInput::PointsSaved`]. So it must come well within a [`LEASE`], whatever the disk does.
+    /// Save these changes. Writes wait for [`GatewayInput::PointsSaved`], so that must come well within
+    /// a lease, whatever the disk does.
     SavePoints(PointChanges),
-}
-
-type ShardId = (GroupId, ShardIndex);
-/// Identifies a queue of unsent requests. Each shard has one for each class.
-type QueueId = (ShardId, Class);
-
-fn queues_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = QueueId> {
-    shard.waiting_classes().map(move |class| (id, class))
-}
-
-fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> {
-    placements.iter().copied().filter(|placement| placement.shard == shard).collect()
 }
 
 /// The gateway's state machine.
 pub struct Gateway {
-    context: Context,
-    last_event: Instant,
-    resuming_until: Instant,
-    jobs: Jobs,
-    placements: BTreeMap<GroupId, Vec<Placement>>,
-    kept_connected: BTreeSet<NodeId>,
-    shards: Shards,
-    cuts: UnreportedCuts,
-    points: SavedPoints,
-    /// The shards that have requests outstanding.
-    busy: TimeoutScan<ShardId>,
-    /// The queues that may have something to send.
-    ready: ReadyQueue<QueueId>,
-    /// The queues that wait for room in a window.
-    blocked: BTreeMap<WindowWait, ReadyQueue<QueueId>>,
+    hosts: Hosts,
+    router: Router,
+    /// It is empty between polls, and is kept for its capacity.
+    routed: Vec<Effect<RouterOutput>>,
 }
 
 impl Gateway {
-    pub fn incarnation(&self) -> Incarnation {
-        self.context.incarnation
-    }
-
-    /// The driver must pass a new `seed` at every start. A gateway keeps no request on disk, so it
-    /// sends no write until all the writes of its previous incarnation have expired.
-    pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant) -> Gateway {
-        let context = Context {
-            id,
-            incarnation: Incarnation(Rng::new(seed).next_u32()),
-            site,
-            writes_from: now + with_drift(REQUEST_LIFE),
-            checks_hosts: false,
-            connections: Connections::new(now),
-            windows: BTreeMap::new(),
-            removed: BTreeSet::new(),
-        };
+    /// The driver must pass a new `seed` at every start.
+    pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant, saved: Saved) -> Gateway {
+        let mut rng = Rng::new(seed);
         Gateway {
-            context,
-            last_event: now,
-            resuming_until: now,
-            jobs: Jobs::default(),
-            placements: BTreeMap::new(),
-            kept_connected: BTreeSet::new(),
-            shards: Shards::default(),
-            cuts: UnreportedCuts::default(),
-            points: SavedPoints::default(),
-            busy: TimeoutScan::default(),
-            ready: ReadyQueue::default(),
-            blocked: BTreeMap::new(),
+            hosts: Hosts::new(rng.next_u64()),
+            router: Router::new(id, site, rng.next_u64(), now, saved),
+            routed: Vec::new(),
         }
     }
 
-    /// For a driver whose hosts can leave unnoticed, and which answers [`GatewayOutput::CheckHost`].
-    pub fn with_host_checks(mut self) -> Gateway {
-        self.context.checks_hosts = true;
-        self
+    /// Whether the connection's announced request may be sent.
+    pub fn is_admitted(&self, connection: ConnectionId) -> bool {
+        self.hosts.is_admitted(connection)
     }
 
-    /// For a driver that answers [`GatewayOutput::SavePoints`]. It takes the points that earlier runs have
-    /// saved. A group's copies are told them as soon as the driver has given its placements.
-    pub fn with_acknowledged(mut self, points: Acknowledged) -> Gateway {
-        self.points = SavedPoints::inheriting(points);
-        self
+    /// Whether a request that has not been sent should fail now, so that its host is answered in time.
+    pub fn is_overdue(&self, now: Instant, connection: ConnectionId, demand: Demand) -> bool {
+        self.hosts.is_overdue(now, connection, demand)
     }
 
-    /// Takes the last [`GatewayOutput::SaveCuts`] of an earlier run.
-    pub fn with_cuts(mut self, cuts: Cuts) -> Gateway {
-        self.cuts.all = cuts;
-        self
+    pub fn has_writes_under_way(&self) -> bool {
+        self.hosts.has_writes_under_way()
     }
 
-    /// Whether the process has just resumed from a pause. While this holds, the driver should
-    /// abandon the requests of hosts that have disconnected.
-    pub fn is_resuming(&self, now: Instant) -> bool {
-        self.was_paused(now) || now < self.resuming_until
+    fn route(&mut self, now: Instant, event: Event<RouterInput>) {
+        self.feed_router(now);
+        self.router.handle(now, event);
     }
 
-    fn was_paused(&self, now: Instant) -> bool {
-        now.since(self.last_event) > LEASE
+    /// Returns whether the hosts had anything for the router.
+    fn feed_router(&mut self, now: Instant) -> bool {
+        let inputs = self.hosts.take_router_inputs();
+        let has_inputs = inputs.len() > 0;
+        inputs.for_each(|input| self.router.handle(now, Event::Local(input)));
+        has_inputs
     }
 
-    fn handle_changes(&mut self, now: Instant) {
-        for change in self.context.connections.take_changes() {
-            self.handle_change(now, change);
-        }
-    }
-
-    fn handle_change(&mut self, now: Instant, change: Change) {
-        if let Change::Up(Peer::Node(node)) = change {
-            self.points.greet(&mut self.context.connections, node);
-        }
-        for (id, shard) in self.shards.all() {
-            match change {
-                Change::Up(Peer::Node(node)) => shard.watch(now, &mut self.context, node),
-                Change::Down(Peer::Node(node)) => shard.disconnect(now, &mut self.context, node),
-                Change::Up(_) | Change::Down(_) => return,
-            }
-            self.ready.extend(queues_of(id, shard));
-        }
-    }
-
-    fn handle_message(
-        &mut self,
-        now: Instant,
-        node: NodeId,
-        group: GroupId,
-        message: GroupMessage,
-    ) {
-        let timeline = self.timeline(group);
-        let mut commit = None;
-        let mut shards = self.shards.of(group);
-        let Some((id, shard)) = shards.find(|(_, shard)| shard.has_replica_on(node)) else {
-            return;
-        };
-        match message {
-            GroupMessage::Route(route, absence, held) => {
-                // Our placements may be old, and the node may have another shard by now.
-                let route = if held == Some(id.1) { route } else { Route::Closed };
-                shard.set_route(now, node, Some(route));
-                if matches!(route, Route::Open(_)) {
-                    shard.set_absence(absence);
-                    self.cuts.note_open_route(id, absence.is_some());
-                    shard.recall_reads(now, &mut self.context, |_| true);
+    fn poll_router(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
+        self.router.poll(now, &mut self.routed);
+        for effect in self.routed.drain(..) {
+            match effect {
+                Effect::Dial(peer) => effects.push(Effect::Dial(peer)),
+                Effect::StopDialling(peer) => effects.push(Effect::StopDialling(peer)),
+                Effect::Close(peer) => effects.push(Effect::Close(peer)),
+                Effect::Send(peer, message) => effects.push(Effect::Send(peer, message)),
+                Effect::Local(RouterOutput::SaveCuts(cuts)) => {
+                    effects.push(Effect::Local(GatewayOutput::SaveCuts(cuts)));
                 }
-            }
-            GroupMessage::Reply(request, reply, peer_wait) => {
-                let is_leased = self.context.connections.holds_lease(now, Peer::Node(node));
-                // A promotion may have given the write up. None becomes active within a lease of the
-                // survivor's end, but a reply can wait for longer in the socket of a paused gateway.
-                let reply = match reply {
-                    Reply::Committed(point) if Some(point.timeline) < timeline => {
-                        Reply::Failed(Failure::Unavailable)
-                    }
-                    Reply::Committed(_) if !is_leased => Reply::Retry,
-                    reply => reply,
-                };
-                let is_of_write = matches!(reply, Reply::Committed(_));
-                let reply = (reply, peer_wait);
-                let (context, jobs) = (&mut self.context, &mut self.jobs);
-                commit = shard.handle_reply(now, context, jobs, node, request, reply);
-                if !is_of_write {
-                    shard.recall_reads(now, &mut self.context, |better| better == node);
+                Effect::Local(RouterOutput::SavePoints(changes)) => {
+                    effects.push(Effect::Local(GatewayOutput::SavePoints(changes)));
                 }
-            }
-            _ => return,
-        }
-        if let Some(commit) = commit.and_then(|commit| self.points.hold(commit)) {
-            shard.release_commit(now, &mut self.jobs, commit, timeline);
-        }
-        self.ready.extend(queues_of(id, shard));
-    }
-
-    /// The newest timeline in which a write of the group has committed.
-    fn timeline(&mut self, group: GroupId) -> Option<Timeline> {
-        self.shards.of(group).map(|(_, shard)| shard.timeline(&self.context)).max()
-    }
-
-    fn release_commit(&mut self, now: Instant, commit: Commit) {
-        let (id, timeline) = (commit.shard, self.timeline(commit.shard.0));
-        let shard = self.shards.get_mut(id).expect("a commit's shard is in use");
-        shard.release_commit(now, &mut self.jobs, commit, timeline);
-        self.ready.extend(queues_of(id, shard));
-    }
-
-    fn handle_input(&mut self, now: Instant, input: GatewayInput) {
-        match input {
-            GatewayInput::Placements(group, placements) => {
-                for (id, shard) in self.shards.of(group) {
-                    shard.set_placements(now, &mut self.context, placements_in(&placements, id.1));
-                    // A group that was empty has had its points dropped.
-                    self.points.note_change(id);
+                Effect::Local(RouterOutput::Done(tag, result, peer_wait)) => {
+                    self.hosts.finish(now, tag, result, peer_wait);
                 }
-                self.points.set_placements(now, &mut self.context.connections, group, &placements);
-                self.placements.insert(group, placements);
-            }
-            GatewayInput::KeepConnected(nodes) => {
-                let connections = &mut self.context.connections;
-                nodes.iter().for_each(|node| connections.dial(now, Peer::Node(*node)));
-                for node in std::mem::replace(&mut self.kept_connected, nodes) {
-                    connections.release(now, Peer::Node(node));
+                Effect::Local(RouterOutput::Confirm(tag, stamp)) => {
+                    self.hosts.hold(now, tag, Need::Stamp(stamp));
                 }
-            }
-            GatewayInput::Removed(nodes) => self.context.removed = nodes,
-            GatewayInput::Request(tag, address, command, waited) => {
-                let id = (address.group, address.shard);
-                let shard = self.shards.get_or_insert_with(id, || {
-                    let placements =
-                        self.placements.get(&address.group).map_or(&[][..], Vec::as_slice);
-                    self.cuts.watch(id);
-                    let mut shard = Shard::new(now, id, self.cuts.all.get(&id).copied());
-                    if let Some(&(point, node)) = self.points.all.get(&id) {
-                        shard.note_commit(point, node);
-                    }
-                    shard.set_placements(
-                        now,
-                        &mut self.context,
-                        placements_in(placements, address.shard),
-                    );
-                    shard
-                });
-                for part in self.jobs.start(tag, id, command, now.before(waited)) {
-                    shard.enqueue(now.before(waited), address.volume, part);
+                Effect::Local(RouterOutput::CheckHost(tag)) => {
+                    self.hosts.hold(now, tag, Need::Check)
                 }
-                self.busy.insert(id);
-                self.ready.extend(queues_of(id, shard));
-            }
-            GatewayInput::Abandon(tag) => {
-                self.jobs.abandon(tag);
-                self.release(tag);
-            }
-            GatewayInput::Confirmed(tag, stamp) => {
-                self.jobs.confirm(tag, stamp);
-                self.release(tag);
-            }
-            GatewayInput::HostChecked(tag) => {
-                self.jobs.note_host_seen(tag, now);
-                self.release(tag);
-            }
-            GatewayInput::PointsSaved => {
-                self.points.finish_save().into_iter().for_each(|it| self.release_commit(now, it));
+                Effect::Local(RouterOutput::TakeSeat(tag)) => self.hosts.hold(now, tag, Need::Seat),
             }
         }
-    }
-
-    /// Queues the parts of a write that have waited for the driver to confirm it.
-    fn release(&mut self, tag: Tag) {
-        let Some((id, parts)) = self.jobs.take_unconfirmed(tag) else { return };
-        let shard = self.shards.get_mut(id).expect("a request's shard is in use");
-        parts.into_iter().for_each(|part| shard.requeue(part));
-        self.ready.extend(queues_of(id, shard));
-    }
-
-    fn handle_tick(&mut self, now: Instant) {
-        self.busy.visit(|id| {
-            let shard = self.shards.get_mut(id).expect("a busy shard is in use");
-            shard.fail_overdue(now, &mut self.context, &mut self.jobs);
-            shard.recall_reads(now, &mut self.context, |_| false);
-            self.ready.extend(queues_of(id, shard));
-            shard.is_busy()
-        });
-    }
-
-    /// Picks the next queue to send from, starting with those whose window has room again. Queues
-    /// are served round robin, so that a busy shard cannot keep a node's window to itself.
-    fn next_ready(&mut self) -> Option<QueueId> {
-        let mut unblocked = self.blocked.iter_mut().filter(|(it, _)| it.has_room(&self.context));
-        let Some((&wait, waiting)) = unblocked.next() else { return self.ready.pop() };
-        let id = waiting.pop();
-        if waiting.is_empty() {
-            self.blocked.remove(&wait);
-        }
-        id
     }
 }
 
@@ -436,46 +177,45 @@ impl Machine for Gateway {
     type Output = GatewayOutput;
 
     fn handle(&mut self, now: Instant, event: Event<GatewayInput>) {
-        if self.was_paused(now) {
-            self.resuming_until = now + RESUME_DELAY;
-            self.context.writes_from = self.context.writes_from.max(self.resuming_until);
-        }
-        self.last_event = now;
-        let heard = self.context.connections.handle(now, event);
-        self.handle_changes(now);
-        match heard {
-            Some(Heard::Group(Peer::Node(node), group, message)) => {
-                self.handle_message(now, node, group, message);
-                self.handle_changes(now);
+        self.hosts.set_resuming(self.router.is_resuming(now));
+        let input = match event {
+            Event::Local(GatewayInput::Host(id, event)) => {
+                return self.hosts.handle(now, id, event);
             }
-            Some(Heard::Tick) => self.handle_tick(now),
-            Some(Heard::Local(input)) => self.handle_input(now, input),
-            Some(Heard::Group(..)) | None => {}
-        }
+            Event::Local(GatewayInput::Stop) => return self.hosts.stop(),
+            Event::Local(GatewayInput::Placements(group, it)) => RouterInput::Placements(group, it),
+            Event::Local(GatewayInput::KeepConnected(nodes)) => RouterInput::KeepConnected(nodes),
+            Event::Local(GatewayInput::Removed(nodes)) => RouterInput::Removed(nodes),
+            Event::Local(GatewayInput::PointsSaved) => RouterInput::PointsSaved,
+            Event::Connected(peer) => return self.route(now, Event::Connected(peer)),
+            Event::Disconnected(peer) => return self.route(now, Event::Disconnected(peer)),
+            Event::Message(peer, message) => return self.route(now, Event::Message(peer, message)),
+            Event::Tick => {
+                self.hosts.tick(now);
+                return self.route(now, Event::Tick);
+            }
+        };
+        self.route(now, Event::Local(input));
     }
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
-        while let Some(queue @ (id, class)) = self.next_ready() {
-            let shard = self.shards.get_mut(id).expect("a ready queue belongs to a known shard");
-            match shard.send_batch(now, class, &mut self.context, &mut self.jobs) {
-                SendOutcome::Done => {}
-                SendOutcome::More => self.ready.push(queue),
-                SendOutcome::WindowFull(wait) => self.blocked.entry(wait).or_default().push(queue),
+        self.feed_router(now);
+        loop {
+            self.poll_router(now, effects);
+            self.hosts.admit_waiting(now);
+            if !self.feed_router(now) {
+                break;
             }
         }
-        self.context.connections.flush(effects);
-        let cuts = self.cuts.scan(now, &mut self.shards);
-        effects.extend(cuts.map(GatewayOutput::SaveCuts).map(Effect::Local));
-        let points = self.points.start_save(&mut self.shards);
-        effects.extend(points.map(GatewayOutput::SavePoints).map(Effect::Local));
-        effects.extend(self.jobs.take_answers().map(Effect::Local));
+        let outputs = self.hosts.take_effects().map(|(id, it)| GatewayOutput::Host(id, it));
+        effects.extend(outputs.map(Effect::Local));
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
-        self.context.connections.take_rejections()
+        self.router.take_rejections()
     }
 
     fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        self.context.connections.round_trip(peer)
+        self.router.round_trip(peer)
     }
 }

@@ -1,0 +1,325 @@
+//! One host's connection, from the shard's answer to its handshake until it has gone.
+
+use std::time::Duration;
+
+use super::Need;
+use super::calls::Question;
+use super::checks::Checks;
+use super::grantee::{Grantee, Seat};
+use super::shared::{Link, Shared};
+use super::stamps::Stamps;
+use crate::gateway::Tag;
+use crate::gateway::admission::Permit;
+use crate::gateway::interface::{Accepted, CheckId, Demand, HostEffect, HostRequest};
+use crate::gateway::router::{Command, RouterInput};
+use crate::types::fence::FencingToken;
+use crate::types::outcome::{Failure, Outcome};
+use crate::types::time::Instant;
+
+/// How far an announced request has got.
+enum Stage {
+    /// It waits for a record of the first use, a seat or a stamp.
+    Preparing,
+    Queued,
+    /// A write's stamp has become old in the queue. Renewing it saves sending data in vain.
+    Renewing(Permit),
+    Admitted(Permit),
+}
+
+/// The request that has been announced, and not yet sent.
+struct Next {
+    demand: Demand,
+    stage: Stage,
+    /// Why it will fail. It is admitted all the same, because its payload must be read.
+    failure: Option<Failure>,
+    /// Whether a probe has just succeeded. The write then goes on, even if there is a newer stamp.
+    was_probed: bool,
+}
+
+impl Next {
+    fn is_being_prepared(&self) -> bool {
+        matches!(self.stage, Stage::Preparing | Stage::Renewing(_))
+    }
+}
+
+pub(super) struct Connection {
+    pub(super) link: Link,
+    pub(super) barred: Option<Failure>,
+    /// It has the token, although a connection that has a seat needs no stamp.
+    stamps: Stamps,
+    /// An anonymous connection has none.
+    grantee: Option<Grantee>,
+    /// The writes that the log has refused for lack of a seat.
+    unseated: Vec<Tag>,
+    next: Option<Next>,
+    last_admitted: Instant,
+    has_written: bool,
+    /// How many of its writes the router has.
+    writes: usize,
+    checks: Checks,
+}
+
+impl Connection {
+    pub(super) fn new(link: Link, stamps: Stamps, grantee: Option<Grantee>) -> Connection {
+        Connection {
+            link,
+            barred: None,
+            stamps,
+            grantee,
+            unseated: Vec::new(),
+            next: None,
+            last_admitted: Instant::default(),
+            has_written: false,
+            writes: 0,
+            checks: Checks::default(),
+        }
+    }
+
+    /// What ends the handshake, or must precede that.
+    pub(super) fn greet(&self, accepted: Accepted) -> HostEffect {
+        let unrecorded = self.grantee.as_ref().and_then(Grantee::unrecorded_grant);
+        unrecorded.map_or(HostEffect::Greet(Ok(accepted)), HostEffect::Record)
+    }
+
+    /// Returns its token, and whether the log may have made a note of its path.
+    pub(super) fn close(mut self, now: Instant, shared: &mut Shared) -> (FencingToken, bool) {
+        self.withdraw(now, shared);
+        for tag in shared.running.orphan(&mut shared.admission, self.link.id) {
+            shared.abandon(now, tag);
+        }
+        (self.stamps.token(), self.grantee.is_some_and(|it| it.is_noted))
+    }
+
+    pub(super) fn has_written(&self) -> bool {
+        self.has_written
+    }
+
+    pub(super) fn is_admitted(&self) -> bool {
+        matches!(self.next, Some(Next { stage: Stage::Admitted(_), .. }))
+    }
+
+    /// Takes the shard's answer to what the gateway has asked for this connection.
+    pub(super) fn take_answer(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        question: Question,
+        answer: Result<Outcome, Failure>,
+    ) {
+        let link = self.link;
+        let result = match (question, &mut self.grantee) {
+            (Question::FirstUse, Some(it)) => it.take_date(shared, link, answer),
+            (Question::Seat, Some(it)) => it.take_verdict(now, shared, link, answer),
+            (Question::Stamp, _) => self.stamps.take_answer(now, shared, link, answer),
+            _ => unreachable!("the connection has not asked that"),
+        };
+        let Err(failure) = result else { return };
+        match (question, failure, &mut self.grantee) {
+            (Question::Stamp, Failure::NotSeated, Some(grantee)) => {
+                grantee.revise(Seat::Unasked);
+                return self.unseated.extend(self.stamps.take_refused());
+            }
+            (Question::Stamp, ..) => {
+                self.stamps.take_refused().for_each(|it| shared.fail(it, failure))
+            }
+            (Question::Seat, ..) => self.unseated.drain(..).for_each(|it| shared.fail(it, failure)),
+            _ => return self.fail_next(failure),
+        }
+        if self.next.as_ref().is_some_and(|it| it.demand.writes) {
+            self.fail_next(failure);
+        }
+    }
+
+    pub(super) fn note_recorded(&mut self, shared: &mut Shared, has_succeeded: bool) {
+        let result = has_succeeded.then_some(()).ok_or(Failure::Unrecorded);
+        self.grantee
+            .as_mut()
+            .expect("only a grant is recorded")
+            .note_recorded(shared, self.link, result);
+        if let Err(failure) = result {
+            self.fail_next(failure);
+        }
+    }
+
+    fn fail_next(&mut self, failure: Failure) {
+        if let Some(next) = self.next.as_mut().filter(|it| it.is_being_prepared()) {
+            next.failure = Some(failure);
+        }
+    }
+
+    pub(super) fn announce(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        demand: Demand,
+        checks: usize,
+    ) {
+        let next =
+            Next { demand, stage: Stage::Preparing, failure: self.barred, was_probed: false };
+        assert!(self.next.replace(next).is_none(), "two requests are announced at once");
+        assert!(!(demand.writes && demand.is_glance), "a write is announced as a glance");
+        self.has_written |= demand.writes;
+        self.checks.note_used(now, checks);
+        self.advance_next(now, shared);
+    }
+
+    pub(super) fn withdraw(&mut self, now: Instant, shared: &mut Shared) {
+        match self.next.take().map(|next| next.stage) {
+            Some(Stage::Queued) => shared.admission.leave(self.link.id),
+            Some(Stage::Renewing(permit) | Stage::Admitted(permit)) => {
+                shared.admission.release(now, permit, Duration::ZERO);
+            }
+            Some(Stage::Preparing) | None => {}
+        }
+    }
+
+    pub(super) fn take_permit(&mut self, now: Instant, permit: Permit) {
+        self.next.as_mut().expect("only an announced request waits").stage =
+            Stage::Renewing(permit);
+        self.last_admitted = now;
+    }
+
+    pub(super) fn send(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        tag: Tag,
+        request: HostRequest,
+        waited: Duration,
+    ) {
+        let Some(Next { demand, stage: Stage::Admitted(permit), failure, .. }) = self.next.take()
+        else {
+            panic!("a request is sent without having been admitted");
+        };
+        assert_eq!(demand.writes, matches!(request, HostRequest::Write(_)), "it was announced so");
+        if shared.is_stopping {
+            // Its permit is never released, which bounds the number of such requests.
+            return;
+        }
+        if let Some(failure) = self.barred.or(failure) {
+            shared.admission.release(now, permit, Duration::ZERO);
+            self.checks.note_reply(tag);
+            let (result, is_unserved) = (Err(failure), failure == Failure::Unavailable);
+            let done = HostEffect::Done { tag, result, is_unserved };
+            return shared.effects.push((self.link.id, done));
+        }
+        let (token, probes) = (self.stamps.token(), self.stamps.probes());
+        let command = match request {
+            HostRequest::Read(extent) => Command::Read(extent, token),
+            HostRequest::Write(piece) => Command::Write(piece, token),
+            HostRequest::Map(extent) => Command::Map(extent, token),
+        };
+        self.writes += usize::from(demand.writes);
+        shared.running.start(tag, self.link.id, permit, probes);
+        shared.to_router.push(RouterInput::Request(tag, self.link.address, command, waited));
+    }
+
+    pub(super) fn note_done(&mut self, shared: &mut Shared, tag: Tag, writes: bool) {
+        self.checks.note_reply(tag);
+        self.writes -= usize::from(writes);
+        if writes {
+            self.unseated.retain(|it| *it != tag);
+            self.stamps.note_done(shared, self.link, tag, self.writes == 0);
+        }
+    }
+
+    /// The router holds a write until it has what it needs.
+    pub(super) fn hold(&mut self, now: Instant, shared: &mut Shared, tag: Tag, need: Need) {
+        match (need, &mut self.grantee) {
+            (Need::Stamp(stamp), grantee) => {
+                grantee.iter_mut().for_each(|it| it.revise(Seat::Shared));
+                self.stamps.refuse(shared, self.link, tag, stamp);
+            }
+            (Need::Seat, Some(grantee)) => {
+                grantee.revise(Seat::Unasked);
+                self.unseated.push(tag);
+            }
+            // No honest node asks an anonymous connection to take a seat.
+            (Need::Seat, None) => shared.abandon(now, tag),
+            (Need::Check, Some(grantee)) if !grantee.needs_checks() => shared.resume(tag, None),
+            (Need::Check, _) => self.checks.add(tag),
+        }
+    }
+
+    pub(super) fn see(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        check: CheckId,
+        is_there: bool,
+        checks: usize,
+    ) {
+        self.checks.note_used(now, checks);
+        self.checks.see(now, shared, check, is_there);
+        if self.stamps.see(now, shared, check, is_there)
+            && let Some(next) = self.next.as_mut().filter(|it| it.is_being_prepared())
+        {
+            next.was_probed = true;
+        }
+    }
+
+    /// Takes every step that has become possible.
+    pub(super) fn advance(&mut self, now: Instant, shared: &mut Shared) {
+        if self.advance_next(now, shared) {
+            shared.effects.push((self.link.id, HostEffect::Admitted));
+        }
+        if !self.unseated.is_empty() && matches!(self.seat(now, shared), Seat::Taken | Seat::Shared)
+        {
+            for tag in std::mem::take(&mut self.unseated) {
+                self.hold(now, shared, tag, Need::Check);
+            }
+        }
+        let is_being_prepared = self.next.as_ref().is_some_and(Next::is_being_prepared);
+        self.stamps.advance(shared, self.link, self.checks.used(), is_being_prepared);
+        let writes = self.writes - self.stamps.refused_writes() - self.unseated.len();
+        self.checks.advance(now, shared, self.link, writes);
+    }
+
+    /// Asks for the seat, if that is due.
+    fn seat(&mut self, now: Instant, shared: &mut Shared) -> Seat {
+        let Some(grantee) = &mut self.grantee else { return Seat::Shared };
+        grantee.ask_for_seat(now, shared, self.link, self.stamps.token());
+        grantee.seat
+    }
+
+    /// Returns whether this has admitted the announced request.
+    fn advance_next(&mut self, now: Instant, shared: &mut Shared) -> bool {
+        while self.prepare_next(now, shared) {
+            let next = self.next.as_mut().expect("it has been prepared");
+            if let Stage::Renewing(permit) = std::mem::replace(&mut next.stage, Stage::Queued) {
+                next.stage = Stage::Admitted(permit);
+                return true;
+            }
+            let (Link { id, address, .. }, demand) = (self.link, next.demand);
+            if let Some(permit) = shared.admission.ask(now, id, address, demand, self.last_admitted)
+            {
+                self.take_permit(now, permit);
+            }
+        }
+        false
+    }
+
+    /// Whether there is a request whose preparation is now complete. For most that takes nothing.
+    fn prepare_next(&mut self, now: Instant, shared: &mut Shared) -> bool {
+        let Some(next) = self.next.as_mut().filter(|it| it.is_being_prepared()) else {
+            return false;
+        };
+        let Demand { writes, is_glance, since, .. } = next.demand;
+        if is_glance || next.failure.is_some() || std::mem::take(&mut next.was_probed) {
+            return true;
+        }
+        if self.grantee.as_mut().is_some_and(|it| !it.prepare_use(shared, self.link)) {
+            return false;
+        }
+        if !writes {
+            return true;
+        }
+        let is_ready = match self.seat(now, shared) {
+            Seat::Shared => {
+                self.stamps.prepare_write(now, shared, self.link, (since, self.checks.used()))
+            }
+            seat => Ok(seat == Seat::Taken),
+        };
+        is_ready.inspect_err(|failure| self.fail_next(*failure)) != Ok(false)
+    }
+}

@@ -1,0 +1,127 @@
+//! The state that all of a gateway's connections share.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::calls::{Call, Calls, Question};
+use super::paths::Paths;
+use super::running::Running;
+use crate::gateway::admission::Admission;
+use crate::gateway::interface::{CheckId, ConnectionId, HostEffect, Proof};
+use crate::gateway::router::{Command, RouterInput};
+use crate::gateway::{Tag, VolumeAddress};
+use crate::types::fence::{NameHash, WriterStamp};
+use crate::types::ids::VolumeId;
+use crate::types::outcome::Failure;
+use crate::types::time::Instant;
+use crate::util::rng::Rng;
+use crate::util::tables::Map;
+
+/// What never changes about a connection.
+#[derive(Clone, Copy)]
+pub(super) struct Link {
+    pub(super) id: ConnectionId,
+    pub(super) address: VolumeAddress,
+    /// The name in its host's certificate.
+    pub(super) certified_host: Option<NameHash>,
+}
+
+/// A volume that has connections.
+#[derive(Default)]
+pub(super) struct OpenVolume {
+    pub(super) connections: BTreeSet<ConnectionId>,
+    /// The stamp that the gateway has last heard of.
+    pub(super) stamp: WriterStamp,
+}
+
+pub(super) struct Shared {
+    pub(super) rng: Rng,
+    pub(super) volumes: Map<VolumeId, OpenVolume>,
+    pub(super) admission: Admission,
+    pub(super) running: Running,
+    pub(super) calls: Calls,
+    pub(super) paths: Paths,
+    /// Whether requests are now neither begun nor answered. Their hosts will send them again.
+    pub(super) is_stopping: bool,
+    /// When each connection that sits out a wait is to be looked at again.
+    alarms: BTreeSet<(Instant, ConnectionId)>,
+    last_check: CheckId,
+    pub(super) to_router: Vec<RouterInput>,
+    pub(super) effects: Vec<(ConnectionId, HostEffect)>,
+}
+
+impl Shared {
+    pub(super) fn new(seed: u64) -> Shared {
+        Shared {
+            rng: Rng::new(seed),
+            volumes: Map::default(),
+            admission: Admission::default(),
+            running: Running::default(),
+            calls: Calls::default(),
+            paths: Paths::default(),
+            is_stopping: false,
+            alarms: BTreeSet::new(),
+            last_check: CheckId(0),
+            to_router: Vec::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    pub(super) fn newest_stamp(&mut self, link: Link) -> &mut WriterStamp {
+        &mut self.volumes.entry(link.address.volume).or_default().stamp
+    }
+
+    pub(super) fn call(
+        &mut self,
+        call: Call,
+        to: VolumeAddress,
+        command: Command,
+        waited: Duration,
+    ) {
+        self.to_router.push(RouterInput::Request(self.calls.start(call), to, command, waited));
+    }
+
+    pub(super) fn ask(&mut self, link: Link, question: Question, command: Command) {
+        let call = Call { asker: Some((link.id, question)), turn_of: None };
+        self.call(call, link.address, command, Duration::ZERO);
+    }
+
+    /// Sends nothing more that a connection has asked.
+    pub(super) fn cancel_questions(&mut self, id: ConnectionId) {
+        self.to_router.extend(self.calls.of(id).map(RouterInput::Abandon));
+    }
+
+    pub(super) fn ask_for_check(&mut self, link: Link, proof: Proof) -> CheckId {
+        self.last_check.0 += 1;
+        self.effects.push((link.id, HostEffect::Check(self.last_check, proof)));
+        self.last_check
+    }
+
+    /// Lets a write go on whose host has passed a check, for a new `stamp` if one is given.
+    pub(super) fn resume(&mut self, tag: Tag, stamp: Option<WriterStamp>) {
+        self.running.resume(&mut self.admission, tag);
+        self.to_router.push(match stamp {
+            Some(stamp) => RouterInput::Confirmed(tag, stamp),
+            None => RouterInput::HostChecked(tag),
+        });
+    }
+
+    pub(super) fn abandon(&mut self, now: Instant, tag: Tag) {
+        self.running.note_left(now, tag);
+        self.to_router.push(RouterInput::Abandon(tag));
+    }
+
+    pub(super) fn fail(&mut self, tag: Tag, failure: Failure) {
+        self.running.note_refusal(tag, failure);
+        self.to_router.push(RouterInput::Abandon(tag));
+    }
+
+    pub(super) fn wake_at(&mut self, at: Instant, link: Link) {
+        self.alarms.insert((at, link.id));
+    }
+
+    pub(super) fn pop_due(&mut self, now: Instant) -> Option<ConnectionId> {
+        self.alarms.first().filter(|(at, _)| *at <= now)?;
+        self.alarms.pop_first().map(|(_, id)| id)
+    }
+}

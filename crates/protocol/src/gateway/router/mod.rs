@@ -1,0 +1,443 @@
+//! The half of the gateway that faces the nodes. It sends each request to a replica that can serve it.
+//! Its driver is the [`Gateway`](super::Gateway), or a test that needs a bare client of the nodes.
+//!
+//! The gateway hides failures by sending a request again, to whichever replica then reports an open
+//! route. The log drops duplicates, so a resent write is applied once. Every write carries an
+//! expiry time, after which no sequencer accepts it. The gateway reports an error only after that
+//! time, so a write that failed cannot be ordered after a later one. In case a node's clock
+//! has stood still, a write also carries a mark: see `node/view/recent_writes.rs`. One that keeps
+//! being overtaken [reserves its place](crate::log::reservations) instead.
+//!
+//! A gateway whose process was paused may hold writes of hosts that gave up long ago and have since
+//! written the same blocks through another gateway. So it sends no write for a short time after it
+//! resumes, in which its driver finds out which hosts have disconnected. A gateway that
+//! was cut off may hold such writes too, and their hosts' closes may have been lost. So a write that
+//! has waited for its first turn or through an outage, or was overtaken while it was held up, is sent
+//! only once the driver has checked its host.
+
+mod acknowledged;
+mod cuts;
+mod job;
+mod shard;
+mod shards;
+#[cfg(test)]
+mod tests;
+mod timeout_scan;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub use self::acknowledged::{Acknowledged, PointChanges};
+use self::acknowledged::{Commit, SavedPoints};
+pub use self::cuts::Cuts;
+use self::cuts::UnreportedCuts;
+use self::job::Jobs;
+pub use self::shard::SEND_DEADLINE;
+use self::shard::{Context, SendOutcome, Shard, WindowWait};
+use self::shards::Shards;
+use self::timeout_scan::TimeoutScan;
+use super::{Saved, Tag, VolumeAddress};
+use crate::connections::{Change, Connections, Heard};
+use crate::machine::Rejection;
+use crate::types::class::Class;
+use crate::types::config::Timeline;
+use crate::types::extent::{Extent, Piece};
+use crate::types::fence::{FenceChange, FencingToken, WriterStamp};
+use crate::types::ids::{
+    GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
+};
+use crate::types::layout::Placement;
+use crate::types::outcome::{Failure, Outcome};
+use crate::types::store::ImageId;
+use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
+use crate::types::validate::{Validity, require};
+use crate::util::ready_queue::ReadyQueue;
+use crate::util::rng::Rng;
+use crate::wire::message::{GroupMessage, Reply, Route};
+use crate::{Effect, Event, Machine};
+
+/// How long writes are held after a pause. It is long enough for the driver to read what the kernel
+/// has buffered for each socket, and so to see a close that is queued behind that data.
+const RESUME_DELAY: Duration = Duration::from_millis(250);
+
+/// A host's request, of any size. The gateway splits it into parts.
+#[derive(Clone, Debug)]
+pub enum Command {
+    Read(Extent, FencingToken),
+    /// Writes data or zeros.
+    Write(Piece, FencingToken),
+    /// Asks which ranges of the extent hold data.
+    Map(Extent, FencingToken),
+    /// Asks for what a new connection must know of the volume. It is as fresh as a read.
+    Describe,
+    /// Changes who may write, or the volume's stamp.
+    Change(Box<FenceChange>),
+}
+
+impl From<FenceChange> for Command {
+    fn from(change: FenceChange) -> Command {
+        Command::Change(Box::new(change))
+    }
+}
+
+impl Command {
+    /// Checks that a node's `outcome` is an answer to this command.
+    fn validate_outcome(&self, outcome: &Outcome) -> Validity {
+        match self {
+            Command::Read(extent, _) => outcome.validate_read(*extent),
+            Command::Map(extent, _) => outcome.validate_map(*extent),
+            Command::Write(..) => outcome.validate_written(),
+            Command::Change(change) if !change.is_described() => outcome.validate_written(),
+            Command::Describe | Command::Change(_) => {
+                require(matches!(outcome, Outcome::Described(_)), "it is not a description")
+            }
+        }
+    }
+
+    fn is_logged(&self) -> bool {
+        matches!(self, Command::Write(..) | Command::Change(_))
+    }
+}
+
+/// What the driver tells the router.
+#[derive(Debug)]
+pub enum RouterInput {
+    /// The nodes that hold a group's replicas, including replicas that are being moved away. The
+    /// driver sends this before the group's first request, and again whenever it changes.
+    Placements(GroupId, Vec<Placement>),
+    /// The nodes to stay connected to although no request needs them, so that a path that is broken
+    /// shows before a host depends on it. It replaces the previous set.
+    KeepConnected(BTreeSet<NodeId>),
+    /// The nodes that the operator has removed, of which the driver delivers no more messages. A thief
+    /// may have forged their commits, so those fail no write, and the shard's next commit replaces them.
+    /// Until then they still reveal a rollback. It replaces the previous set.
+    Removed(BTreeSet<NodeId>),
+    /// A request, and how long it has already waited in the driver. One [`RouterOutput::Done`]
+    /// answers it within 10 seconds, including that wait. The driver bounds the number of
+    /// outstanding requests.
+    Request(Tag, VolumeAddress, Command, Duration),
+    /// The host has disconnected, so the request is not sent again. It is still answered, once it
+    /// can no longer be ordered after a later write.
+    Abandon(Tag),
+    /// The host was still waiting for this write after the driver had heard of this stamp.
+    Confirmed(Tag, WriterStamp),
+    /// The host still waits for this write.
+    HostChecked(Tag),
+    /// The driver has carried out the last [`RouterOutput::SavePoints`], or waits no longer for its disk.
+    PointsSaved,
+}
+
+/// What the router tells the driver.
+#[derive(Debug)]
+pub enum RouterOutput {
+    /// The duration is the longest [peer wait](GroupMessage::Reply) of the request's parts, together
+    /// with the wait for the gateway's own disk.
+    Done(Tag, Result<Outcome, Failure>, Duration),
+    /// The log has refused a part of this write because the volume has this stamp. The write waits
+    /// for [`RouterInput::Confirmed`] or [`RouterInput::Abandon`], or else fails in time.
+    Confirm(Tag, WriterStamp),
+    /// This write has waited for its first turn, through an outage, or while its blocks were
+    /// rewritten. It waits for
+    /// [`RouterInput::HostChecked`] or [`RouterInput::Abandon`], or else fails in time.
+    CheckHost(Tag),
+    /// The log has refused a part of this write because its grant lacks the seat. It waits as for a check.
+    TakeSeat(Tag),
+    /// Save these in place of the last, for [`Saved::cuts`]. Nothing waits for that.
+    SaveCuts(Cuts),
+    /// Save these changes, for [`Saved::points`]. Writes wait for the answer, which is
+    /// [`RouterInput::PointsSaved`]. So it must come well within a [`LEASE`], whatever the disk does.
+    SavePoints(PointChanges),
+}
+
+type ShardId = (GroupId, ShardIndex);
+/// Identifies a queue of unsent requests. Each shard has one for each class.
+type QueueId = (ShardId, Class);
+
+fn queues_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = QueueId> {
+    shard.waiting_classes().map(move |class| (id, class))
+}
+
+fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> {
+    placements.iter().copied().filter(|placement| placement.shard == shard).collect()
+}
+
+/// The requests that are under way, and the routes to their shards.
+pub struct Router {
+    context: Context,
+    last_event: Instant,
+    resuming_until: Instant,
+    jobs: Jobs,
+    placements: BTreeMap<GroupId, Vec<Placement>>,
+    kept_connected: BTreeSet<NodeId>,
+    shards: Shards,
+    cuts: UnreportedCuts,
+    points: SavedPoints,
+    /// The shards that have requests outstanding.
+    busy: TimeoutScan<ShardId>,
+    /// The queues that may have something to send.
+    ready: ReadyQueue<QueueId>,
+    /// The queues that wait for room in a window.
+    blocked: BTreeMap<WindowWait, ReadyQueue<QueueId>>,
+}
+
+impl Router {
+    /// The driver must pass a new `seed` at every start. A gateway keeps no request on disk, so it
+    /// sends no write until all the writes of its previous incarnation have expired.
+    pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant, saved: Saved) -> Router {
+        let context = Context {
+            id,
+            incarnation: Incarnation(Rng::new(seed).next_u32()),
+            site,
+            writes_from: now + with_drift(REQUEST_LIFE),
+            connections: Connections::new(now),
+            windows: BTreeMap::new(),
+            removed: BTreeSet::new(),
+        };
+        Router {
+            context,
+            last_event: now,
+            resuming_until: now,
+            jobs: Jobs::default(),
+            placements: BTreeMap::new(),
+            kept_connected: BTreeSet::new(),
+            shards: Shards::default(),
+            cuts: UnreportedCuts::inheriting(saved.cuts),
+            points: SavedPoints::inheriting(saved.points),
+            busy: TimeoutScan::default(),
+            ready: ReadyQueue::default(),
+            blocked: BTreeMap::new(),
+        }
+    }
+
+    /// Whether the process has just resumed from a pause. While this holds, the driver should
+    /// abandon the requests of hosts that have disconnected.
+    pub fn is_resuming(&self, now: Instant) -> bool {
+        self.was_paused(now) || now < self.resuming_until
+    }
+
+    fn was_paused(&self, now: Instant) -> bool {
+        now.since(self.last_event) > LEASE
+    }
+
+    fn handle_changes(&mut self, now: Instant) {
+        for change in self.context.connections.take_changes() {
+            self.handle_change(now, change);
+        }
+    }
+
+    fn handle_change(&mut self, now: Instant, change: Change) {
+        if let Change::Up(Peer::Node(node)) = change {
+            self.points.greet(&mut self.context.connections, node);
+        }
+        for (id, shard) in self.shards.all() {
+            match change {
+                Change::Up(Peer::Node(node)) => shard.watch(now, &mut self.context, node),
+                Change::Down(Peer::Node(node)) => shard.disconnect(now, &mut self.context, node),
+                Change::Up(_) | Change::Down(_) => return,
+            }
+            self.ready.extend(queues_of(id, shard));
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        group: GroupId,
+        message: GroupMessage,
+    ) {
+        let timeline = self.timeline(group);
+        let mut commit = None;
+        let mut shards = self.shards.of(group);
+        let Some((id, shard)) = shards.find(|(_, shard)| shard.has_replica_on(node)) else {
+            return;
+        };
+        match message {
+            GroupMessage::Route(route, absence, held) => {
+                // Our placements may be old, and the node may have another shard by now.
+                let route = if held == Some(id.1) { route } else { Route::Closed };
+                shard.set_route(now, node, Some(route));
+                if matches!(route, Route::Open(_)) {
+                    shard.set_absence(absence);
+                    self.cuts.note_open_route(id, absence.is_some());
+                    shard.recall_reads(now, &mut self.context, |_| true);
+                }
+            }
+            GroupMessage::Reply(request, reply, peer_wait) => {
+                let is_leased = self.context.connections.holds_lease(now, Peer::Node(node));
+                // A promotion may have given the write up. None becomes active within a lease of the
+                // survivor's end, but a reply can wait for longer in the socket of a paused gateway.
+                let reply = match reply {
+                    Reply::Committed(point) if Some(point.timeline) < timeline => {
+                        Reply::Failed(Failure::Unavailable)
+                    }
+                    Reply::Committed(_) if !is_leased => Reply::Retry,
+                    reply => reply,
+                };
+                let is_of_write = matches!(reply, Reply::Committed(_));
+                let reply = (reply, peer_wait);
+                let (context, jobs) = (&mut self.context, &mut self.jobs);
+                commit = shard.handle_reply(now, context, jobs, node, request, reply);
+                if !is_of_write {
+                    shard.recall_reads(now, &mut self.context, |better| better == node);
+                }
+            }
+            _ => return,
+        }
+        if let Some(commit) = commit {
+            self.points.hold(commit);
+        }
+        self.ready.extend(queues_of(id, shard));
+    }
+
+    /// The newest timeline in which a write of the group has committed.
+    fn timeline(&mut self, group: GroupId) -> Option<Timeline> {
+        self.shards.of(group).map(|(_, shard)| shard.timeline(&self.context)).max()
+    }
+
+    fn release_commit(&mut self, now: Instant, commit: Commit) {
+        let (id, timeline) = (commit.shard, self.timeline(commit.shard.0));
+        let shard = self.shards.get_mut(id).expect("a commit's shard is in use");
+        shard.release_commit(now, &mut self.jobs, commit, timeline);
+        self.ready.extend(queues_of(id, shard));
+    }
+
+    fn handle_input(&mut self, now: Instant, input: RouterInput) {
+        match input {
+            RouterInput::Placements(group, placements) => {
+                for (id, shard) in self.shards.of(group) {
+                    shard.set_placements(now, &mut self.context, placements_in(&placements, id.1));
+                    // A group that was empty has had its points dropped.
+                    self.points.note_change(id);
+                }
+                self.points.set_placements(now, &mut self.context.connections, group, &placements);
+                self.placements.insert(group, placements);
+            }
+            RouterInput::KeepConnected(nodes) => {
+                let connections = &mut self.context.connections;
+                nodes.iter().for_each(|node| connections.dial(now, Peer::Node(*node)));
+                for node in std::mem::replace(&mut self.kept_connected, nodes) {
+                    connections.release(now, Peer::Node(node));
+                }
+            }
+            RouterInput::Removed(nodes) => self.context.removed = nodes,
+            RouterInput::Request(tag, address, command, waited) => {
+                let id = (address.group, address.shard);
+                let shard = self.shards.get_or_insert_with(id, || {
+                    let placements =
+                        self.placements.get(&address.group).map_or(&[][..], Vec::as_slice);
+                    self.cuts.watch(id);
+                    let mut shard = Shard::new(now, id, self.cuts.all.get(&id).copied());
+                    if let Some(&(point, node)) = self.points.all.get(&id) {
+                        shard.note_commit(point, node);
+                    }
+                    shard.set_placements(
+                        now,
+                        &mut self.context,
+                        placements_in(placements, address.shard),
+                    );
+                    shard
+                });
+                for part in self.jobs.start(tag, id, command, now.before(waited)) {
+                    shard.enqueue(now.before(waited), address.volume, part);
+                }
+                self.busy.insert(id);
+                self.ready.extend(queues_of(id, shard));
+            }
+            RouterInput::Abandon(tag) => {
+                self.jobs.abandon(tag);
+                self.release(tag);
+            }
+            RouterInput::Confirmed(tag, stamp) => {
+                self.jobs.confirm(tag, stamp);
+                self.release(tag);
+            }
+            RouterInput::HostChecked(tag) => {
+                self.jobs.note_host_seen(tag, now);
+                self.release(tag);
+            }
+            RouterInput::PointsSaved => {
+                self.points.finish_save().into_iter().for_each(|it| self.release_commit(now, it));
+            }
+        }
+    }
+
+    /// Queues the parts of a write that have waited for the driver to confirm it.
+    fn release(&mut self, tag: Tag) {
+        let Some((id, parts)) = self.jobs.take_unconfirmed(tag) else { return };
+        let shard = self.shards.get_mut(id).expect("a request's shard is in use");
+        parts.into_iter().for_each(|part| shard.requeue(part));
+        self.ready.extend(queues_of(id, shard));
+    }
+
+    fn handle_tick(&mut self, now: Instant) {
+        self.busy.visit(|id| {
+            let shard = self.shards.get_mut(id).expect("a busy shard is in use");
+            shard.fail_overdue(now, &mut self.context, &mut self.jobs);
+            shard.recall_reads(now, &mut self.context, |_| false);
+            self.ready.extend(queues_of(id, shard));
+            shard.is_busy()
+        });
+    }
+
+    /// Picks the next queue to send from, starting with those whose window has room again. Queues
+    /// are served round robin, so that a busy shard cannot keep a node's window to itself.
+    fn next_ready(&mut self) -> Option<QueueId> {
+        let mut unblocked = self.blocked.iter_mut().filter(|(it, _)| it.has_room(&self.context));
+        let Some((&wait, waiting)) = unblocked.next() else { return self.ready.pop() };
+        let id = waiting.pop();
+        if waiting.is_empty() {
+            self.blocked.remove(&wait);
+        }
+        id
+    }
+}
+
+impl Machine for Router {
+    type Input = RouterInput;
+    type Output = RouterOutput;
+
+    fn handle(&mut self, now: Instant, event: Event<RouterInput>) {
+        if self.was_paused(now) {
+            self.resuming_until = now + RESUME_DELAY;
+            self.context.writes_from = self.context.writes_from.max(self.resuming_until);
+        }
+        self.last_event = now;
+        let heard = self.context.connections.handle(now, event);
+        self.handle_changes(now);
+        match heard {
+            Some(Heard::Group(Peer::Node(node), group, message)) => {
+                self.handle_message(now, node, group, message);
+                self.handle_changes(now);
+            }
+            Some(Heard::Tick) => self.handle_tick(now),
+            Some(Heard::Local(input)) => self.handle_input(now, input),
+            Some(Heard::Group(..)) | None => {}
+        }
+    }
+
+    fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<RouterOutput>>) {
+        while let Some(queue @ (id, class)) = self.next_ready() {
+            let shard = self.shards.get_mut(id).expect("a ready queue belongs to a known shard");
+            match shard.send_batch(now, class, &mut self.context, &mut self.jobs) {
+                SendOutcome::Done => {}
+                SendOutcome::More => self.ready.push(queue),
+                SendOutcome::WindowFull(wait) => self.blocked.entry(wait).or_default().push(queue),
+            }
+        }
+        self.context.connections.flush(effects);
+        let cuts = self.cuts.scan(now, &mut self.shards);
+        effects.extend(cuts.map(RouterOutput::SaveCuts).map(Effect::Local));
+        let points = self.points.start_save(&mut self.shards);
+        effects.extend(points.map(RouterOutput::SavePoints).map(Effect::Local));
+        effects.extend(self.jobs.take_answers().map(Effect::Local));
+    }
+
+    fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
+        self.context.connections.take_rejections()
+    }
+
+    fn round_trip(&self, peer: Peer) -> Option<Duration> {
+        self.context.connections.round_trip(peer)
+    }
+}
