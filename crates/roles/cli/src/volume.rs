@@ -1,7 +1,6 @@
 //! `twinsite volume`.
 
 use std::collections::HashSet;
-use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -166,7 +165,8 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             format.print(&json!({"deleted": name}), |_| format!("Deleted volume {name}."))
         }
         Command::Import { file, options } => {
-            let rows = File::open(&file).map_err(Into::into).and_then(import::read_rows);
+            let rows =
+                std::fs::read(&file).map_err(Into::into).and_then(|it| import::read_rows(&it));
             let rows = rows.with_context(|| format!("cannot import {}", file.display()))?;
             let imported = create_all(client, &Import { rows, options: options.into() }, format)?;
             format.print(&imported, |&Imported { groups, volumes }| {
