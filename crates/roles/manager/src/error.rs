@@ -249,7 +249,8 @@ pub(crate) enum Error {
     MembersUnheard(Name),
     #[error(
         "group {group} has not committed the change to volume {volume} ({reason}); it stays \
-         ordered, and takes effect once the group serves"
+         ordered, and takes effect once the group serves. A manager that restarts first withdraws a \
+         deletion"
     )]
     Uncommitted { group: Name, volume: Name, reason: String },
     #[error(

@@ -89,8 +89,9 @@ pub(crate) struct Volume {
     pub growth: Option<Growth>,
     /// The group's revision in which the volume's deletion was ordered, if it has been.
     pub deleted_in: Option<u64>,
-    /// Whether it was given up, and has been seen in service since. It then counts as any other
-    /// volume, but stays given up in the layout, because the promotion may still be on its way.
+    /// Whether it counts as any other volume again, unless its shard turns out to have deleted it.
+    /// Either its deletion was withdrawn, or it was given up and has been seen in service since. It
+    /// then stays given up in the layout, because the promotion may still be on its way.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_returned: bool,
     /// True if this record may predate the volume's last change, so that `spec` cannot be trusted.
@@ -186,6 +187,21 @@ impl Group {
         self
     }
 
+    /// Withdraws the deletions that no log is known to have, and names their volumes. A record that
+    /// is loaded may hold one whose command failed, since a failed commit can reach the disk. No
+    /// deletion that succeeded is among them: its command waits for the shard.
+    pub(crate) fn withdraw_deletions(&mut self) -> Vec<Name> {
+        let ordered = self
+            .volumes
+            .iter_mut()
+            .filter(|it| it.is_being_deleted() && !self.given_up.contains(&it.spec.id));
+        let withdraw = |volume: &mut Volume| {
+            volume.has_returned = true;
+            volume.name.clone()
+        };
+        ordered.map(withdraw).collect()
+    }
+
     /// Whether the record comes from a backup, and no node has reported the real layout yet.
     pub(crate) fn is_restored(&self) -> bool {
         self.revision == RESTORED
@@ -251,7 +267,10 @@ impl Group {
 
     pub(crate) fn layout(&self) -> Layout {
         let confirmed = self.volumes.iter().filter(|volume| !volume.unconfirmed);
-        let deleting = confirmed.clone().filter(|volume| volume.deleted_in.is_some());
+        let deleting = confirmed.clone().filter(|volume| {
+            volume.is_being_deleted()
+                || volume.has_returned && self.given_up.contains(&volume.spec.id)
+        });
         let kept = confirmed.filter(|volume| !volume.is_being_deleted());
         let deleted = self.deleted_volumes.iter().map(|(id, _)| *id);
         let deleted = deleted.chain(deleting.map(|volume| volume.spec.id));

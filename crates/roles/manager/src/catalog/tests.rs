@@ -11,7 +11,9 @@ use redb::backends::FileBackend;
 use tempfile::TempDir;
 use twinsite_api::admin::AdminState;
 use twinsite_etcd::{Client, Op};
+use twinsite_protocol::types::ids::ShardIndex;
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::layout::Placement;
 
 use super::*;
 
@@ -273,11 +275,27 @@ fn nor_does_one_on_a_disk_that_fails_until_the_restart() {
     fail_for_good_after(0);
 }
 
-/// See `journal/bugs/L18-failed-commit-runs-later.md`.
 #[test]
-#[should_panic(expected = "the change that failed has taken effect")]
-fn known_issue_a_commit_that_failed_appears_if_the_disk_fails_for_good_between_its_syncs() {
-    fail_for_good_after(1);
+fn a_deletion_whose_commit_failed_between_its_syncs_is_not_ordered_after_a_restart() {
+    let (folder, syncs) = (TempDir::new().unwrap(), Arc::<Syncs>::default());
+    let mut catalog = open_with_failing_syncs(&folder, syncs.clone());
+    let place =
+        |site: Site| Placement { shard: ShardIndex(0), site, node: NodeId(site.index() as u32) };
+    let placements = Site::BOTH.map(place).to_vec();
+    let mut group = Group::new("g".parse().unwrap(), Site::A, Default::default(), placements);
+    group.founded = true;
+    group.add_volume("v".parse().unwrap(), ShardIndex(0), 512).committed = Some(512);
+    catalog.commit(&[group.clone().into()]).unwrap();
+    let kept = group.layout();
+
+    group.volumes[0].deleted_in = Some(group.revision);
+    syncs.fail(1, usize::MAX);
+    catalog.commit(&[group.clone().into()]).unwrap_err();
+    drop(catalog);
+    let records = Embedded::open(folder.path()).unwrap().load().unwrap();
+    assert!(matches!(&records[..], [Record::Group(saved)] if *saved == group), "it is in the file");
+    let state = crate::state::State::new(Vec::new(), records);
+    assert_eq!(state.wanted.get(group.id).unwrap().layout(), kept);
 }
 
 #[test]

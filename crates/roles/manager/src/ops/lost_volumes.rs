@@ -58,9 +58,10 @@ pub(super) async fn give_up(
             }
             // No copy can confirm a lost volume, and the layout leaves out those that are unconfirmed.
             volume.unconfirmed = false;
-            if volume.deleted_in.is_none() {
-                volume.deleted_in = Some(revision);
-                group.given_up.insert(volume.spec.id);
+            let is_newly_given_up =
+                !volume.is_being_deleted() && group.given_up.insert(volume.spec.id);
+            if is_newly_given_up || volume.deleted_in.is_none() {
+                (volume.deleted_in, volume.has_returned) = (Some(revision), false);
             }
             names.push(volume.name.clone());
         }

@@ -107,13 +107,27 @@ impl State {
             rebalancing: false,
             directories: Default::default(),
         };
+        let mut withdrawn = Vec::new();
         for record in records {
             match record {
                 Record::Group(group) if !is_usable(&group) => {}
                 Record::Group(group) if !group.founded => state.wanted.abandon(group),
+                Record::Group(mut group) => {
+                    withdrawn.extend(
+                        group.withdraw_deletions().into_iter().map(|it| (group.name.clone(), it)),
+                    );
+                    state.apply(group.into());
+                }
                 Record::Event(number, event) => state.history.restore(number, event),
                 record => state.apply(Edit::Put(record)),
             }
+        }
+        for (group, volume) in withdrawn {
+            let message = format!(
+                "the deletion of volume {volume} was unfinished when this manager started; if the \
+                 volume is still listed, it stays until it is deleted again"
+            );
+            state.record_as(EventKind::Warning, Some(&group), message);
         }
         state.last_known_states = state.saved_last_known_states.clone();
         state.share_resync_cap();

@@ -586,3 +586,31 @@ fn the_operator_is_told_to_add_a_node_that_a_restore_has_removed_again() {
     let events = || format!("{:?}", lab.client.events(None));
     eventually(true, || events().contains("the restore has removed b-node-1"));
 }
+
+#[test]
+fn a_restart_withdraws_a_deletion_unless_the_log_has_it() {
+    for is_in_log in [false, true] {
+        let mut lab = Deployment::with_volume(GroupOptions::default());
+        lab.restart_manager(SHORT);
+        lab.world().commits_stall = true;
+        assert_refused(lab.client.delete_volume(&name("v")), "has not committed");
+        lab.manager = None;
+        if is_in_log {
+            lab.world().only_group().volumes.clear();
+        }
+        lab.restart_manager(COMMAND_TIMEOUT);
+        let orders_deletion =
+            |node| lab.world().layouts[&node].values().any(|it| !it.deleted_volumes.is_empty());
+        eventually([is_in_log; 2], || [A0, B0].map(orders_deletion));
+        lab.world().commits_stall = false;
+        lab.create_volume("w", MIB).unwrap();
+        if !is_in_log {
+            assert_eq!(lab.world().only_group().volumes.len(), 2);
+            assert!(!lab.client.volume(&name("v")).unwrap().pending);
+            lab.client.delete_volume(&name("v")).unwrap();
+        }
+        assert_eq!(lab.world().only_group().volumes.len(), 1);
+        assert_refused(lab.client.volume(&name("v")), "no volume v");
+        assert_eq!(lab.world().export("v"), None);
+    }
+}
