@@ -163,7 +163,10 @@ impl DirtyLog {
                 self.bad_sectors.remove_volume(*volume);
                 self.uncompared.as_mut().map(|it| it.remove(volume));
             }
-            Applied::Repeat(..) | Applied::Refused(_) | Applied::Rescrub(_) => {}
+            Applied::Repeat(..)
+            | Applied::Refused(_)
+            | Applied::Described(_)
+            | Applied::Rescrub(_) => {}
         }
     }
 

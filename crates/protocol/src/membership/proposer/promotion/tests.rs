@@ -46,6 +46,7 @@ fn base() -> Config {
         started_empty: SmallVec::new(),
         complements: SmallVec::new(),
         restarts: SmallVec::new(),
+        era: Default::default(),
         proposed_to: SmallVec::new(),
     })
 }
