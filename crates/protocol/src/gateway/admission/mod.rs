@@ -245,13 +245,14 @@ impl Admission {
 
     /// `peer_wait` is the part of the request's time that was not spent in any queue.
     pub(super) fn release(&mut self, now: Instant, permit: Permit, peer_wait: Duration) {
-        let Permit { request, admitted, abandoned, is_set_aside } = permit;
+        let Permit { request, mut admitted, abandoned, is_set_aside } = permit;
+        admitted.peer_wait = peer_wait;
         if is_set_aside {
             self.set_aside -= request.bytes;
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
             let FlowState { inflight_limit, queue_timeout, .. } = self.flow_of(request);
-            inflight_limit.release(now, request.bytes, AdmissionStamp { peer_wait, ..admitted });
+            inflight_limit.release(now, request.bytes, admitted);
             queue_timeout.learn(now, request.since, admitted.at);
         }
         if abandoned {

@@ -43,12 +43,9 @@ use crate::types::class::Class;
 use crate::types::config::Timeline;
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::{FenceChange, FencingToken, WriterStamp};
-use crate::types::ids::{
-    GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site, VolumeId,
-};
+use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
-use crate::types::store::ImageId;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::{Validity, require};
 use crate::util::ready_queue::ReadyQueue;

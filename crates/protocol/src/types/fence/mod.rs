@@ -63,34 +63,51 @@ impl Default for Authority {
 
 /// Why the log refuses a host. The first two apply to reads too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{}", self.reason())]
 pub enum Fenced {
-    #[error("the volume has been detached from this host since the client began to use it")]
     Detached,
-    #[error("a promotion may have given up writes that this client has seen; restart the client")]
     Promoted,
-    #[error("another writer has taken the volume, or it has been released; restart the client")]
     Replaced,
-    #[error(
-        "another client has written since this one began to use the volume; stop that one or run \
-         `twinsite claim`, and restart this one"
-    )]
     Outrun,
-    #[error("a newer connection has shown the same grant")]
     OldPath,
-    #[error("the grant belongs to another host or gateway; get a new one with `twinsite claim`")]
     Bound,
-    #[error(
-        "the volume is exclusive or has a holder, so a writer needs a grant; use the gateway's Unix \
-         socket, or the export name that `twinsite claim` prints"
-    )]
     NeedsGrant,
-    #[error(
-        "a host has been detached from the volume, so a writer must show a certificate or use the \
-         gateway's Unix socket"
-    )]
     NeedsCertificate,
-    #[error("only a shared volume has seats")]
     NoSeats,
+}
+
+impl Fenced {
+    /// What a client is told.
+    pub fn reason(self) -> &'static str {
+        match self {
+            Fenced::Detached => {
+                "the volume has been detached from this host since the client began to use it"
+            }
+            Fenced::Promoted => {
+                "a promotion may have given up writes that this client has seen; restart the client"
+            }
+            Fenced::Replaced => {
+                "another writer has taken the volume, or it has been released; restart the client"
+            }
+            Fenced::Outrun => {
+                "another client has written since this one began to use the volume; stop that one or run \
+                 `twinsite claim`, and restart this one"
+            }
+            Fenced::OldPath => "a newer connection has shown the same grant",
+            Fenced::Bound => {
+                "the grant belongs to another host or gateway; get a new one with `twinsite claim`"
+            }
+            Fenced::NeedsGrant => {
+                "the volume is exclusive or has a holder, so a writer needs a grant; use the gateway's Unix \
+                 socket, or the export name that `twinsite claim` prints"
+            }
+            Fenced::NeedsCertificate => {
+                "a host has been detached from the volume, so a writer must show a certificate or use the \
+                 gateway's Unix socket"
+            }
+            Fenced::NoSeats => "only a shared volume has seats",
+        }
+    }
 }
 
 /// Where a connection comes from.

@@ -9,7 +9,7 @@ use crate::evidence::Evidence;
 use crate::scenario::Fault;
 use crate::topology::{Name, Topology};
 use crate::trace::trace;
-use crate::world::{Input, Obstacle, Route, World};
+use crate::world::{Obstacle, Route, World};
 
 impl Nemesis {
     pub(super) fn disturb_network(&mut self, world: &mut World, blow: Blow) {
