@@ -23,3 +23,6 @@ no root, are needed.
 
 ## `up` forgets cuts and disk faults
 It promises to return when volumes can be created, which a remembered cut could prevent for ever.
+
+**Unix sockets.** Each gateway's is `run/NAME/nbd`, outside its disk, so that an old or empty disk leaves alone what is kept beside the socket. A socket's path has at most 107 bytes, and clients
+must connect by the one in `lab.json`, so binding through a descriptor of the folder would not do. An abstract name has no permissions, and few clients take one. A lab in a deep folder therefore has a link in `/tmp`, which `down` removes.

@@ -20,3 +20,6 @@ without a certificate, which was never detached and must be served, sends the sa
 
 **Review.** An independent review read the change and reran the four cases, and found no write that lands. A second reran them, and could not refute the two histories:
 a list of the addresses that detached hosts have used would shut out other hosts behind the same address, and miss one that has changed its own.
+
+**TLS beyond loopback.** `nbd_tls` now defaults to `"beyond-loopback"`, so a host on another machine cannot leave its certificate out. The client's address decides, not the listener's:
+a gateway on `0.0.0.0` still serves its own machine without certificates. Refusing `"offered"` altogether was considered, but the benchmark's client has no TLS. The cost is an upgrade step for remote hosts without certificates.

@@ -7,7 +7,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite};
 use rustls::pki_types::ServerName;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, ServerConfig};
+use rustls::{CipherSuite, ClientConfig, ServerConfig};
 
 use crate::Credential;
 use crate::verifier::Clients;
@@ -51,7 +51,27 @@ impl Credential {
     }
 
     pub fn server(&self, anonymous: Anonymous) -> Arc<ServerConfig> {
-        let mut config = ServerConfig::builder_with_provider(provider())
+        self.server_with(provider(), anonymous)
+    }
+
+    /// A server for NBD clients. It offers only ChaCha20-Poly1305, whose keys never wear out.
+    ///
+    /// With AES-GCM, rustls asks for a key update after 2^24 records. If that finds GnuTLS in an
+    /// interrupted send, it sends a record twice, which shifts the payload of one of QEMU's writes.
+    pub fn server_for_hosts(&self, anonymous: Anonymous) -> Arc<ServerConfig> {
+        let mut provider = Arc::unwrap_or_clone(provider());
+        provider
+            .cipher_suites
+            .retain(|it| it.suite() == CipherSuite::TLS13_CHACHA20_POLY1305_SHA256);
+        self.server_with(provider.into(), anonymous)
+    }
+
+    fn server_with(
+        &self,
+        provider: Arc<CryptoProvider>,
+        anonymous: Anonymous,
+    ) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has suites of TLS 1.3")
             .with_client_cert_verifier(Arc::new(Clients {

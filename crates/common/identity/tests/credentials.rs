@@ -1,12 +1,14 @@
 //! What the command issues, and what is refused when it is loaded.
 
 use std::fs::{self, Permissions};
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use clap::Parser;
-use rustls::{ClientConnection, Connection, ServerConnection};
+use rustls::{ClientConnection, Connection, ServerConfig, ServerConnection};
 use twinsite_identity::{
     Anonymous, Authority, Credential, Identity, Role, Terms, command, secret, server_name,
 };
@@ -93,9 +95,14 @@ fn a_bad_credential_is_refused_with_its_reason() {
 
 /// Whether a handshake between the two succeeds.
 fn meet(client: &Credential, server: &Credential) -> bool {
+    connect(client, server.server(Anonymous::Refused)).is_some()
+}
+
+/// Returns the server's end.
+fn connect(client: &Credential, server: Arc<ServerConfig>) -> Option<Connection> {
     let mut ends: [Connection; 2] = [
         ClientConnection::new(client.client(), server_name()).unwrap().into(),
-        ServerConnection::new(server.server(Anonymous::Refused)).unwrap().into(),
+        ServerConnection::new(server).unwrap().into(),
     ];
     while ends.iter().any(|end| end.is_handshaking()) {
         let mut flight = Vec::new();
@@ -103,12 +110,26 @@ fn meet(client: &Credential, server: &Credential) -> bool {
             ends[0].write_tls(&mut flight).unwrap();
         }
         ends[1].read_tls(&mut &flight[..]).unwrap();
-        if ends[1].process_new_packets().is_err() {
-            return false;
-        }
+        ends[1].process_new_packets().ok()?;
         ends.reverse();
     }
-    true
+    ends.into_iter().find(|end| matches!(end, Connection::Server(_)))
+}
+
+/// GnuTLS can answer that request by sending a record twice.
+#[test]
+fn a_host_is_never_asked_to_update_its_keys() {
+    let dir = tempfile::tempdir().unwrap();
+    certificates(dir.path(), "g=gateway/a/1").unwrap();
+    let credential = Credential::load(&dir.path().join("g.pem")).unwrap();
+    let mut server = connect(&credential, credential.server_for_hosts(Anonymous::Refused)).unwrap();
+    let mut send = || {
+        server.writer().write_all(&[0]).unwrap();
+        server.write_tls(&mut std::io::sink()).unwrap()
+    };
+    let one_record = send();
+    // The keys of AES-GCM last for 2^24 records.
+    assert_eq!((0..(1 << 24) + 16).find(|_| send() != one_record), None);
 }
 
 #[test]

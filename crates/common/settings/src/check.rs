@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
 
 use crate::{
     EtcdSettings, GatewaySettings, ManagerSettings, NbdAddress, NodeEntry, NodeSettings,
@@ -25,10 +26,11 @@ pub enum Problem {
     #[error("it lists no `witnesses`, and no group can be made without one")]
     NoWitness,
     #[error(
-        "other machines could reach nbd = {0:?}; if they should, set nbd_beyond_loopback = true, \
-         and consider nbd_tls = \"required\""
+        "other machines could reach nbd = {0:?}; if they should, set nbd_beyond_loopback = true"
     )]
     NbdExposed(String),
+    #[error("nbd_socket = {0:?} is not an absolute path")]
+    RelativeSocket(PathBuf),
     #[error("[local] carries its token in the clear, so it cannot listen on {0}, beyond loopback")]
     LocalExposed(SocketAddr),
     #[error("its `etcd` lists no `members`")]
@@ -50,7 +52,10 @@ impl Check for NodeSettings {
 
 impl Check for GatewaySettings {
     fn check(&self) -> Result<(), Problem> {
-        if let NbdAddress::Tcp(address) = self.nbd_address() {
+        if let Some(socket) = self.nbd_socket.as_ref().filter(|socket| socket.is_relative()) {
+            return Err(Problem::RelativeSocket(socket.clone()));
+        }
+        if let Some(NbdAddress::Tcp(address)) = self.nbd.as_deref().map(NbdAddress::from) {
             let (host, _) = split("nbd", address)?;
             if !self.nbd_beyond_loopback && !is_loopback(host) {
                 return Err(Problem::NbdExposed(address.into()));

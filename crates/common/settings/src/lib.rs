@@ -65,20 +65,22 @@ pub struct GatewaySettings {
     pub site: Site,
     pub dir: PathBuf,
     pub credential: PathBuf,
-    /// An address, or the absolute path of a Unix socket. If there is none, port 10809 on loopback.
+    /// An address, or the absolute path of a Unix socket.
     pub nbd: Option<String>,
+    /// The absolute path of a Unix socket, to listen on beside `nbd`. If neither is given, it is
+    /// [`DEFAULT_SOCKET`].
+    pub nbd_socket: Option<PathBuf>,
     /// Allows `nbd` to be an address that other machines can reach, so that their hosts need no
-    /// gateway of their own. It is off because a volume that is attached to a gateway is served to
-    /// whoever can connect. Turn it on for such hosts, together with `nbd_tls = "required"`. No
-    /// gain was measured. The choice has no journal entry of its own:
-    /// `journal/bugs/X1-stranger-stops-gateway.md` shows what a stranger at that port could do.
+    /// gateway of their own. It is off because most hosts have one, and strangers could reach the
+    /// port too. Turn it on for hosts that have none. No gain was measured. The choice has no
+    /// journal entry of its own: `journal/bugs/X1-stranger-stops-gateway.md` shows what a stranger
+    /// at that port could do.
     #[serde(default)]
     pub nbd_beyond_loopback: bool,
     /// Requiring TLS keeps out every client without a host's certificate, a detached host among
-    /// them. It is only offered by default, because each host would need a certificate, even on the
-    /// gateway's own machine. Require it if others can reach `nbd`, or if a detachment must hold
-    /// against a host that leaves its certificate out. Neither gain nor cost was measured for NBD.
-    /// See `journal/bugs/L9-detached-host-writes-on.md`.
+    /// them. By default it is required only beyond loopback, so that guests on the gateway's own
+    /// machine need no certificate. Require it of all if you do not trust that machine's users.
+    /// Neither gain nor cost was measured for NBD. See `journal/bugs/L9-detached-host-writes-on.md`.
     #[serde(default)]
     pub nbd_tls: NbdTls,
     /// Serves every volume to every client, which saves `volume attach`. That gain was not
@@ -100,10 +102,12 @@ pub struct GatewaySettings {
 
 /// Whether NBD clients must use TLS.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum NbdTls {
-    #[default]
     Offered,
+    /// Required of clients on other machines, and offered to the rest.
+    #[default]
+    BeyondLoopback,
     /// Clients must use TLS and show a host's certificate.
     Required,
 }
@@ -115,12 +119,21 @@ pub enum NbdAddress<'a> {
     Unix(&'a Path),
 }
 
+/// Where a gateway listens, and where `twinsite claim` looks for one, unless they are told otherwise.
+pub const DEFAULT_SOCKET: &str = "/run/twinsite/nbd";
+
+impl<'a> From<&'a str> for NbdAddress<'a> {
+    fn from(text: &'a str) -> NbdAddress<'a> {
+        if text.starts_with('/') { NbdAddress::Unix(text.as_ref()) } else { NbdAddress::Tcp(text) }
+    }
+}
+
 impl GatewaySettings {
-    pub fn nbd_address(&self) -> NbdAddress<'_> {
-        match self.nbd.as_deref() {
-            Some(path) if path.starts_with('/') => NbdAddress::Unix(path.as_ref()),
-            address => NbdAddress::Tcp(address.unwrap_or("127.0.0.1:10809")),
-        }
+    /// At least one, with `nbd_socket` first.
+    pub fn nbd_addresses(&self) -> Vec<NbdAddress<'_>> {
+        let default = self.nbd.is_none().then_some(DEFAULT_SOCKET.as_ref());
+        let socket = self.nbd_socket.as_deref().or(default).map(NbdAddress::Unix);
+        socket.into_iter().chain(self.nbd.as_deref().map(NbdAddress::from)).collect()
     }
 }
 

@@ -33,7 +33,8 @@ fn the_files_are_valid_as_shown() {
     edited::<WitnessSettings>("witness", "", "").unwrap();
     edited::<ManagerSettings>("manager", "", "").unwrap();
     let gateway = edited::<GatewaySettings>("gateway", "", "").unwrap();
-    assert!(matches!(gateway.nbd_address(), NbdAddress::Unix(_)) && !gateway.serve_unattached);
+    assert_eq!(gateway.nbd_addresses(), [NbdAddress::Unix("/run/twinsite/nbd".as_ref())]);
+    assert!(!gateway.serve_unattached);
 }
 
 #[test]
@@ -51,9 +52,12 @@ fn mistakes_are_named() {
 
 #[test]
 fn nothing_plain_is_opened_to_the_network_by_accident() {
-    let gateway = |to| edited::<GatewaySettings>("gateway", "nbd = \"/run/twinsite/nbd\"", to);
-    assert_eq!(gateway("").unwrap().nbd_address(), NbdAddress::Tcp("127.0.0.1:10809"));
-    gateway("nbd = '[::1]:1'").unwrap();
+    let gateway = |to| edited::<GatewaySettings>("gateway", "dir", &format!("{to}\ndir"));
+    let (tcp, unix) = (NbdAddress::Tcp("[::1]:1"), NbdAddress::Unix("/s".as_ref()));
+    assert_eq!(gateway("nbd = '[::1]:1'").unwrap().nbd_addresses(), [tcp]);
+    assert_eq!(gateway("nbd = '/s'").unwrap().nbd_addresses(), [unix]);
+    assert_eq!(gateway("nbd = '[::1]:1'\nnbd_socket = '/s'").unwrap().nbd_addresses(), [unix, tcp]);
+    assert_says(gateway("nbd_socket = 's'"), "not an absolute path");
     for open in ["nbd = '0.0.0.0:1'", "nbd = '[::]:1'", "nbd = 'g.example:1'"] {
         assert_says(gateway(open), "nbd_beyond_loopback");
     }

@@ -162,7 +162,7 @@ impl<B: Backend> Server<B> {
         let (mut writer, timeout) = (&**socket, self.limits.handshake_timeout);
         let security = match &self.tls {
             None => Security::Unavailable,
-            Some(tls) if tls.required => Security::Required,
+            Some(tls) if tls.terms(address).required => Security::Required,
             Some(_) => Security::Offered,
         };
         let handshake = Handshake::begin(&mut reader, &mut writer, address, timeout).await?;
@@ -188,6 +188,7 @@ impl<B: Backend> Server<B> {
         slot: &Slot,
     ) -> Result<(), ConnectionError> {
         let tls = self.tls.as_ref().expect("TLS starts only where it is offered");
+        let tls = tls.terms(handshake.address);
         let timeout = self.limits.handshake_timeout;
         let accepting = within(timeout, tls.accept(tokio::io::join(reader, &**socket)));
         let (stream, host) = self.pace.run(accepting).await?;

@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -17,6 +17,8 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(10);
 pub enum Listener {
     Tcp(TcpListener),
     Unix(UnixListener),
+    /// Several sockets. Clients that wait at an earlier one are accepted first.
+    Several(Vec<Listener>),
 }
 
 pub(crate) struct Accepted {
@@ -29,9 +31,17 @@ pub(crate) struct Accepted {
 
 impl Listener {
     pub(crate) async fn accept(&self) -> io::Result<Accepted> {
-        Ok(match self {
+        std::future::poll_fn(|cx| self.poll_accept(cx)).await
+    }
+
+    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Accepted>> {
+        Poll::Ready(Ok(match self {
+            Listener::Several(listeners) => {
+                let mut polls = listeners.iter().map(|listener| listener.poll_accept(cx));
+                return polls.find(Poll::is_ready).unwrap_or(Poll::Pending);
+            }
             Listener::Tcp(listener) => {
-                let (stream, client) = listener.accept().await?;
+                let (stream, client) = ready!(listener.poll_accept(cx))?;
                 if let Err(error) = tune(&stream) {
                     tracing::debug!(%client, %error, "cannot set socket options");
                 }
@@ -40,11 +50,11 @@ impl Listener {
                 Accepted { reader, writer, client: client.to_string(), address: Some(client.ip()) }
             }
             Listener::Unix(listener) => {
-                let (reader, writer) = listener.accept().await?.0.into_split();
+                let (reader, writer) = ready!(listener.poll_accept(cx))?.0.into_split();
                 let (reader, writer) = (Box::new(reader), WriteHalf::Unix(writer));
                 Accepted { reader, writer, client: "local".into(), address: None }
             }
-        })
+        }))
     }
 }
 

@@ -1,5 +1,7 @@
 //! The TLS handshake that follows `NBD_OPT_STARTTLS`.
 
+use std::net::IpAddr;
+
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -13,19 +15,44 @@ const READ_AHEAD: usize = 64 << 10;
 /// The server's TLS configuration.
 #[derive(Clone)]
 pub struct Tls {
-    acceptor: TlsAcceptor,
-    pub(crate) required: bool,
+    /// For clients on a Unix socket or on loopback.
+    local: Terms,
+    remote: Terms,
 }
 
 impl Tls {
     /// TLS is optional, and so is a host certificate.
     pub fn offered(credential: &Credential) -> Tls {
-        Tls { acceptor: credential.server(Anonymous::Admitted).into(), required: false }
+        Tls { local: Terms::new(credential, false), remote: Terms::new(credential, false) }
     }
 
     /// A client must start TLS with a host certificate before it can list or open exports.
     pub fn required(credential: &Credential) -> Tls {
-        Tls { acceptor: credential.server(Anonymous::Refused).into(), required: true }
+        Tls { local: Terms::new(credential, true), remote: Terms::new(credential, true) }
+    }
+
+    /// Required of clients on other machines, and offered to the rest.
+    pub fn required_beyond_loopback(credential: &Credential) -> Tls {
+        Tls { local: Terms::new(credential, false), remote: Terms::new(credential, true) }
+    }
+
+    pub(crate) fn terms(&self, address: Option<IpAddr>) -> &Terms {
+        let is_local = address.is_none_or(|address| address.to_canonical().is_loopback());
+        if is_local { &self.local } else { &self.remote }
+    }
+}
+
+/// What is asked of one client.
+#[derive(Clone)]
+pub(crate) struct Terms {
+    acceptor: TlsAcceptor,
+    pub(crate) required: bool,
+}
+
+impl Terms {
+    fn new(credential: &Credential, required: bool) -> Terms {
+        let anonymous = if required { Anonymous::Refused } else { Anonymous::Admitted };
+        Terms { acceptor: credential.server_for_hosts(anonymous).into(), required }
     }
 
     /// Runs the TLS handshake. Returns the stream, and the host's name if it showed a certificate.

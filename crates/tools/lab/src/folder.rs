@@ -7,6 +7,7 @@
 //! credentials/  the authority, each process's credential, an admin's, a viewer's, and the API's tokens
 //!   etcd/       etcd's own authority, and what it has given its members and the managers
 //! logs/         each process's output
+//! run/NAME/     each gateway's Unix socket, and what it keeps beside that
 //! NAME/         each process's disk
 //! ```
 
@@ -102,8 +103,12 @@ impl Folder {
         self.0.join(format!("logs/{}.log", member.name))
     }
 
+    pub(crate) fn run(&self) -> PathBuf {
+        self.0.join("run")
+    }
+
     pub(crate) fn make_subfolders(&self) -> anyhow::Result<()> {
-        let made = ["config", "credentials", "logs"]
+        let made = ["config", "credentials", "logs", "run"]
             .iter()
             .try_for_each(|sub| fs::create_dir_all(self.0.join(sub)));
         made.with_context(|| format!("cannot write in {self}"))

@@ -17,6 +17,7 @@ use crate::folder::{Folder, replace, replace_json};
 use crate::manifest::{Floor, Manifest, ProcessEntry};
 use crate::plan::{Configs, CutList, Member, Plan, Role, Topology};
 use crate::process::{Process, Run};
+use crate::sockets::Sockets;
 use crate::{credentials, ports, wait};
 
 const FORMAT: u32 = 1;
@@ -74,6 +75,10 @@ impl Lab {
         Plan::new(self.state.topology, self.state.first_port)
     }
 
+    pub(crate) fn sockets(&self) -> Sockets {
+        Sockets::new(&self.folder, self.state.folder_inode, self.state.first_port)
+    }
+
     pub(crate) fn process(&self, member: &Member) -> Option<Process> {
         self.state.runs.get(&member.name).map(|run| run.process).filter(Process::is_alive)
     }
@@ -96,6 +101,7 @@ impl Lab {
         self.state.cuts = CutList::default();
         self.state.session = Some(rand::random());
         self.write_configs()?;
+        self.sockets().prepare(&self.plan())?;
         self.write_cuts()?;
         for node in self.plan().members().iter().filter(|member| member.role == Role::Node) {
             replace_json(&self.folder.disk_faults(node), &DiskFaults::default())?;
@@ -109,6 +115,7 @@ impl Lab {
         let configs = Configs {
             plan,
             folder,
+            sockets: self.sockets(),
             shape: *shape,
             journal_bytes: topology.journal_bytes,
             compress: *compress,
@@ -142,6 +149,7 @@ impl Lab {
             dir: self.folder.disk(member),
             log: self.folder.log(member),
             nbd: (member.role == Role::Gateway).then_some(member.address),
+            nbd_socket: self.sockets().of(member),
             metrics: member.metrics(),
         };
         let floor = |site| {

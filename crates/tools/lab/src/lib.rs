@@ -15,6 +15,7 @@ mod manifest;
 mod plan;
 mod ports;
 mod process;
+mod sockets;
 mod wait;
 
 pub use args::Args;

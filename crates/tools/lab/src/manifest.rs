@@ -38,6 +38,8 @@ pub(crate) struct ProcessEntry {
     pub(crate) log: PathBuf,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) nbd: Option<SocketAddr>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) nbd_socket: Option<PathBuf>,
     /// Serves `/metrics`, `/healthz` and `/readyz`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) metrics: Option<SocketAddr>,

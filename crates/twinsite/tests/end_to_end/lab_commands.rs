@@ -182,3 +182,28 @@ fn a_cut_can_part_two_processes_of_one_site() {
     lab.control("heal a-node-0 a-gateway-0").succeeds();
     eventually("the same connection works again", || connection.read(0, 512) == Ok(vec![2; 512]));
 }
+
+#[test]
+fn gateways_listen_on_sockets_however_deep_the_folder_is() {
+    let lab = Lab::unstarted();
+    let deep = lab.path(&"d".repeat(120));
+    fs::create_dir(&deep).unwrap();
+    std::os::unix::fs::symlink(&deep, lab.path("lab")).unwrap();
+    lab.control(&format!("up --detach {SMALL_JOURNAL}")).succeeds();
+    lab.add_volume("v", "g", "a", "8MiB");
+    let socket = |site| lab.process(&format!("{site}-gateway-0"))["nbd_socket"].take();
+    let [a, b] = SITES.map(|site| socket(site).as_str().unwrap().to_owned());
+    let qemu_io = |socket: &str, request: &str| {
+        lab.run("qemu-io", &format!("-f raw nbd+unix:///v?socket={socket} -c"))
+            .arg(request)
+            .succeeds()
+    };
+    qemu_io(&a, "write -P 7 0 4k");
+    assert!(fs::canonicalize(&a).unwrap().starts_with(fs::canonicalize(deep.join("run")).unwrap()));
+
+    lab.control("down").succeeds();
+    assert!(!Path::new(&a).ancestors().any(Path::is_symlink));
+    lab.control("up --detach").succeeds();
+    lab.wait_in_sync();
+    qemu_io(&b, "read -P 7 0 4k");
+}

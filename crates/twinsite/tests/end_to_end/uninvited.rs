@@ -134,11 +134,15 @@ fn with_tls_required_only_the_attached_host_gets_in() {
     fs::create_dir(lab.path("anonymous")).unwrap();
     fs::copy(&authority, lab.path("anonymous/ca-cert.pem")).unwrap();
     qemu_io(&lab, "anonymous", "write -P 6 0 4k").succeeds();
+    // The other ciphers need key updates, at which QEMU can corrupt a write.
+    let without_chacha = "lab/credentials/vm,priority=NORMAL:-CHACHA20-POLY1305";
+    qemu_io(&lab, without_chacha, "read 0 4k").fails_saying("TLS handshake failed");
 
     harden_gateway(&lab, &format!("nbd = '{gateway}'\nnbd_tls = 'required'"));
     eventually("the gateway listens", || Connection::greeted(&gateway).is_ok());
     lab.admin("volume attach v --host vm").succeeds();
     qemu_io(&lab, "lab/credentials/vm", "write -P 7 0 32M").succeeds();
+    qemu_io(&lab, without_chacha, "read 0 4k").fails_saying("TLS handshake failed");
 
     qemu_io(&lab, "lab/credentials/neighbour", "write 0 4k").fails_saying("not attached");
     qemu_io(&lab, "anonymous", "write 0 4k").fails_saying("can't open");

@@ -62,7 +62,7 @@ pub(crate) enum Ending<V> {
 pub(crate) struct Handshake {
     padded: bool,
     /// The client's, if it is on TCP.
-    address: Option<IpAddr>,
+    pub(crate) address: Option<IpAddr>,
     timeout: Duration,
 }
 

@@ -67,7 +67,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
                 if code == option::EXPORT_NAME {
                     return Err(ConnectionError::TlsRequired);
                 }
-                out.error(option_reply::TLS_REQUIRED, "this gateway requires TLS");
+                out.error(option_reply::TLS_REQUIRED, "this gateway requires TLS, with a host's certificate from `twinsite certificates`");
             }
             Some(ClientOption::StartTls) => ending = self.start_tls(&mut out),
             Some(ClientOption::ExportName(name)) => {

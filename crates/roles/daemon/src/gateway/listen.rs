@@ -50,12 +50,21 @@ impl ExportAcl {
 pub(super) fn tls(settings: &GatewaySettings, credential: &Credential) -> Tls {
     match settings.nbd_tls {
         NbdTls::Offered => Tls::offered(credential),
+        NbdTls::BeyondLoopback => Tls::required_beyond_loopback(credential),
         NbdTls::Required => Tls::required(credential),
     }
 }
 
 pub(super) async fn listen(settings: &GatewaySettings) -> anyhow::Result<Listener> {
-    match settings.nbd_address() {
+    let mut listeners = Vec::new();
+    for address in settings.nbd_addresses() {
+        listeners.push(listen_on(address).await?);
+    }
+    Ok(Listener::Several(listeners))
+}
+
+async fn listen_on(address: NbdAddress<'_>) -> anyhow::Result<Listener> {
+    match address {
         NbdAddress::Tcp(address) => process::listen(address).await.map(Listener::Tcp),
         NbdAddress::Unix(path) => {
             let listener =
@@ -68,6 +77,7 @@ pub(super) async fn listen(settings: &GatewaySettings) -> anyhow::Result<Listene
 
 /// Binds a Unix socket. It replaces a socket that a dead process left, but no other file.
 fn bind(path: &Path) -> io::Result<UnixListener> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
     let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
     let refuses =
         || UnixStream::connect(path).is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);

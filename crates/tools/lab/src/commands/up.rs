@@ -59,7 +59,8 @@ fn take_down(mut lab: Lab) -> anyhow::Result<()> {
     processes::end(&mut lab, &Vec::from_iter(witnesses), Manner::Gentle)?;
     // A leader that is asked to stop waits for a successor, and etcd has nothing unsaved.
     processes::end(&mut lab, &Vec::from_iter(plan.catalog()), Manner::Abrupt)?;
-    processes::stop(lab, &Vec::from_iter(plan.members()), Manner::Gentle)
+    let removed = lab.sockets().remove(&plan);
+    processes::stop(lab, &Vec::from_iter(plan.members()), Manner::Gentle).and(removed)
 }
 
 /// Takes the lab down, unless somebody else already has.
@@ -184,6 +185,9 @@ fn summary(folder: &Folder, manifest: &Manifest) -> String {
     for process in &manifest.processes {
         if let Some(nbd) = process.nbd {
             writeln!(text, "  {:<14}nbd://{nbd}", process.name).expect("a string takes anything");
+        }
+        if let Some(socket) = &process.nbd_socket {
+            writeln!(text, "  {:<14}{}", "", socket.display()).expect("a string takes anything");
         }
     }
     text

@@ -11,10 +11,12 @@ use twinsite_settings::{
 
 use super::{Member, Plan, Role};
 use crate::folder::Folder;
+use crate::sockets::Sockets;
 
 pub(crate) struct Configs<'a> {
     pub(crate) plan: &'a Plan,
     pub(crate) folder: &'a Folder,
+    pub(crate) sockets: Sockets,
     pub(crate) shape: Shape,
     pub(crate) journal_bytes: Option<u64>,
     pub(crate) compress: Option<bool>,
@@ -63,8 +65,9 @@ impl Configs<'_> {
             dir: self.folder.disk(member),
             credential: self.folder.credential(&member.name),
             nbd: Some(member.address.to_string()),
+            nbd_socket: self.sockets.of(member),
             nbd_beyond_loopback: false,
-            nbd_tls: NbdTls::Offered,
+            nbd_tls: NbdTls::default(),
             serve_unattached: true,
             metrics: member.metrics(),
             manager: self.managers(member),
