@@ -5,7 +5,8 @@
 //! that need no processes are `#[should_panic]` tests beside the code, which the README names too.
 
 use std::process::Command;
-use std::sync::{Condvar, Mutex};
+
+use twinsite_audit::cores::{Cores, PER_LAB};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -17,31 +18,10 @@ enum Shows {
     ByTiming,
 }
 
-/// Limits how many scripts run at once, because their labs stage faults by the clock.
-struct Turn;
-
-static RUNNING: Mutex<usize> = Mutex::new(0);
-static ENDED: Condvar = Condvar::new();
-
-impl Turn {
-    fn take() -> Turn {
-        let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(5));
-        *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
-        Turn
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *RUNNING.lock().unwrap() -= 1;
-        ENDED.notify_one();
-    }
-}
-
 fn expect_failure(name: &str, shows: Shows) {
     let script = format!("{ROOT}/checks/known-issues/{name}.py");
     assert!(std::fs::exists(&script).unwrap(), "there is no {script}");
-    let (_turn, labs) = (Turn::take(), tempfile::tempdir().unwrap());
+    let (_cores, labs) = (Cores::take(PER_LAB).unwrap(), tempfile::tempdir().unwrap());
     let output = Command::new("timeout")
         .args(["300", "python3", "-B", &script, env!("CARGO_BIN_EXE_twinsite")])
         .env("LAB_ROOT", labs.path())

@@ -9,9 +9,11 @@
 //! - [`scenarios`] stage faults in a lab, through the command line, while clients record.
 //! - [`soak`] does so at random for hours in one lab, and watches its processes for leaks.
 //! - [`apart`] records a deployment on separate machines, whose faults somebody else stages.
+//! - [`cores`] shares the machine between labs. The other tests use it too.
 
 pub mod apart;
 pub mod check;
+pub mod cores;
 pub mod history;
 pub mod record;
 pub mod scenarios;

@@ -1,13 +1,20 @@
 //! Every promise holds in thousands of seeds, and the checks that say so can fail.
 
-use std::num::NonZeroUsize;
+use std::ops::Range;
 
-use twinsite_sim::{Family, Options, sweep};
+use twinsite_audit::cores::Cores;
+use twinsite_sim::{Family, Options, Summary};
 
 const SEEDS: u64 = 3000;
 
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+/// `.config/nextest.toml` sets as many aside.
+const CORES_MAX: usize = 8;
+
+/// Takes its cores from the pool, so that it starves no lab.
+fn sweep(seeds: Range<u64>, options: Options, failures_max: u64) -> Summary {
+    let of_run = std::env::var("NEXTEST_TEST_THREADS").ok().and_then(|it| it.parse().ok());
+    let cores = Cores::take(of_run.unwrap_or(CORES_MAX).min(CORES_MAX)).unwrap();
+    twinsite_sim::sweep(seeds, options, cores.count(), failures_max)
 }
 
 fn only(family: Family) -> Options {
@@ -17,7 +24,7 @@ fn only(family: Family) -> Options {
 #[test]
 fn every_promise_holds() {
     // Other families take 15% of these seeds, which leaves about `SEEDS` with random deployments.
-    let summary = sweep(0..SEEDS * 100 / 85, Options::default(), cores(), 20);
+    let summary = sweep(0..SEEDS * 100 / 85, Options::default(), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in [
         "rule preference",
@@ -66,7 +73,7 @@ fn every_promise_holds() {
 
 #[test]
 fn resync_spreads_no_rot_and_ends_despite_it() {
-    let summary = sweep(0..SEEDS / 3, only(Family::Decay), cores(), 20);
+    let summary = sweep(0..SEEDS / 3, only(Family::Decay), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["copy Repaired", "admission WithLostSectors"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
@@ -76,7 +83,7 @@ fn resync_spreads_no_rot_and_ends_despite_it() {
 #[test]
 fn a_bad_file_never_gives_a_wrong_answer() {
     let options = only(Family::BadFiles);
-    let summary = sweep(0..SEEDS / 3, options, cores(), 20);
+    let summary = sweep(0..SEEDS / 3, options, 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["copy Repaired", "disk JournalDamaged"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
@@ -85,14 +92,14 @@ fn a_bad_file_never_gives_a_wrong_answer() {
 
 #[test]
 fn a_blip_between_two_nodes_splits_nothing() {
-    let summary = sweep(0..SEEDS / 3, only(Family::Blips), cores(), 20);
+    let summary = sweep(0..SEEDS / 3, only(Family::Blips), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     assert!(summary.reach.seeds("fault Blip") > 0, "{}", summary.reach);
 }
 
 #[test]
 fn two_ordinary_faults_cost_only_a_stall() {
-    let summary = sweep(0..SEEDS / 6, only(Family::Availability), cores(), 20);
+    let summary = sweep(0..SEEDS / 6, only(Family::Availability), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["rule crossed", "script NodeDiskReplaced"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
@@ -101,13 +108,13 @@ fn two_ordinary_faults_cost_only_a_stall() {
 
 #[test]
 fn the_rest_go_on_without_a_path_or_disk_that_does_too_little() {
-    let summary = sweep(0..SEEDS / 12, only(Family::Slowness), cores(), 20);
+    let summary = sweep(0..SEEDS / 12, only(Family::Slowness), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
 }
 
 #[test]
 fn an_omitted_member_never_causes_a_wrong_answer() {
-    let summary = sweep(0..SEEDS / 6, only(Family::Counterexamples), cores(), 20);
+    let summary = sweep(0..SEEDS / 6, only(Family::Counterexamples), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["record Step.Omit", "record Step.PromiseView", "script NodeDiskReplaced"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
@@ -116,7 +123,7 @@ fn an_omitted_member_never_causes_a_wrong_answer() {
 
 #[test]
 fn crossed_shards_never_give_a_wrong_answer() {
-    let summary = sweep(0..SEEDS / 6, only(Family::CrossedShards), cores(), 20);
+    let summary = sweep(0..SEEDS / 6, only(Family::CrossedShards), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in ["rule crossed", "promotion Crossed", "promotion StartedEmpty"] {
         assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
@@ -125,21 +132,21 @@ fn crossed_shards_never_give_a_wrong_answer() {
 
 #[test]
 fn a_write_that_its_host_has_left_does_not_land_on_those_of_a_new_connection() {
-    let summary = sweep(0..SEEDS / 10, only(Family::Failovers), cores(), 20);
+    let summary = sweep(0..SEEDS / 10, only(Family::Failovers), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     assert!(summary.reach.seeds("host Gone") > 0, "{}", summary.reach);
 }
 
 #[test]
 fn a_stopped_clock_gives_no_stale_answer() {
-    let summary = sweep(0..SEEDS / 6, only(Family::StoppedClocks), cores(), 20);
+    let summary = sweep(0..SEEDS / 6, only(Family::StoppedClocks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     assert!(summary.reach.seeds("fault StoppedClock") > 0, "{}", summary.reach);
 }
 
 #[test]
 fn a_disk_that_goes_back_is_noticed_even_if_the_witness_has_forgotten() {
-    let summary = sweep(0..SEEDS / 3, only(Family::Rollbacks), cores(), 20);
+    let summary = sweep(0..SEEDS / 3, only(Family::Rollbacks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
     for state in [
         "fault ShortRollback",
@@ -155,7 +162,7 @@ fn a_disk_that_goes_back_is_noticed_even_if_the_witness_has_forgotten() {
 
 #[test]
 fn a_storm_leaves_nothing_behind_that_makes_a_later_fault_worse() {
-    let summary = sweep(0..SEEDS / 15, only(Family::Aftershocks), cores(), 20);
+    let summary = sweep(0..SEEDS / 15, only(Family::Aftershocks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
 }
 
@@ -164,7 +171,7 @@ fn expect_no_failure(family: Family, kind: &str) {
     const BATCH: u64 = 50;
     for first in (0..SEEDS).step_by(BATCH as usize) {
         let options = Options { strict: true, ..only(family) };
-        let summary = sweep(first..first + BATCH, options, cores(), u64::MAX);
+        let summary = sweep(first..first + BATCH, options, u64::MAX);
         assert!(!summary.failures.contains_key(kind), "{summary}");
     }
 }
@@ -224,7 +231,7 @@ fn every_deliberate_bug_is_caught() {
             Mutant::StayDeposed => Family::Availability,
             _ => Family::Mixed,
         });
-        let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, cores(), 1);
+        let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, 1);
         println!("{bug:?}: {summary}");
         // It counts only if the same seed passes without the bug.
         let mut seeds = summary.failures.values().flat_map(|seeds| seeds.keys());

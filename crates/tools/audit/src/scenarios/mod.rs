@@ -40,7 +40,7 @@ pub struct Scenario {
     plan: Plan,
     /// Whether the 2 s target applies, as it does to cuts and lost sites.
     timed: bool,
-    /// Whether it needs the machine to itself.
+    /// Whether it keeps many cores busy.
     heavy: bool,
     /// Whether it destroys data for good, so that the copies cannot be compared at the end.
     ruinous: bool,

@@ -1,14 +1,14 @@
 //! Plays one scenario in a lab of its own, and reports.
 
 use std::path::PathBuf;
-use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
-use std::{fmt, fs, thread};
+use std::{fmt, fs};
 
 use anyhow::Result;
 
 use super::Scenario;
 use crate::check::{TARGET_STALL, Verdict, check};
+use crate::cores::{Cores, PER_LAB};
 use crate::stage::Stage;
 
 /// Load before the first fault, so that there is something to lose.
@@ -55,7 +55,7 @@ impl fmt::Display for Report {
 impl Scenario {
     /// Waits its turn if the machine is already running as many labs as it can bear.
     pub fn run(&self, options: &Options) -> Result<Report> {
-        let _turn = Turn::take(self.heavy);
+        let _cores = Cores::take(self.cores(options))?;
         let began = Instant::now();
         let folder = tempfile::Builder::new().prefix(&format!("audit-{}-", self.name)).tempdir()?;
         let (played, (history, diary)) =
@@ -81,38 +81,20 @@ impl Scenario {
         Ok(report)
     }
 
+    fn cores(&self, options: &Options) -> usize {
+        match (self.heavy, options.strict_timing) {
+            (false, false) => PER_LAB,
+            (false, true) => 2 * PER_LAB,
+            (true, false) => 4 * PER_LAB,
+            (true, true) => usize::MAX,
+        }
+    }
+
     fn play(&self, stage: &mut Stage) -> Result<()> {
         stage.start_load();
         stage.converges()?;
         stage.hold(WARM_UP);
         (self.script)(stage)?;
         if self.ruinous { Ok(()) } else { stage.compare_copies() }
-    }
-}
-
-/// A share of the machine.
-struct Turn(usize);
-
-static LABS_RUNNING: Mutex<usize> = Mutex::new(0);
-static LAB_FINISHED: Condvar = Condvar::new();
-
-impl Turn {
-    fn take(whole_machine: bool) -> Turn {
-        const CORES_PER_LAB: usize = 4;
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let room = (cores / CORES_PER_LAB).max(1);
-        let share = if whole_machine { room } else { 1 };
-        let running = LABS_RUNNING.lock().expect("never held across a panic");
-        let mut running = (LAB_FINISHED.wait_while(running, |running| *running + share > room))
-            .expect("never held across a panic");
-        *running += share;
-        Turn(share)
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *LABS_RUNNING.lock().expect("never held across a panic") -= self.0;
-        LAB_FINISHED.notify_all();
     }
 }

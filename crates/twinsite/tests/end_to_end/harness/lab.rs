@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::{Condvar, Mutex};
 
 use serde_json::Value;
 use tempfile::TempDir;
+use twinsite_audit::cores::{Cores, PER_LAB};
 
 use super::nbd::Connection;
 use super::{Expect, PATIENCE, command, eventually};
@@ -17,12 +17,13 @@ pub(crate) const SMALL_JOURNAL: &str = "--journal-size 64MiB";
 /// Commands run in a scratch folder, and name the lab inside it by the relative path `lab`.
 pub(crate) struct Lab {
     scratch: TempDir,
-    _turn: Turn,
+    _cores: Cores,
 }
 
 impl Lab {
     pub(crate) fn unstarted() -> Lab {
-        Lab { _turn: Turn::wait(), scratch: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap() }
+        let root = std::env::var_os("TMPDIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+        Lab { _cores: Cores::take(PER_LAB).unwrap(), scratch: TempDir::new_in(root).unwrap() }
     }
 
     pub(crate) fn up(flags: &str) -> Lab {
@@ -141,26 +142,4 @@ impl Drop for Lab {
 fn named(list: &Value, name: &str) -> Value {
     let found = list.as_array().unwrap().iter().find(|item| item["name"] == name);
     found.unwrap_or_else(|| panic!("no {name} in {list}")).clone()
-}
-
-/// Leave to run a lab. More labs than the cores can bear would miss their leases.
-struct Turn;
-
-static RUNNING: Mutex<usize> = Mutex::new(0);
-static ENDED: Condvar = Condvar::new();
-
-impl Turn {
-    fn wait() -> Turn {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let most = (cores / 4).clamp(1, 4);
-        *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
-        Turn
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *RUNNING.lock().unwrap() -= 1;
-        ENDED.notify_one();
-    }
 }
