@@ -68,6 +68,7 @@ struct Batch {
     /// Whether there was more than ticks and heartbeats.
     eventful: bool,
     last_sender: Option<NodeId>,
+    ends_save: bool,
 }
 
 impl World {
@@ -231,7 +232,7 @@ impl World {
                 process.clock.stop(self.now);
             }
         }
-        process.batch.add(&event, process.saves_for);
+        process.batch.add(&event);
         program.handle(process.clock.read(self.now), event);
         let (run, first) = (process.run, process.batch.events == 1);
         if self.rng.chance(0.85) {
@@ -262,8 +263,12 @@ impl World {
                 _ => None,
             });
         }
+        let cause = if batch.ends_save { self.process(peer).saves_for } else { batch.last_sender };
         for effect in effects {
-            self.carry_out(peer, effect, batch.last_sender.filter(|_| batch.events == 1));
+            if let Effect::Local(Output::Gateway(GatewayOutput::SavePoints(_))) = effect {
+                self.process(peer).saves_for = batch.last_sender.filter(|_| batch.events == 1);
+            }
+            self.carry_out(peer, effect, cause.filter(|_| batch.events == 1));
         }
     }
 
@@ -332,7 +337,6 @@ impl World {
                 }
                 GatewayOutput::SavePoints(changes) => {
                     let (delay, run) = (self.rng.spread(us(50)..=ms(2)), self.process(from).run);
-                    self.process(from).saves_for = cause;
                     self.after(delay, Happening::SavePoints(id, run, changes));
                 }
             },
@@ -342,7 +346,7 @@ impl World {
 }
 
 impl Batch {
-    fn add(&mut self, event: &Event<Input>, saves_for: Option<NodeId>) {
+    fn add(&mut self, event: &Event<Input>) {
         self.events += 1;
         self.eventful |= match event {
             Event::Tick => false,
@@ -353,9 +357,9 @@ impl Batch {
             Event::Message(Peer::Node(node), message) if message.channel() == Channel::Data => {
                 Some(*node)
             }
-            Event::Local(Input::Gateway(GatewayInput::PointsSaved)) => saves_for,
             _ => None,
         };
+        self.ends_save = matches!(event, Event::Local(Input::Gateway(GatewayInput::PointsSaved)));
     }
 }
 
