@@ -7,7 +7,9 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CreateVolume, Import, Imported, SetVolume, VolumeView};
+use twinsite_api::admin::{
+    Client, CreateVolume, Holder, Import, Imported, ReleaseVolume, SetVolume, VolumeView,
+};
 use twinsite_protocol::types::fence::Access;
 
 use crate::confirm::Confirmation;
@@ -34,7 +36,8 @@ enum Command {
         /// Such as 512MiB or 67GiB; a multiple of 512 bytes.
         #[arg(long, value_parser = size::parse)]
         size: u64,
-        #[arg(long, value_enum, default_value = "shared")]
+        /// Who may write it.
+        #[arg(long, value_enum, default_value = "auto")]
         access: AccessArg,
     },
     /// List the volumes.
@@ -51,17 +54,19 @@ enum Command {
         #[arg(long, value_parser = size::parse)]
         size: u64,
     },
-    /// Make a volume shared or exclusive.
+    /// Change who may write a volume.
     Set {
         name: Name,
         #[arg(long, value_enum)]
         access: AccessArg,
     },
-    /// Let hosts write to an exclusive volume again after they have lost a fenced connection.
+    /// Take a volume, or one seat of a shared volume, from its holder.
     ///
-    /// Stop the old clients first. Connections that are fenced stay so.
-    Unfence {
-        name: Name,
+    /// The holder can never write again. Clients without a grant may then write an `auto` volume.
+    /// A new guest needs no release, since it takes over by itself.
+    Release {
+        #[arg(value_name = "VOLUME[/SEAT]", value_parser = parse_seat)]
+        target: (Name, Option<String>),
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -86,30 +91,46 @@ enum Command {
     /// Delete a volume and all its data, at both sites.
     Delete {
         name: Name,
+        /// Delete it even if it is attached, or a client is connected to it.
+        // It is off because the guest then loses its disk. Use it once that guest is retired. No
+        // gain was measured. See `journal/grants-for-operators.md`.
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
     /// Create many volumes, and any groups that they lack. Nothing is done if any row is bad.
     Import {
-        /// A header and rows of group,volume,size_bytes,prefer_site.
+        /// A header and rows of group,volume,size_bytes,prefer_site, and optionally access.
         #[arg(value_name = "FILE.csv")]
         file: PathBuf,
+        /// The access of the volumes whose rows name none.
+        #[arg(long, value_enum, default_value = "auto")]
+        access: AccessArg,
         #[command(flatten)]
         options: group::Options,
     },
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum AccessArg {
-    /// Every connection may write, through any gateway.
+pub(crate) enum AccessArg {
+    /// One guest writes at a time. Until one has, clients without a grant may write too.
+    Auto,
+    /// Every connection may write, through any gateway. Use it if both sites write at once.
     Shared,
-    /// One host writes at a time. A newer connection's first write fences the older ones.
+    /// One guest writes at a time, and no client without a grant ever does.
     Exclusive,
+}
+
+fn parse_seat(text: &str) -> anyhow::Result<(Name, Option<String>)> {
+    let (volume, seat) = text.split_once('/').map_or((text, None), |(it, seat)| (it, Some(seat)));
+    Ok((volume.parse()?, seat.map(str::to_owned)))
 }
 
 impl From<AccessArg> for Access {
     fn from(arg: AccessArg) -> Access {
         match arg {
+            AccessArg::Auto => Access::Auto,
             AccessArg::Shared => Access::Shared,
             AccessArg::Exclusive => Access::Exclusive,
         }
@@ -136,16 +157,16 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
             let volume = client.set_volume(&name, &SetVolume { access: access.into() })?;
             format.print(&volume, |volume| format!("Volume {name} is now {}.", volume.access))
         }
-        Command::Unfence { name, confirmation } => {
+        Command::Release { target: (name, seat), confirmation } => {
+            let what = match &seat {
+                Some(seat) => format!("seat {seat} of volume {name}"),
+                None => format!("volume {name}"),
+            };
             confirmation.ask(&name, || {
-                Ok(format!(
-                    "An old client of volume {name} that is still running could then reconnect, \
-                     take over and send its unanswered writes again."
-                ))
+                Ok(format!("The writes of whatever holds {what} will fail from now on."))
             })?;
-            format.print(&client.unfence(&name)?, |_| {
-                format!("Unfenced volume {name}. Its hosts may write by new connections.")
-            })
+            let volume = client.release(&name, &ReleaseVolume { seat })?;
+            format.print(&volume, |_| format!("Released {what}."))
         }
         Command::Attach { name, host } => format
             .print(&client.attach(&name, &host)?, |_| format!("Attached volume {name} to {host}.")),
@@ -159,14 +180,18 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 )
             })
         }
-        Command::Delete { name, confirmation } => {
+        Command::Delete { name, force, confirmation } => {
             confirmation.ask(&name, || Ok(describe_loss(&client.volume(&name)?)))?;
-            client.delete_volume(&name)?;
+            match force {
+                true => client.delete_volume_in_use(&name)?,
+                false => client.delete_volume(&name)?,
+            }
             format.print(&json!({"deleted": name}), |_| format!("Deleted volume {name}."))
         }
-        Command::Import { file, options } => {
-            let rows =
-                std::fs::read(&file).map_err(Into::into).and_then(|it| import::read_rows(&it));
+        Command::Import { file, access, options } => {
+            let rows = std::fs::read(&file)
+                .map_err(Into::into)
+                .and_then(|it| import::read_rows(&it, access));
             let rows = rows.with_context(|| format!("cannot import {}", file.display()))?;
             let imported = create_all(client, &Import { rows, options: options.into() }, format)?;
             format.print(&imported, |&Imported { groups, volumes }| {
@@ -216,14 +241,16 @@ fn list(volumes: &[VolumeView]) -> String {
     table(["VOLUME", "GROUP", "SIZE", "STATE", "HOSTS", "ACCESS"], rows)
 }
 
-fn access(VolumeView { name, access, writer, fenced, .. }: &VolumeView) -> String {
-    let mut words = access.to_string();
-    if let Some(writer) = writer {
-        words += &format!(", written through {writer}");
-    }
-    if !fenced.is_empty() {
-        let fenced = some_of(fenced.iter().map(String::as_str));
-        words += &format!("; fenced until it disconnects or `volume unfence {name}`: {fenced}");
-    }
-    words
+fn access(VolumeView { access, holders, fenced, .. }: &VolumeView) -> String {
+    let held = holders.iter().map(|Holder { seat, gateway, host, connected }| {
+        let seat = seat.as_ref().map_or(String::new(), |seat| format!("seat {seat} "));
+        let host = host.as_ref().map_or(String::new(), |host| format!(" by {host}"));
+        let left = if *connected { "" } else { " (disconnected)" };
+        match gateway {
+            Some(gateway) => format!(", {seat}held{host} at {gateway}{left}"),
+            None => format!(", {seat}claimed"),
+        }
+    });
+    let fenced = fenced.iter().map(|writer| format!("; fenced: {writer}"));
+    access.to_string() + &String::from_iter(held.chain(fenced))
 }

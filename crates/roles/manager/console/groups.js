@@ -45,12 +45,13 @@ export function render({ totals, page: { groups, offset, size, matched } }) {
   byId("next").disabled = end >= matched;
 }
 
-function row({ name, state, serving_sites, needs_both_sites, held_sites, at_risk, resync, reason, waiting_for, warnings }) {
+function row({ name, state, serving_sites, needs_both_sites, held_sites, fenced_volumes, at_risk, resync, reason, waiting_for, warnings }) {
   const why = [
     reason,
     needs_both_sites && "it serves only while the link works",
     waiting_for.length && `waits for ${waiting_for.join(", ")}`,
     ...held_sites.map((site) => `hosts at site ${site} are held`),
+    ...fenced_volumes.map((volume) => `a writer of ${volume} has been fenced`),
     resync && `${bytes(resync.remaining_bytes)} to go`,
     resync?.seconds_left && `about ${span(resync.seconds_left)} left`,
   ];

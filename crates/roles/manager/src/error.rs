@@ -324,6 +324,13 @@ pub(crate) enum Error {
     #[error("{node} cannot read the extents that it gave up: {reason}; check its disk")]
     DivergedUnreadable { node: String, reason: String },
 
+    #[error("volume {volume} is in use: {how}; add --force to delete it all the same")]
+    VolumeInUse { volume: Name, how: String },
+    #[error(
+        "nobody holds a seat {seat:?} of volume {volume}; `twinsite volume list` shows the holders"
+    )]
+    NoSuchSeat { volume: Name, seat: String },
+
     #[error("nothing was restored: another {kind} is now called {name}; delete it and try again")]
     NameTaken { kind: &'static str, name: Name },
     #[error(

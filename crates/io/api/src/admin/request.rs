@@ -67,14 +67,33 @@ pub struct CreateVolume {
     pub name: Name,
     pub group: Name,
     pub size_bytes: u64,
-    #[serde(default)]
+    #[serde(default = "new_volume_access")]
     pub access: Access,
 }
 
-/// A request to make a volume shared or exclusive.
+fn new_volume_access() -> Access {
+    Access::Auto
+}
+
+/// A request to change who may write a volume.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SetVolume {
     pub access: Access,
+}
+
+/// A request to take a volume from its holders.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct ReleaseVolume {
+    /// The one seat of a shared volume to empty. Without it, all are emptied.
+    pub seat: Option<String>,
+}
+
+/// The query string of a volume's deletion.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct DeleteVolume {
+    /// Delete it even if it is attached, or a client is connected to it.
+    #[serde(default)]
+    pub force: bool,
 }
 
 /// A request to enlarge a volume to `size_bytes`.
@@ -100,6 +119,8 @@ pub struct ImportRow {
     pub volume: Name,
     pub size_bytes: u64,
     pub prefer_site: Site,
+    #[serde(default = "new_volume_access")]
+    pub access: Access,
 }
 
 /// A request to continue from a site's old copies after the survivor has been lost.

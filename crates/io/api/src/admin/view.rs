@@ -29,6 +29,9 @@ pub struct Status {
     /// The volumes that are attached to gateways of one site, and to nothing else.
     #[serde(default)]
     pub attached_at_one_site: Vec<Name>,
+    /// The other volumes whose guest no gateway of some site would serve as its present one does.
+    #[serde(default)]
+    pub served_at_one_site: Vec<Name>,
     #[serde(flatten)]
     pub roles: Roles,
 }
@@ -172,7 +175,7 @@ pub struct GroupView {
     pub witness_disk_is_slow: bool,
     /// The sites whose hosts are refused until `group resume`.
     pub held_sites: Vec<Site>,
-    /// Exclusive volumes that fence a client's new connections until `volume unfence`.
+    /// The volumes of which a writer has been fenced, and has not left.
     pub fenced_volumes: Vec<Name>,
     /// Descriptions of problems that need attention even if the group is in sync.
     pub warnings: Vec<String>,
@@ -367,13 +370,28 @@ pub struct VolumeView {
     /// The hosts to which the volume is attached.
     pub hosts: Vec<Name>,
     pub access: Access,
-    /// The gateway through which an exclusive volume was last written.
+    /// Whether it is shared only because it is older than 0.4, and nobody has set its access.
+    pub shared_by_default: bool,
+    /// The gateway of the holder, if the volume is not shared.
     pub writer: Option<String>,
-    /// The clients that have a fenced connection, each as `GATEWAY` or `HOST at GATEWAY`. One that
-    /// loses it without closing it is fenced again when it reconnects, until `volume unfence`.
+    /// The holder of the volume, or of each seat of a shared one.
+    pub holders: Vec<Holder>,
+    /// The writers that have been fenced, each as `GATEWAY: REASON` or `HOST at GATEWAY: REASON`.
     pub fenced: Vec<String>,
     /// Whether a change has been ordered and is not yet known to be committed.
     pub pending: bool,
+}
+
+/// The client whose grant may write a volume, or one of its seats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Holder {
+    pub seat: Option<String>,
+    /// Null if the grant has been claimed, and not yet used.
+    pub gateway: Option<String>,
+    /// The name in its certificate, or else its address. Null on the gateway's own machine.
+    pub host: Option<String>,
+    /// Whether it has yet to disconnect. This stays true if its gateway has crashed.
+    pub connected: bool,
 }
 
 /// The numbers of groups and volumes that an import created.

@@ -3,12 +3,14 @@
 
 mod groups;
 mod processes;
+mod volumes;
 
 use std::collections::BTreeMap;
 
 pub use self::groups::ClusterContext;
 use self::groups::{Problem, advise, problems};
 use self::processes::{full_nodes, silent_processes};
+pub use self::volumes::ONE_SITE_REMEDY;
 use crate::admin::{CatalogState, FaultKind, Status};
 
 /// The headline for a witness that reports but could not decide, whatever the cause.
@@ -70,6 +72,7 @@ pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
     if advice.is_empty() {
         advice.extend(processes::advise(status, [FaultKind::PeerUnreachable]));
     }
+    advice.extend(volumes::advise(status));
     advice.extend(processes::lack_of_redundancy(status));
     advice
 }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::types::fence::{AccessEpoch, AttachmentEpoch, NameHash, Revocations};
+use twinsite_protocol::types::fence::{AttachmentEpoch, NameHash, Revocations};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 
-use super::wire::{GatewayOrder, RunId};
+use super::wire::GatewayOrder;
 use crate::Name;
 
 /// The volumes that a gateway can serve. The gateway saves it, so that it can start while the
@@ -22,11 +22,10 @@ pub struct Directory {
     pub deleted: BTreeSet<(GroupId, VolumeId)>,
 }
 
-/// What a gateway needs to know to serve one volume.
+/// What a gateway needs to know to reach one volume. Only the shard knows its size and access.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub address: VolumeAddress,
-    pub size: u64,
     /// The placements of all shards of the volume's group.
     pub placements: Vec<Placement>,
     /// The revision of the layout that `placements` is from, which keeps stale placements from
@@ -35,20 +34,8 @@ pub struct Listing {
     /// The gateways and NBD clients to which the volume is attached, each with the epoch of its
     /// attachment.
     pub hosts: BTreeMap<Name, AttachmentEpoch>,
-    pub access: AccessEpoch,
     /// The attachments that have ended, which keeps a stale catalog from bringing one back.
     pub revoked: Revocations,
-    pub growth: Option<Growth>,
-}
-
-/// What one run of the manager has itself been told to add to a volume, in bytes. It tells a new
-/// growth from one that the catalog had forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Growth {
-    pub manager: RunId,
-    pub from: u64,
-    /// It exceeds the listed size until the shard has committed it.
-    pub to: u64,
 }
 
 impl Directory {
@@ -104,8 +91,6 @@ impl Directory {
             GatewayOrder::Publish(name, mut listing) => {
                 if let Some(known) = self.volumes.get(&name) {
                     if known.address == listing.address {
-                        listing.size = listing.size.max(known.size);
-                        listing.access = listing.access.max(known.access);
                         listing.revoked.merge(&known.revoked);
                         listing.hosts.retain(|_, epoch| !listing.revoked.contains(*epoch));
                         if known.revision > listing.revision {
@@ -156,12 +141,9 @@ mod tests {
         let [volume, detached, other] = ["v", "h", "other"].map(|it| it.parse::<Name>().unwrap());
         let mut listing = Listing {
             address: VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(1) },
-            size: 512,
-            growth: Default::default(),
             placements: Vec::new(),
             revision: 1,
             hosts: [(detached, AttachmentEpoch(8)), (other.clone(), AttachmentEpoch(9))].into(),
-            access: AccessEpoch(0),
             revoked: Revocations::default(),
         };
         let mut directory = Directory::default();

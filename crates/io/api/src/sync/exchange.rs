@@ -32,8 +32,6 @@ pub(super) trait Role: Send + 'static {
     /// again.
     fn confirm(&mut self);
     fn apply_orders(&mut self, orders: Vec<Self::Order>);
-    /// Notes that every order which was given by this manager before this time has been applied.
-    fn note_current(&mut self, _: Instant, _: RunId) {}
 }
 
 /// Keeps the sync thread running. After it is dropped, the thread starts no new call.
@@ -150,9 +148,6 @@ impl<R: Role> Exchange<R> {
         }
         if !reply.orders.is_empty() {
             self.role.apply_orders(reply.orders);
-        }
-        if reported && !reply.wants_full && !from_read_only_leader {
-            self.role.note_current(began, reply.cursor.manager);
         }
         // A manager that this process returns to lacks the changes that another has confirmed, and
         // cannot know that.

@@ -25,7 +25,7 @@ use twinsite_names::Names;
 use crate::leader::split_list;
 use crate::transport::tls_agent;
 
-pub use directory::{Directory, Growth, Listing};
+pub use directory::{Directory, Listing};
 pub use diverged::{
     DivergedSetId, DivergedSetStatus, DivergedStatus, ExportChunk, OrderId, Upload, Uploader,
 };
@@ -34,6 +34,7 @@ pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
 pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
+pub use wire::GatewayStatus;
 pub use wire::{DiskUse, NodeOrder, WitnessOrder};
 
 /// A cut link drops packets silently, so this timeout also bounds how soon a process reconnects

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
 
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, WitnessId};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
@@ -12,7 +11,7 @@ use super::Contact;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
 use super::wire::{
-    self, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, RunId, WitnessOrder,
+    self, GatewayOrder, GatewayReport, GatewayStatus, NodeOrder, NodeReport, Notice, WitnessOrder,
     WitnessReport,
 };
 use super::{Directory, DiskUse, DivergedStatus, OrderId};
@@ -52,17 +51,16 @@ pub fn node(
 /// Keeps a gateway's directory current, starting from the one that it had on disk.
 ///
 /// `publish` gets the whole directory after each change. Once it returns, the operator is told that
-/// the change is done, so hosts must see it by then. `note_current` gets each time by which the
-/// manager had made no change that is still unpublished, and that manager.
+/// the change is done, so hosts must see it by then. `status` is as for a [`node`].
 pub fn gateway(
     manager: &Contact,
     id: GatewayId,
     directory: Directory,
     publish: impl FnMut(&Directory) + Send + 'static,
-    note_current: impl FnMut((Instant, RunId)) + Send + 'static,
+    status: impl FnMut() -> Option<GatewayStatus> + Send + 'static,
 ) -> SyncThread {
-    let (publish, note_current) = (Box::new(publish), Box::new(note_current));
-    exchange::spawn(manager, id, Gateway { directory, publish, note_current })
+    let (publish, status) = (Box::new(publish), Box::new(status));
+    exchange::spawn(manager, id, Gateway { directory, publish, status })
 }
 
 /// Starts a witness's sync thread. The callbacks are as for a [`node`].
@@ -163,7 +161,7 @@ impl Role for Node {
 struct Gateway {
     directory: Directory,
     publish: Box<dyn FnMut(&Directory) + Send>,
-    note_current: Box<dyn FnMut((Instant, RunId)) + Send>,
+    status: CollectStatus<GatewayStatus>,
 }
 
 impl Role for Gateway {
@@ -173,7 +171,9 @@ impl Role for Gateway {
     type Order = GatewayOrder;
 
     fn collect(&mut self, full: bool) -> Option<GatewayReport> {
-        Some(if full { self.directory.volumes.clone().into_iter().collect() } else { Vec::new() })
+        let listings = self.directory.volumes.iter().take_while(|_| full);
+        let directory = listings.map(|(name, listing)| (name.clone(), listing.clone())).collect();
+        Some(GatewayReport { directory, status: (self.status)()? })
     }
 
     fn confirm(&mut self) {}
@@ -182,10 +182,6 @@ impl Role for Gateway {
         if self.directory.apply_all(orders) {
             (self.publish)(&self.directory);
         }
-    }
-
-    fn note_current(&mut self, at: Instant, manager: RunId) {
-        (self.note_current)((at, manager));
     }
 }
 

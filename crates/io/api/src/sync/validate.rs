@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use twinsite_protocol::types::fence::FencePolicy;
+use twinsite_protocol::types::fence::{FencePolicy, FenceStatus};
 use twinsite_protocol::types::layout::LayoutSettings;
 use twinsite_protocol::types::status::{
     Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Wait,
@@ -64,7 +64,7 @@ impl ValidateBody for NodeReport {
     }
 }
 
-/// The manager keeps one report for each gateway, and adopts only names and hosts from it.
+/// The manager keeps one report for each gateway, and adopts only names, hosts and detachments from it.
 impl ValidateBody for GatewayReport {
     fn validate_body(&self) -> Validity {
         Ok(())
@@ -99,13 +99,10 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
 ///
 /// Each fence of a status is validated by itself. A hostile member can put an invalid one into the
 /// log for good, which must not hide the honest copies of its group.
-pub fn validate_fence(policy: &FencePolicy) -> Validity {
-    let FencePolicy { revoked, access, unfence_requests, takeover } = policy;
-    validate::counters([revoked.bound().0, access.0, *unfence_requests])?;
-    if let Some(it) = takeover {
-        validate::counters([it.number.count, it.access.0, it.sessionless_floor.0])?;
-    }
-    policy.validate()
+pub fn validate_fence(status: &FenceStatus) -> Validity {
+    let FencePolicy { revoked, access, has_detached_host: _, release, barred: _ } = &status.policy;
+    validate::counters([revoked.bound().0, access.epoch.0, release.serial])?;
+    status.validate()
 }
 
 pub fn validate_group(status: &GroupStatus) -> Validity {

@@ -6,6 +6,7 @@
 //! base, such as after a restart. A lost reply is harmless, because the next call repeats the
 //! cursor and the unacknowledged changes.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ use crate::Name;
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
 pub const NODE_PATH: &str = "/sync/11/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
-pub const GATEWAY_PATH: &str = "/sync/12/gateway";
+pub const GATEWAY_PATH: &str = "/sync/13/gateway";
 pub const WITNESS_PATH: &str = "/sync/8/witness";
 
 /// The longest time for which the manager holds a reply.
@@ -112,9 +113,24 @@ pub struct DiskUse {
     pub is_slow: bool,
 }
 
-/// The body of a gateway's report: its directory if the report is full, and otherwise nothing. The
-/// manager asks for a full one in order to learn of any names that its catalog has lost.
-pub type GatewayReport = Vec<(Name, Listing)>;
+/// The body of a gateway's report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayReport {
+    /// It is empty unless the report is full. The manager asks for a full one in order to learn of
+    /// any names and detachments that its catalog has lost.
+    pub directory: Vec<(Name, Listing)>,
+    pub status: GatewayStatus,
+}
+
+/// What a gateway offers its hosts, and what they use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    /// The volumes to which a client is connected.
+    pub open: BTreeSet<VolumeId>,
+    /// Whether it listens on a Unix socket, where each process gets a grant.
+    pub has_socket: bool,
+    pub serves_unattached: bool,
+}
 
 /// The body of a witness's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]

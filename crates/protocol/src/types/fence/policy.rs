@@ -133,6 +133,11 @@ impl Revocations {
         Revocations { below: bound, except, ..Revocations::default() }
     }
 
+    /// Knows only of this one detachment.
+    pub fn of_detachment(name: NameHash, detachment: Detachment) -> Self {
+        Revocations { detachments: [(name, detachment)].into(), ..Revocations::default() }
+    }
+
     /// Also shuts out the connections of `name` that have no attachment of its own, for good.
     pub fn and_name(mut self, name: NameHash) -> Self {
         self.names.insert(name);

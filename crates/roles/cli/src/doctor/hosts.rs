@@ -1,10 +1,12 @@
 //! The checks of whether hosts are served now, and could be at the other site.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{FaultKind, Status};
+use twinsite_api::admin::{FaultKind, Status, VolumeView};
+use twinsite_api::advice::ONE_SITE_REMEDY;
+use twinsite_protocol::types::fence::Access;
 
 use super::Finding;
-use super::Verdict::{Failed, Ok};
+use super::Verdict::{Failed, Ok, Warning};
 use crate::output::some_of;
 
 pub(super) fn service(status: &Status) -> Finding {
@@ -27,6 +29,36 @@ pub(super) fn attachments(status: &Status) -> Finding {
         names => Failed.because(format!(
             "Attached at one site only: {names}. No host could use them if that site were lost. Run \
              `twinsite volume attach` for a gateway of the other site."
+        )),
+    }
+}
+
+pub(super) fn guests(status: &Status) -> Finding {
+    let volumes = status.attached_at_one_site.iter().chain(&status.served_at_one_site);
+    match some_of(volumes.map(Name::as_str)) {
+        names if names.is_empty() => Ok.because("Neither site's gateways would turn a guest away."),
+        names => Failed.because(format!(
+            "A guest of {names} could not start at the other site. {ONE_SITE_REMEDY}"
+        )),
+    }
+}
+
+/// It warns only of the volumes for which nobody has chosen that.
+pub(super) fn shared_volumes(volumes: &[VolumeView]) -> Finding {
+    let [by_default, by_choice] = [true, false].map(|by_default| {
+        let shared = volumes.iter().filter(|it| it.access == Access::Shared);
+        some_of(shared.filter(|it| it.shared_by_default == by_default).map(|it| it.name.as_str()))
+    });
+    let by_choice = match by_choice.is_empty() {
+        true => "No volume has been made shared.".to_owned(),
+        false => format!("Made shared, so that only seats fence a writer: {by_choice}."),
+    };
+    match by_default.is_empty() {
+        true => Ok.because(by_choice),
+        false => Warning.because(format!(
+            "Shared since before 0.4: {by_default}. A guest that is started twice would damage \
+             them. Run `twinsite volume set V --access auto` for each guest's disk, and `--access \
+             shared` for a volume that several hosts write at once. {by_choice}"
         )),
     }
 }

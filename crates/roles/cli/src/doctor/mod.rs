@@ -83,6 +83,8 @@ fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
         ("reachability", network::reachability(latest)),
         ("hosts", hosts::service(&status)),
         ("attachments", hosts::attachments(&status)),
+        ("guests", hosts::guests(&status)),
+        ("shared-volumes", hosts::shared_volumes(&client.volumes(None)?)),
         ("link", network::link(&samples)),
         ("witness-path", network::witness_path(&samples)),
         ("sync-latency", resources::sync_latency(latest)),

@@ -7,19 +7,23 @@
 mod tests;
 
 use anyhow::{Context, bail, ensure};
+use clap::ValueEnum;
 use csv::StringRecord;
 use twinsite_api::admin::ImportRow;
+
+use crate::volume::AccessArg;
 
 const COLUMNS: [&str; 4] = ["group", "volume", "size_bytes", "prefer_site"];
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
-/// Parses the CSV file. The required columns may come in any order, and other columns are ignored.
-pub(crate) fn read_rows(file: &[u8]) -> anyhow::Result<Vec<ImportRow>> {
+/// Parses the CSV file. The required columns may come in any order, and other columns are ignored,
+/// except one for the access. A row that has nothing there gets `access`.
+pub(crate) fn read_rows(file: &[u8], access: AccessArg) -> anyhow::Result<Vec<ImportRow>> {
     let (text, ..) = encoding_rs::UTF_8.decode(file);
     let sheets = SEPARATORS.iter().map(|separator| Sheet::split(&text, *separator));
     let sheets = sheets.collect::<csv::Result<Vec<_>>>()?;
     let sheet = sheets.iter().min_by_key(|sheet| sheet.missing_columns().len());
-    sheet.expect("there is a sheet for each separator").rows()
+    sheet.expect("there is a sheet for each separator").rows(access)
 }
 
 /// The file's cells, if `separator` is what separates them.
@@ -47,7 +51,7 @@ impl Sheet<'_> {
         self.records.get(self.header).map_or(COLUMNS.to_vec(), missing_columns)
     }
 
-    fn rows(&self) -> anyhow::Result<Vec<ImportRow>> {
+    fn rows(&self, access: AccessArg) -> anyhow::Result<Vec<ImportRow>> {
         for record in &self.records {
             self.require_no_hidden_row(record).with_context(|| self.line_of(record))?;
         }
@@ -62,7 +66,10 @@ impl Sheet<'_> {
         let columns = Columns::of(header).with_context(|| self.line_of(header))?;
         let records = &self.records[self.header + 1..];
         ensure!(!records.is_empty(), "it lists no volumes");
-        records.iter().map(|it| columns.parse(it).with_context(|| self.line_of(it))).collect()
+        records
+            .iter()
+            .map(|it| columns.parse(it, access).with_context(|| self.line_of(it)))
+            .collect()
     }
 
     /// A stray quote makes one cell of all that follows it, up to the next quote. The result may
@@ -91,6 +98,7 @@ impl Sheet<'_> {
 /// Where each column is in a record.
 struct Columns {
     required: [usize; COLUMNS.len()],
+    access: Option<usize>,
     count: usize,
 }
 
@@ -106,16 +114,22 @@ impl Columns {
         for (index, column) in required.iter_mut().zip(COLUMNS) {
             *index = find(column)?.expect("a header has every required column");
         }
-        Ok(Columns { required, count: header.len() })
+        Ok(Columns { required, access: find("access")?, count: header.len() })
     }
 
-    fn parse(&self, record: &StringRecord) -> anyhow::Result<ImportRow> {
+    fn parse(&self, record: &StringRecord, access: AccessArg) -> anyhow::Result<ImportRow> {
         let (cells, count) = (record.len(), self.count);
         ensure!(cells == count, "it has {cells} cell(s), but the header has {count}");
         let [group, volume, size, site] = self.required.map(|index| record[index].trim());
         for (column, cell) in COLUMNS.into_iter().zip([group, volume, size, site]) {
             ensure!(!cell.is_empty(), "its cell in column {column} is empty");
         }
+        let access = match self.access.map_or("", |index| record[index].trim()) {
+            "" => access,
+            cell => AccessArg::from_str(cell, true).ok().with_context(|| {
+                format!("{cell:?} is not an access; write auto, shared or exclusive")
+            })?,
+        };
         Ok(ImportRow {
             group: group.parse()?,
             volume: volume.parse()?,
@@ -124,6 +138,7 @@ impl Columns {
             })?,
             prefer_site: (site.to_lowercase().parse())
                 .with_context(|| format!("{site:?} is not a site"))?,
+            access: access.into(),
         })
     }
 }

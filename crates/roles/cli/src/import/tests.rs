@@ -1,3 +1,4 @@
+use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
 
 use super::*;
@@ -5,12 +6,17 @@ use super::*;
 const HEADER: &str = "group,volume,size_bytes,prefer_site";
 const CLEAN: &str = "group,volume,size_bytes,prefer_site\ndb,v1,512,b\ndb,v2,1024,b\n";
 
+fn read_rows(file: &[u8]) -> anyhow::Result<Vec<ImportRow>> {
+    super::read_rows(file, AccessArg::Auto)
+}
+
 fn clean_rows() -> Vec<ImportRow> {
     let row = |(volume, size_bytes): (&str, u64)| ImportRow {
         group: "db".parse().unwrap(),
         volume: volume.parse().unwrap(),
         size_bytes,
         prefer_site: Site::B,
+        access: Access::Auto,
     };
     [("v1", 512), ("v2", 1024)].map(row).to_vec()
 }
@@ -58,6 +64,7 @@ fn errors_say_where() {
         ("\ndb,v1,512\n", "line 2: it has 3 cell(s)"),
         ("\ndb,v1,512,000,a\n", "line 2: it has 5 cell(s)"),
         ("\n,v1,512,a\n", "line 2: its cell in column group is empty"),
+        (",access\ndb,v1,512,a,rw\n", "line 2: \"rw\" is not an access"),
         (",note\ndb,v1,512,a,\"old\ndb,v2,512,a,new\n", "line 2: a quote"),
     ] {
         assert_refused(&format!("{HEADER}{rest}"), expected);
@@ -83,4 +90,12 @@ fn stray_quotes_never_hide_a_row() {
             }
         }
     }
+}
+
+#[test]
+fn a_row_s_access_outranks_the_flag() {
+    let file = format!("{HEADER},Access\ndb,v1,512,a, Shared\ndb,v2,512,a,\ndb,v3,512,a,auto\n");
+    let rows = super::read_rows(file.as_bytes(), AccessArg::Exclusive).unwrap();
+    let found = Vec::from_iter(rows.iter().map(|row| row.access));
+    assert_eq!(found, [Access::Shared, Access::Exclusive, Access::Auto]);
 }

@@ -163,7 +163,7 @@ fn notes(group: &GroupView, all_paused: bool) -> String {
         notes.push(format!("held until `group resume {} --site {site}`", group.name));
     }
     for volume in &group.fenced_volumes {
-        notes.push(format!("a reconnecting host is fenced until `volume unfence {volume}`"));
+        notes.push(format!("a writer of {volume} has been fenced"));
     }
     if group.diverged_bytes > 0 {
         let bytes = size::show(group.diverged_bytes);

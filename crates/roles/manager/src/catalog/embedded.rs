@@ -65,7 +65,7 @@ impl Embedded {
                 path.display()
             )
         })?;
-        catalog.commit(&[])?;
+        catalog.commit(&catalog.records.upgrades()?)?;
         Ok(catalog)
     }
 

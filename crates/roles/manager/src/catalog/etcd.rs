@@ -23,7 +23,8 @@ use super::{Catalog, CatalogError, Edit, Record};
 /// The etcd key that names the leading manager. It is deleted when that manager's lease expires.
 pub(crate) const LEADER_KEY: &str = "twinsite/office";
 const HEAD: &str = "twinsite/head";
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
+const FORMAT_OF_0_3: u32 = 4;
 const CHUNK_BYTES: usize = 512 << 10;
 const CHUNKS_PER_READ: u32 = 64;
 /// The log is compacted once it exceeds twice the size of the live records by this many bytes.
@@ -44,7 +45,9 @@ enum Failure {
     Full,
     #[error("this manager is no longer the active one; try again")]
     NotLeader,
-    #[error("etcd holds a catalog of format {0}, and this version knows only {FORMAT}")]
+    #[error(
+        "etcd holds a catalog of format {0}, and this version knows only {FORMAT_OF_0_3} and {FORMAT}"
+    )]
     Format(u32),
     #[error(
         "the catalog in etcd is damaged; if every member says so, empty etcd and restore a backup"
@@ -90,7 +93,12 @@ impl Etcd {
     /// leader, and fails if one has changed the log since it was read.
     pub(crate) fn open(etcd: &Client, holder: &[u8]) -> Result<Etcd, CatalogError> {
         let mut catalog = Etcd::read(etcd, holder)?;
-        catalog.write(catalog.head, &[])?;
+        let upgrades = catalog.records.upgrades()?;
+        // The format rises first, so that no manager of 0.3 reads a converted record.
+        catalog.write(Head { format: FORMAT, ..catalog.head }, &[])?;
+        if !upgrades.is_empty() {
+            catalog.commit(&upgrades)?;
+        }
         Ok(catalog)
     }
 
@@ -220,7 +228,10 @@ impl Head {
 
     fn parse(bytes: &[u8]) -> Result<Head, Failure> {
         let head: Head = serde_json::from_slice(bytes).map_err(|_| Failure::Damaged)?;
-        if head.format == FORMAT { Ok(head) } else { Err(Failure::Format(head.format)) }
+        match head.format {
+            FORMAT | FORMAT_OF_0_3 => Ok(head),
+            other => Err(Failure::Format(other)),
+        }
     }
 }
 

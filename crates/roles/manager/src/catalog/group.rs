@@ -6,10 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
 use twinsite_api::admin::{GroupOptions, ResumeMode};
-use twinsite_api::sync::Growth;
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, AttachmentEpoch, FencePolicy, NameHash, Revocations,
+    Access, AccessEpoch, AccessSetting, AttachmentEpoch, FencePolicy, NameHash, Release,
+    Revocations,
 };
 use twinsite_protocol::types::ids::{GroupId, GroupKey, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, ResyncPolicy, VolumeSpec};
@@ -81,12 +81,9 @@ pub(crate) struct Volume {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub name_is_given_up: bool,
     pub spec: VolumeSpec,
-    /// The size in bytes that the shard is known to have committed, which is the size that gateways
-    /// are given. `None` until the volume's creation is committed.
+    /// The size in bytes that the shard is known to have committed.
+    /// `None` until the volume's creation is committed.
     pub committed: Option<u64>,
-    /// It is not saved, so a catalog that is loaded or restored has none.
-    #[serde(skip)]
-    pub growth: Option<Growth>,
     /// The group's revision in which the volume's deletion was ordered, if it has been.
     pub deleted_in: Option<u64>,
     /// Whether it counts as any other volume again, unless its shard turns out to have deleted it.
@@ -181,8 +178,11 @@ impl Group {
         self.revision = RESTORED;
         for volume in &mut self.volumes {
             volume.mark_unconfirmed();
-            // An `unfence` that a promotion has given up would lift the fences made since.
-            volume.fence.unfence_requests = 0;
+            // A restore lifts no fence, since a promotion may have given that up. If not, a log has it.
+            volume.fence.release = Release::default();
+            if volume.fence.access.access == Access::Shared {
+                volume.fence.access = AccessSetting::default();
+            }
         }
         self
     }
@@ -320,7 +320,6 @@ impl Volume {
             spec,
             committed: None,
             deleted_in: None,
-            growth: None,
             has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),
@@ -344,18 +343,6 @@ impl Volume {
     /// Whether a change to the volume has been ordered and is not known to be committed.
     pub(crate) fn is_pending(&self) -> bool {
         self.is_being_deleted() || self.committed != Some(self.spec.size) || self.fence_pending
-    }
-
-    /// A gateway hears of a sharing only once the log has it. Otherwise it could be the only one left
-    /// that knows of it, and no takeover would fence its hosts. Meanwhile it is given the first
-    /// exclusive epoch, which leaves it with the one that it has.
-    pub(crate) fn access_for_gateways(&self) -> AccessEpoch {
-        let (epoch, first) = (self.fence.access, AccessEpoch::default().with(Access::Exclusive));
-        if self.fence_pending && epoch.access() == Access::Shared {
-            epoch.min(first)
-        } else {
-            epoch
-        }
     }
 
     /// Returns an epoch higher than any in this record. It is at least the wall-clock time in
@@ -389,17 +376,21 @@ impl Volume {
         self.detaching.contains(host)
     }
 
+    /// Whether the volume is older than 0.4, and nobody has chosen its access.
+    pub(crate) fn is_shared_by_default(&self) -> bool {
+        self.fence.access == AccessSetting::default()
+    }
+
     /// The high bits of a new epoch count the group's `promotions`, so that it exceeds those that
-    /// a promotion has given up, which gateways and backups may still have. The low bits are the
-    /// wall-clock time in milliseconds, for a change that only a forgotten catalog has recorded.
+    /// a promotion has given up, which backups may still have. The low bits are the wall-clock time
+    /// in milliseconds, for a change that only a forgotten catalog has recorded.
     pub(crate) fn set_access(&mut self, access: Access, promotions: u32) {
-        let high = AccessEpoch::first_after(promotions).0;
-        // A promotion may have given up a later sharing, which a gateway still has.
-        let may_be_shared = access == Access::Exclusive && self.fence.access.0 < high;
-        if self.fence.access.access() != access || may_be_shared {
-            // The limit leaves the epoch room to rise, whatever the clock says.
-            let least = AccessEpoch(high | clock::wall_time().0.min(1 << 43));
-            self.fence.access = self.fence.access.with(access).max(least).with(access);
+        if self.fence.access.access != access || self.is_shared_by_default() {
+            // The limits leave the epoch room to rise, whatever a member or the clock says.
+            let high = u64::from(promotions.min(1 << 16)) << 44;
+            let epoch = AccessEpoch(high | clock::wall_time().0.min(1 << 43));
+            let next = self.fence.access.changed_to(access);
+            self.fence.access = next.max(AccessSetting { epoch, access });
             self.fence_pending = true;
         }
     }

@@ -9,6 +9,7 @@ mod node;
 mod records;
 #[cfg(test)]
 mod tests;
+pub(crate) mod upgrade;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

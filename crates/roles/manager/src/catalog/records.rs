@@ -8,7 +8,7 @@ use std::hash::Hasher;
 
 use twox_hash::XxHash3_64;
 
-use super::{CatalogError, Edit, Record};
+use super::{CatalogError, Edit, Record, upgrade};
 
 /// The JSON of each live record, by key.
 #[derive(Default)]
@@ -70,13 +70,26 @@ impl Records {
     }
 
     pub(super) fn decode(&self) -> Result<Vec<Record>, CatalogError> {
-        let decode = |(key, json): (&String, &String)| {
-            serde_json::from_str(json).map_err(|error| {
-                CatalogError(format!("its record {key} is invalid: {error}").into())
-            })
-        };
-        self.iter().map(decode).collect()
+        self.iter().map(|(key, json)| Ok(decode(key, json)?.0)).collect()
     }
+
+    /// The edits that rewrite what 0.3 has stored.
+    pub(super) fn upgrades(&self) -> Result<Vec<Edit>, CatalogError> {
+        let mut edits = Vec::new();
+        for (key, json) in self.iter() {
+            let (record, was_old) = decode(key, json)?;
+            edits.extend(was_old.then_some(Edit::Put(record)));
+        }
+        Ok(edits)
+    }
+}
+
+/// Also returns whether the record had to be converted.
+fn decode(key: &str, json: &str) -> Result<(Record, bool), CatalogError> {
+    let invalid = |error| CatalogError(format!("its record {key} is invalid: {error}").into());
+    let mut value = serde_json::from_str(json).map_err(invalid)?;
+    let was_old = upgrade::convert(&mut value);
+    Ok((serde_json::from_value(value).map_err(invalid)?, was_old))
 }
 
 fn hash(key: &str, json: Option<&String>) -> u64 {

@@ -168,6 +168,52 @@ fn a_catalog_in_etcd_from_when_names_had_shorter_hashes_is_refused() {
 }
 
 #[test]
+fn a_catalog_of_0_3_in_etcd_is_converted_whole_even_after_an_interrupted_attempt() {
+    use serde_json::{Value, json};
+    let backup = include_str!("../../tests/manager/backup-0.3.json");
+    let backup: Value = serde_json::from_str(backup).unwrap();
+    let (mut old, mut expected) = (records::Records::default(), BTreeMap::new());
+    for record in backup["records"].as_array().unwrap() {
+        let mut new = record.clone();
+        let volumes = new.pointer_mut("/group/volumes").and_then(Value::as_array_mut);
+        for volume in volumes.into_iter().flatten().filter(|it| it.get("fence").is_some()) {
+            let (access, barred) = match volume["name"] == "detached" {
+                true => ("shared", json!([])),
+                false => ("exclusive", json!([{"gateway": 1000, "host": null}])),
+            };
+            volume["fence"] = json!({
+                "revoked": volume["fence"]["revoked"],
+                "access": {"epoch": volume["fence"]["access"], "access": access},
+                "has_detached_host": false,
+                "release": {"serial": 0, "grants": []},
+                "barred": barred,
+            });
+        }
+        let new: Record = serde_json::from_value(new).unwrap();
+        old.set(new.key().to_string(), Some(record.to_string()));
+        expected.insert(new.key().to_string(), json!(new));
+    }
+    let log = String::from_iter(old.iter().map(|(key, json)| format!("{key} {json}\n")));
+    for format in [4, 5] {
+        let head =
+            json!({"format": format, "first": 0, "end": 1, "checksum": old.checksum(), "nonce": 0});
+        let (etcd, head) = (Member::start(), head.to_string());
+        let chunk = Op::Put("twinsite/log/0000000000000000", log.as_bytes());
+        assert!(
+            etcd.client.transact(&[], &[chunk, Op::Put("twinsite/head", head.as_bytes())]).unwrap()
+        );
+        for _opened_again in 0..2 {
+            let found = etcd.open_as("one").load().unwrap();
+            let found = found.iter().map(|record| (record.key().to_string(), json!(record)));
+            assert_eq!(BTreeMap::from_iter(found), expected);
+            let head = etcd.client.get("twinsite/head").unwrap().unwrap().value;
+            let head: Value = serde_json::from_slice(&head).unwrap();
+            assert_eq!([&head["format"], &head["end"]], [5, 2], "it is rewritten once");
+        }
+    }
+}
+
+#[test]
 fn a_catalog_in_etcd_with_a_flipped_bit_is_refused() {
     let etcd = Member::start();
     etcd.open_as("one").commit(&[put(1, "db-1")]).unwrap();

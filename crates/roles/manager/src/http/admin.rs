@@ -69,8 +69,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/volumes/{volume}" volume: "Show a volume",
         delete_with "/volumes/{volume}" delete_volume: "Delete a volume and all its data",
         post_with "/volumes/{volume}/grow" grow_volume: "Make a volume larger",
-        post_with "/volumes/{volume}/set" set_volume: "Make a volume shared or exclusive",
-        post_with "/volumes/{volume}/unfence" unfence: "Let clients that lost a fenced connection connect afresh",
+        post_with "/volumes/{volume}/set" set_volume: "Change who may write a volume",
+        post_with "/volumes/{volume}/release" release: "Take a volume, or one of its seats, from its holder",
         post_with "/volumes/{volume}/hosts/{host}" attach: "Let a host use a volume",
         delete_with "/volumes/{volume}/hosts/{host}" detach: "Stop a host from using a volume",
         delete_with "/gateways/{gateway}" forget_gateway: "Stop missing a gateway that has been retired",
@@ -264,8 +264,12 @@ async fn set_volume(
     run_detached(hosts::set(manager, name?.0, body?.access)).await
 }
 
-async fn unfence(Acting(manager): Acting, name: NamePath) -> Answer<VolumeView> {
-    run_detached(hosts::unfence(manager, name?.0)).await
+async fn release(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<ReleaseVolume>,
+) -> Answer<VolumeView> {
+    run_detached(hosts::release(manager, name?.0, body?.0)).await
 }
 
 async fn attach(Acting(manager): Acting, names: TwoNamePath) -> Answer<VolumeView> {
@@ -278,8 +282,12 @@ async fn detach(Acting(manager): Acting, names: TwoNamePath) -> Answer<VolumeVie
     run_detached(hosts::detach(manager, volume, host)).await
 }
 
-async fn delete_volume(Acting(manager): Acting, name: NamePath) -> Answer<()> {
-    run_detached(volumes::delete(manager, name?.0)).await
+async fn delete_volume(
+    Acting(manager): Acting,
+    name: NamePath,
+    options: Result<Query<DeleteVolume>, QueryRejection>,
+) -> Answer<()> {
+    run_detached(volumes::delete(manager, name?.0, options?.0)).await
 }
 
 async fn import(Acting(manager): Acting, body: Body<Import>) -> Answer<Imported> {

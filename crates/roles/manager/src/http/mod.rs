@@ -91,6 +91,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NoSuchVolume(_)
         | NoSuchNode(_)
         | NoSuchGateway(_)
+        | NoSuchSeat { .. }
         | NotAttached { .. } => StatusCode::NOT_FOUND,
         GroupExists(_)
         | VolumeExists { .. }

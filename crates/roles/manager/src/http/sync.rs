@@ -111,10 +111,13 @@ async fn exchange<R: Role>(
         manager.reconcile_soon();
     }
 
-    let fast_poll_time = fast_poll_time(manager.state().fleet.nodes().len());
+    let fast_poll_time = {
+        let state = manager.state();
+        fast_poll_time(state.fleet.nodes().len() + state.reports.gateways(state.now).count())
+    };
     let mut fast_report_requests = manager.watch_fast_report_requests();
     loop {
-        let is_fast = *fast_report_requests.borrow_and_update() > 0 && R::HAS_STATUS;
+        let is_fast = *fast_report_requests.borrow_and_update() > 0;
         let due = arrived + if is_fast { fast_poll_time } else { LONG_POLL_MAX };
         let mut reply = reply::<R>(&manager, id, applied, heard.wants_full);
         if is_greeting || reply.wants_full || !reply.orders.is_empty() || Instant::now() >= due {
@@ -126,10 +129,10 @@ async fn exchange<R: Role>(
     }
 }
 
-/// How long a long poll is held while a command waits. It grows with the number of nodes, so that a
+/// How long a long poll is held while a command waits. It grows with the number of callers, so that a
 /// large cluster does not overload the manager.
-fn fast_poll_time(nodes: usize) -> Duration {
-    FAST_POLL_SPACING.mul_f64(nodes as f64).clamp(FAST_POLL_MIN, LONG_POLL_MAX)
+fn fast_poll_time(callers: usize) -> Duration {
+    FAST_POLL_SPACING.mul_f64(callers as f64).clamp(FAST_POLL_MIN, LONG_POLL_MAX)
 }
 
 fn reply<R: Role>(

@@ -12,7 +12,7 @@ use serde_json::Value;
 use twinsite_api::admin::{AdminState, EventKind, Restored, ResyncControl};
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::config::{Config, Timeline};
-use twinsite_protocol::types::fence::{Access, FencePolicy};
+use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::ReplicaState;
@@ -20,13 +20,14 @@ use twox_hash::XxHash3_64;
 
 use super::record;
 use super::resync::CAP_MIN;
-use crate::catalog::{Edit, Fork, Group, LastKnown, Node, Record, Volume};
+use crate::catalog::{Edit, Fork, Group, LastKnown, Node, Record, Volume, upgrade};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::{fences, unlisted};
 use crate::state::{REPORT_TTL, State};
 
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
+const FORMAT_OF_0_3: u32 = 5;
 
 /// How long a restore waits for the witness to stop a former survivor.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -192,13 +193,18 @@ fn parse(file: &[u8]) -> Result<Vec<Record>, Error> {
     let incomplete = |error| refusal(format!("that is not a whole backup of a catalog ({error})"));
     let mut backup: Backup = serde_json::from_slice(file).map_err(incomplete)?;
     let format = backup.twinsite_catalog_format;
-    if format != FORMAT {
-        return Err(refusal(format!("the backup has format {format}, and only {FORMAT} is known")));
+    if ![FORMAT_OF_0_3, FORMAT].contains(&format) {
+        return Err(refusal(format!(
+            "the backup has format {format}, and only {FORMAT_OF_0_3} and {FORMAT} are known"
+        )));
     }
     if checksum(&mut backup.records) != backup.checksum {
         let reason = "the backup does not match its checksum, so it is damaged or has been edited; \
             restore another, or use `twinsite catalog adopt`";
         return Err(refusal(reason.to_owned()));
+    }
+    for record in backup.records.as_array_mut().into_iter().flatten() {
+        upgrade::convert(record);
     }
     serde_json::from_value(backup.records).map_err(incomplete)
 }
@@ -258,11 +264,9 @@ fn can_rise(counter: u64) -> bool {
 }
 
 fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
-    let FencePolicy { revoked, access, unfence_requests, takeover } = &volume.fence;
-    let takeover =
-        takeover.iter().flat_map(|it| [it.number.count, it.access.0, it.sessionless_floor.0]);
+    let FencePolicy { revoked, access, has_detached_host: _, release, barred: _ } = &volume.fence;
     let attachments = volume.hosts.values().map(|epoch| epoch.0);
-    [revoked.bound().0, access.0, *unfence_requests].into_iter().chain(takeover).chain(attachments)
+    [revoked.bound().0, access.epoch.0, release.serial].into_iter().chain(attachments)
 }
 
 fn refusal(reason: String) -> Error {
@@ -442,19 +446,12 @@ fn with_names_of(state: &State, current: &Group, saved: &Group) -> Group {
 }
 
 /// The backup may be all that knows of a fence, if the copies that committed it are lost.
-///
-/// It lifts no fence. A promotion may have given up the backup's changes, and an exclusive volume
-/// may have been used as such since. That volume's epoch passes the backup's, which gateways may have.
 fn add_fences_of(group: &mut Group, saved: &Group) {
     let saved: HashMap<_, _> = saved.volumes.iter().map(|it| (it.spec.id, &it.fence)).collect();
     for Volume { spec, fence, hosts, .. } in &mut group.volumes {
         let Some(saved) = saved.get(&spec.id) else { continue };
-        let was_exclusive = fence.access.access() == Access::Exclusive;
         fence.merge(saved);
         hosts.retain(|_, epoch| !fence.revoked.contains(*epoch));
-        if was_exclusive {
-            fence.access = fence.access.with(Access::Exclusive);
-        }
     }
 }
 

@@ -88,7 +88,8 @@ fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), 
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(revisions::next(state, group)?),
         };
-        revised.add_volume(row.volume.clone(), lightest_shard(revised), row.size_bytes);
+        let added = revised.add_volume(row.volume.clone(), lightest_shard(revised), row.size_bytes);
+        added.set_access(row.access, state.promotions(group.id));
     }
     Ok(groups.into_iter().map(|(id, group)| (Edit::from(group), id)).unzip())
 }

@@ -1,17 +1,16 @@
 //! The read-only commands.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use twinsite_api::Name;
 use twinsite_api::admin::{
-    AdminState, CertificateView, ConnectivityView, Event, GroupView, Loss, MetricsView, RoleKind,
-    RoleView, Roles, Status, VolumeView,
+    AdminState, CertificateView, ConnectivityView, Event, GroupView, Holder, Loss, MetricsView,
+    RoleKind, RoleView, Roles, Status, VolumeView,
 };
 use twinsite_api::sync::Connectivity;
 use twinsite_identity::{Credential, Identity, Role};
-use twinsite_protocol::log::fence::ANY_GATEWAY;
-use twinsite_protocol::types::fence::FenceStatus;
+use twinsite_protocol::types::fence::{Client, FenceStatus, SeatStatus};
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::time::{LEASE, with_drift};
 
@@ -48,6 +47,10 @@ pub(crate) fn status(state: &State) -> Status {
     };
     let full = state.fleet.present().filter(|node| is_full(node.id));
     let full_nodes = full.map(|node| node.name.clone()).collect();
+    let attached_at_one_site = crate::rules::faults::attached_at_one_site(state);
+    let named: HashSet<_> = attached_at_one_site.iter().collect();
+    let mut served_at_one_site = crate::rules::guests::served_at_one_site(state);
+    served_at_one_site.retain(|volume| !named.contains(volume));
     Status {
         groups,
         resync: state.resync_control,
@@ -55,7 +58,8 @@ pub(crate) fn status(state: &State) -> Status {
         faults: crate::rules::faults::of(state),
         catalog_is_incomplete: unlisted::require_none(state).is_err(),
         awaited_node: names::may_hide_a_group(state).map(|node| state.fleet.name(node)),
-        attached_at_one_site: crate::rules::faults::attached_at_one_site(state),
+        attached_at_one_site,
+        served_at_one_site,
         roles: roles(state),
     }
 }
@@ -217,11 +221,24 @@ fn volume_view(
     statuses: &HashMap<VolumeId, &FenceStatus>,
 ) -> VolumeView {
     let name = |gateway| state.name_of(Peer::Gateway(gateway));
-    let fenced = statuses.get(&volume.spec.id).into_iter().flat_map(|status| &status.fenced);
-    let fenced = fenced.map(|client| match &client.host {
-        Some(host) if client.gateway == ANY_GATEWAY => format!("{host} at any gateway"),
-        Some(host) => format!("{host} at {}", name(client.gateway)),
-        None => name(client.gateway),
+    let status = statuses.get(&volume.spec.id);
+    let holder = |SeatStatus { name: seat, holder, .. }: &SeatStatus| {
+        let holder = holder.as_ref()?;
+        Some(Holder {
+            seat: seat.clone(),
+            gateway: holder.client.as_ref().map(|client| name(client.gateway)),
+            host: holder.client.as_ref().and_then(|client| client.host.clone()),
+            connected: holder.is_connected,
+        })
+    };
+    let holders = Vec::from_iter(status.into_iter().flat_map(|it| &it.seats).filter_map(holder));
+    let refused = status.and_then(|it| it.refused.as_ref());
+    let refused = refused.map(|it| format!("{}: {}", name(it.gateway), it.reason));
+    let barred = volume.fence.barred.iter().map(|Client { gateway, host }| {
+        let host = host.as_ref().map_or(String::new(), |host| format!("{host} at "));
+        let is_any = *gateway == Client::ANY_GATEWAY;
+        let gateway = if is_any { "any gateway".to_owned() } else { name(*gateway) };
+        format!("{host}{gateway}: it was fenced before the upgrade to 0.4")
     });
     VolumeView {
         name: volume.name.clone(),
@@ -229,9 +246,11 @@ fn volume_view(
         shard: volume.spec.shard.0,
         size_bytes: volume.spec.size,
         hosts: volume.hosts.keys().cloned().collect(),
-        access: volume.fence.access.access(),
-        writer: volume.fence.writer().map(|writer| name(writer.gateway)),
-        fenced: fenced.collect(),
+        access: volume.fence.access.access,
+        shared_by_default: volume.is_shared_by_default(),
+        writer: holders.iter().find(|it| it.seat.is_none()).and_then(|it| it.gateway.clone()),
+        holders,
+        fenced: refused.into_iter().chain(barred).collect(),
         pending: volume.is_pending(),
     }
 }

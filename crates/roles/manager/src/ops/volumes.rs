@@ -1,8 +1,7 @@
 //! Creates, grows and deletes volumes. Each returns once hosts can see the change.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{CreateVolume, VolumeView};
-use twinsite_api::sync::Growth;
+use twinsite_api::admin::{CreateVolume, DeleteVolume, VolumeView};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::layout::VolumeSpec;
 
@@ -11,7 +10,7 @@ use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
-use crate::rules::{names, revisions};
+use crate::rules::{guests, names, revisions};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
@@ -21,7 +20,7 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         check_new(state, &volume, size_bytes)?;
         names::require_unused(state, [&volume].into_iter())?;
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
-        let promotions = state.config(group.id).map_or(0, |it| it.id.timeline.promotions);
+        let promotions = state.promotions(group.id);
         let added = group.add_volume(volume.clone(), lightest_shard(&group), size_bytes);
         added.set_access(access, promotions);
         Ok(group)
@@ -52,9 +51,6 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
             if size < volume.spec.size {
                 return Err(Error::Shrink { volume: planned.clone(), size: volume.spec.size });
             }
-            let earlier = volume.growth.filter(|it| it.to == volume.spec.size);
-            let from = earlier.map_or(volume.spec.size, |it| it.from);
-            volume.growth = Some(Growth { manager: state.run, from, to: size });
             volume.spec.size = size;
             Ok(())
         })
@@ -63,9 +59,19 @@ pub(crate) async fn grow(manager: Manager, name: Name, size: u64) -> Result<Volu
     inspect::volume(&manager.state(), &name)
 }
 
-pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
+pub(crate) async fn delete(
+    manager: Manager,
+    name: Name,
+    DeleteVolume { force }: DeleteVolume,
+) -> Result<(), Error> {
+    if !force {
+        await_gateway_statuses(&manager, &name).await;
+    }
     let planned = name.clone();
     let plan = move |state: &State| {
+        if !force {
+            guests::require_unused(state, &planned)?;
+        }
         let mut group = revise(state, &planned, |volume, revision| {
             volume.deleted_in.get_or_insert(revision);
             volume.has_returned = false;
@@ -76,6 +82,19 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
         Ok(group)
     };
     change(&manager, &name, plan, format!("volume {name} deleted")).await
+}
+
+/// Waits for the gateways to say what is open now, and gives a client that is leaving time to go.
+async fn await_gateway_statuses(manager: &Manager, name: &Name) {
+    let (_fast_reports, began) = (manager.request_fast_reports(), manager.now());
+    let is_closed = |state: &State| {
+        let Ok((_, volume)) = state.wanted.volume(name) else { return Some(()) };
+        let mut statuses = state.reports.gateway_statuses(state.now);
+        statuses
+            .all(|(_, it)| it.gathered_after > began && !it.status.open.contains(&volume.spec.id))
+            .then_some(())
+    };
+    manager.wait_until(REPORT_TTL, is_closed).await;
 }
 
 /// Gives the gateways and nodes time to tell a manager that has just started what they have.

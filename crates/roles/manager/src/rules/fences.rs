@@ -1,25 +1,30 @@
 //! Merges the fence policies that shards have committed into the catalog.
 //!
 //! A policy only moves forwards, so merging is always safe. It repairs a stale catalog, and it
-//! preserves each takeover for a copy that missed it and may later be promoted.
+//! preserves each change for a copy that missed it and may later be promoted.
 
 use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
-use twinsite_protocol::types::fence::{Access, FenceStatus, NameHash, Revocations};
-use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::fence::{FenceStatus, NameHash, Revocations};
+use twinsite_protocol::types::ids::{ShardIndex, VolumeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use super::revisions;
 use crate::catalog::{Group, Volume};
-use crate::state::State;
+use crate::state::{Moment, State, Timestamped};
+
+pub(crate) type Statuses<'a> = HashMap<VolumeId, &'a FenceStatus>;
 
 /// The latest reports of the group's members, however old. Reports from a timeline that a promotion
-/// has abandoned are skipped, because their takeovers would fence the hosts of the new timeline.
-fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a ReplicaStatus> {
+/// has abandoned are skipped, because their holders have lost their grants.
+fn members<'a>(
+    state: &'a State,
+    group: &'a Group,
+) -> impl Iterator<Item = Timestamped<'a, ReplicaStatus>> {
     let timeline = state.config(group.id).map(|config| config.id.timeline);
-    state.reports.copies(group).map(|copy| copy.status).filter(move |copy| {
+    state.reports.copies(group).filter(move |Timestamped { status: copy, .. }| {
         copy.state != ReplicaState::Out
             && copy.config.as_ref().map(|config| config.id.timeline) == timeline
     })
@@ -29,7 +34,7 @@ fn members<'a>(state: &'a State, group: &'a Group) -> impl Iterator<Item = &'a R
 pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
     let mut changed: Option<Group> = None;
     let mut indexes: Option<HashMap<VolumeId, usize>> = None;
-    for copy in members(state, group) {
+    for Timestamped { status: copy, .. } in members(state, group) {
         for (id, FenceStatus { policy, .. }) in &copy.fences {
             let indexes = indexes.get_or_insert_with(|| {
                 group.volumes.iter().enumerate().map(|(at, it)| (it.spec.id, at)).collect()
@@ -67,25 +72,6 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
     changed.map(|changed| revised(state, group, changed))
 }
 
-/// A gateway may know that an exclusive volume was shared later, although a promotion has given that
-/// up and the catalog has forgotten it. Its hosts would fence nobody, so the volume gets a later epoch.
-pub(crate) fn pass_given_up_epochs(state: &State, group: &Group) -> Option<Group> {
-    let mut changed: Option<Group> = None;
-    for (at, Volume { spec, fence, .. }) in group.volumes.iter().enumerate() {
-        if fence.access.access() == Access::Exclusive
-            && let Some(shared) = state.directories.shared_since(spec.id)
-            && shared > fence.access
-            && members(state, group).any(|copy| {
-                copy.state == ReplicaState::Serving && copy.placement.shard == spec.shard
-            })
-        {
-            changed.get_or_insert_with(|| group.clone()).volumes[at].fence.access =
-                shared.with(Access::Exclusive);
-        }
-    }
-    changed.map(|changed| revised(state, group, changed))
-}
-
 /// Gives `changed` a new revision if its fences differ from those of `before`. A record that is not
 /// known to be current keeps its revision. Nodes with that same revision still take the fences, and
 /// nodes with a newer layout are not overridden.
@@ -98,29 +84,34 @@ pub(crate) fn revised(state: &State, before: &Group, changed: Group) -> Group {
     }
 }
 
-/// Returns each volume's fence status from the member that has seen the most takeovers, preferring
-/// members that are reporting now.
-pub(crate) fn statuses<'a>(
-    state: &'a State,
-    group: &'a Group,
-) -> HashMap<VolumeId, &'a FenceStatus> {
-    let reported = members(state, group).flat_map(|copy| {
-        let is_heard = state.reports.hears(copy.placement.node, state.now);
-        copy.fences.iter().map(move |(volume, status)| (is_heard, *volume, status))
+/// Returns each volume's fence status, preferring the latest report of a member that serves.
+pub(crate) fn statuses<'a>(state: &'a State, group: &'a Group) -> Statuses<'a> {
+    let mut copies = Vec::from_iter(members(state, group));
+    copies.sort_by_key(|it| {
+        (it.is_fresh(state.now), it.status.state == ReplicaState::Serving, it.gathered_after)
     });
-    let mut reported = Vec::from_iter(reported);
-    reported.sort_by_key(|(is_heard, _, status)| {
-        (*is_heard, status.policy.takeover.as_ref().map(|last| last.number))
-    });
-    reported.into_iter().map(|(_, volume, status)| (volume, status)).collect()
+    let reported = copies.into_iter().flat_map(|copy| &copy.status.fences);
+    reported.map(|(volume, status)| (*volume, status)).collect()
 }
 
-/// Names the volumes that would fence some client's new connection, according to `copies`.
-pub(crate) fn with_fenced_clients(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
+/// Whether a member that serves the shard has reported since `moment`.
+pub(crate) fn is_reported_since(
+    state: &State,
+    group: &Group,
+    shard: ShardIndex,
+    moment: Moment,
+) -> bool {
+    members(state, group).any(|it| {
+        it.gathered_after > moment
+            && (it.status.placement.shard, &it.status.state) == (shard, &ReplicaState::Serving)
+    })
+}
+
+/// Names the volumes of which a writer has been fenced, according to `copies`.
+pub(crate) fn with_fenced_writers(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
     let serving = copies.iter().filter(|copy| copy.state == ReplicaState::Serving);
-    let with_fenced_clients =
-        serving.flat_map(|copy| &copy.fences).filter(|(_, status)| status.bars_a_client);
-    let ids = Vec::from_iter(with_fenced_clients.map(|(volume, _)| *volume));
+    let refusing = serving.flat_map(|copy| &copy.fences).filter(|(_, it)| it.refused.is_some());
+    let ids = Vec::from_iter(refusing.map(|(volume, _)| *volume));
     let volumes = group.volumes.iter().filter(|volume| ids.contains(&volume.spec.id));
     volumes.map(|volume| volume.name.clone()).collect()
 }

@@ -4,6 +4,7 @@ pub(crate) mod diverged;
 pub(crate) mod faults;
 pub(crate) mod fences;
 pub(crate) mod gateways;
+pub(crate) mod guests;
 pub(crate) mod health;
 pub(crate) mod names;
 pub(crate) mod placement;

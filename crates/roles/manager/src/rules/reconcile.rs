@@ -39,7 +39,6 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
     (followed.filter(|_| revisions::is_current(state, group)))
         .or_else(|| confirm_volumes(state, group))
         .or_else(|| fences::follow(state, group))
-        .or_else(|| fences::pass_given_up_epochs(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::sync::Listing;
-use twinsite_protocol::types::fence::{Access, AccessEpoch, AttachmentEpoch};
+use twinsite_protocol::types::fence::{AttachmentEpoch, Detachment, NameHash, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, VolumeId};
 
 use super::wanted::Wanted;
@@ -20,8 +20,8 @@ pub(crate) struct Directories {
     answered: BTreeSet<GatewayId>,
     /// From each gateway's latest answer, the names that the catalog did not give to the same volume.
     unlisted: BTreeMap<GatewayId, HashMap<Name, Listing>>,
-    /// From the same answers, the epoch of each volume that was shared after a change of access.
-    shared_since: BTreeMap<GatewayId, HashMap<VolumeId, AccessEpoch>>,
+    /// From the same answers, the ended attachments of each volume that has any.
+    revoked: BTreeMap<GatewayId, HashMap<VolumeId, Revocations>>,
 }
 
 /// The same entries, by volume.
@@ -47,10 +47,9 @@ impl Directories {
         if !self.answered.insert(gateway) {
             return;
         }
-        let epochs = all.iter().map(|(_, it)| (it.address.volume, it.access));
-        let shared = epochs
-            .filter(|(_, it)| it.access() == Access::Shared && (1..EPOCH_BOUND.0).contains(&it.0));
-        self.shared_since.insert(gateway, shared.collect());
+        let revoked = all.iter().filter(|(_, it)| it.revoked != Revocations::default());
+        let revoked = revoked.map(|(_, it)| (it.address.volume, it.revoked.clone()));
+        self.revoked.insert(gateway, revoked.collect());
         let volumes = wanted.groups().flat_map(|group| &group.volumes);
         let listed: HashMap<_, _> = volumes.map(|volume| (&volume.name, volume.spec.id)).collect();
         let unlisted =
@@ -68,9 +67,11 @@ impl Directories {
         self.unlisted.values().flat_map(HashMap::values)
     }
 
-    /// The latest epoch in which a gateway had the volume as shared, if that was a change.
-    pub(crate) fn shared_since(&self, volume: VolumeId) -> Option<AccessEpoch> {
-        self.shared_since.values().filter_map(|epochs| epochs.get(&volume)).max().copied()
+    /// The last detachment of `name` from the volume that a gateway has heard of.
+    pub(crate) fn last_detachment(&self, volume: VolumeId, name: NameHash) -> Detachment {
+        let heard =
+            self.revoked.values().filter_map(|it| Some(it.get(&volume)?.last_detachment(name)));
+        heard.filter(|it| it.0 < EPOCH_BOUND.0).max().unwrap_or_default()
     }
 
     pub(crate) fn by_volume(&self) -> Recollections<'_> {

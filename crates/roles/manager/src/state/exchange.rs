@@ -11,8 +11,8 @@ use twinsite_api::sync::validate::{
     ValidateBody, validate_copy, validate_fence, validate_group, validate_notice,
 };
 use twinsite_api::sync::wire::{
-    Call, Cursor, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, RunId, WitnessOrder,
-    WitnessReport,
+    Call, Cursor, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, Report, RunId,
+    WitnessOrder, WitnessReport,
 };
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::config::Config;
@@ -36,9 +36,6 @@ pub(crate) trait Role: 'static {
     type Body: DeserializeOwned + ValidateBody + Send;
     type Order: Serialize + Send;
     const PEER: fn(Self::Id) -> Peer;
-    /// Whether commands wait for this role's reports, so that its long polls are shortened
-    /// meanwhile.
-    const HAS_STATUS: bool = true;
 
     fn hear(state: &mut State, call: Call<Self::Id, Self::Body>) -> Result<CallOutcome, Error>;
 
@@ -103,7 +100,7 @@ impl Role for Nodes {
         let invalid = copies.changed.extract_if(.., |it| validate_copy(it).is_err());
         copies.gone.extend(invalid.map(|it| it.group));
         for copy in &mut copies.changed {
-            copy.fences.retain(|(_, fence)| validate_fence(&fence.policy).is_ok());
+            copy.fences.retain(|(_, fence)| validate_fence(fence).is_ok());
         }
         for trouble in diverged.changed.iter_mut().filter_map(|it| it.trouble.as_mut()) {
             make_printable(trouble);
@@ -147,7 +144,6 @@ impl Role for Gateways {
     type Body = GatewayReport;
     type Order = GatewayOrder;
     const PEER: fn(GatewayId) -> Peer = Peer::Gateway;
-    const HAS_STATUS: bool = false;
 
     fn hear(state: &mut State, call: Call<GatewayId, GatewayReport>) -> Result<CallOutcome, Error> {
         let last_call =
@@ -160,8 +156,13 @@ impl Role for Gateways {
             return Err(Error::CatalogDown);
         }
         let had_answered = state.directories.has_answered(call.id);
-        if let Some(report) = call.report.filter(|report| report.full) {
-            state.directories.hear(call.id, report.body, &state.wanted);
+        if let Some(Report { gathered_after, full, body }) = call.report {
+            if full {
+                state.directories.hear(call.id, body.directory, &state.wanted);
+            }
+            if gathered_after.manager == state.run {
+                state.reports.hear_gateway(call.id, gathered_after.elapsed, body.status);
+            }
         }
         let has_answered = state.directories.has_answered(call.id);
         Ok(CallOutcome { wants_full: !has_answered, had_changes: has_answered && !had_answered })

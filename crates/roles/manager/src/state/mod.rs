@@ -27,7 +27,7 @@ pub(crate) use exchange::{Gateways, Nodes, Role, Witnesses, make_printable};
 pub(crate) use fleet::Fleet;
 pub(crate) use meter::RateMeter;
 pub(crate) use metrics::Measured;
-pub(crate) use report_cache::{Moment, REPORT_TTL};
+pub(crate) use report_cache::{Moment, REPORT_TTL, Timestamped};
 pub(crate) use reports::{Certificate, Reports};
 pub(crate) use resync::{is_moving, reading};
 pub(crate) use traffic_history::Point;

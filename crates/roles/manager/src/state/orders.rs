@@ -79,18 +79,17 @@ impl Orders {
     pub(super) fn list(&mut self, group: &Group, volumes: &[Volume]) {
         let placements = Vec::from_iter(group.possible_members().copied());
         for volume in volumes {
-            let Some(size) = volume.committed else { continue };
+            if volume.committed.is_none() {
+                continue;
+            }
             let (id, shard) = (volume.spec.id, volume.spec.shard);
             let address = VolumeAddress { group: group.id, shard, volume: id };
             let listing = Listing {
                 address,
-                size,
                 placements: placements.clone(),
                 revision: group.revision,
                 hosts: volume.hosts.clone(),
-                access: volume.access_for_gateways(),
                 revoked: volume.fence.revoked.clone(),
-                growth: volume.growth,
             };
             let order = match self.is_listed(group.id, shard) {
                 true => GatewayOrder::Publish(volume.name.clone(), listing),

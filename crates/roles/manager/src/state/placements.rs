@@ -16,6 +16,11 @@ use crate::catalog::{Disregard, Group};
 use crate::rules::fences;
 
 impl State {
+    /// How often the group is known to have been promoted.
+    pub(crate) fn promotions(&self, group: GroupId) -> u32 {
+        self.config(group).map_or(0, |it| it.id.timeline.promotions)
+    }
+
     /// The group's newest configuration that any node or witness has reported.
     pub(crate) fn config(&self, group: GroupId) -> Option<&Config> {
         self.last_known_states.get(&group).map(|last_known| &last_known.config)

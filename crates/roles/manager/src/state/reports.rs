@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use twinsite_api::sync::wire::{Changes, RunId};
-use twinsite_api::sync::{DiskUse, DivergedStatus, Removals};
+use twinsite_api::sync::{DiskUse, DivergedStatus, GatewayStatus, Removals};
 use twinsite_identity::Identity;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
@@ -33,6 +33,8 @@ pub(crate) struct Reports {
     pub(super) applied_by_witnesses: Map<WitnessId, u64>,
     pub(super) witnesses: BTreeMap<WitnessId, ReportCache<GroupStatus>>,
     pub(super) gateways: BTreeMap<GatewayId, GatewayCall>,
+    /// Each gateway's latest status, which was gathered after the given moment.
+    gateway_statuses: BTreeMap<GatewayId, (Moment, GatewayStatus)>,
     /// The certificate of each process, as of its latest call.
     pub certificates: BTreeMap<Peer, Certificate>,
     /// The node removals that each process enforces, with the time of its latest accepted call.
@@ -211,6 +213,23 @@ impl Reports {
 
     pub(crate) fn gateways(&self, now: Moment) -> impl Iterator<Item = (GatewayId, bool)> {
         self.gateways.iter().map(move |(id, last_call)| (*id, is_recent(last_call.at, now)))
+    }
+
+    pub(super) fn hear_gateway(&mut self, id: GatewayId, after: Moment, status: GatewayStatus) {
+        let latest = self.gateway_statuses.entry(id).or_default();
+        if after > latest.0 {
+            *latest = (after, status);
+        }
+    }
+
+    /// The statuses of the gateways that are not silent.
+    pub(crate) fn gateway_statuses(
+        &self,
+        now: Moment,
+    ) -> impl Iterator<Item = (GatewayId, Timestamped<'_, GatewayStatus>)> {
+        let all = self.gateway_statuses.iter();
+        all.map(|(id, (after, status))| (*id, Timestamped { status, gathered_after: *after }))
+            .filter(move |(_, it)| it.is_fresh(now))
     }
 
     /// Whether every gateway in reach has this version of the directory.

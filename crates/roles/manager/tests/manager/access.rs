@@ -41,7 +41,7 @@ fn nobody_reports_or_takes_orders_as_another() {
             move |_| {
                 let _ = publish.send(role);
             },
-            drop,
+            || Some(Default::default()),
         )
     };
     let other = Role::Gateway(Site::A, GatewayId(8));

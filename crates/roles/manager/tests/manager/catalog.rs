@@ -174,34 +174,6 @@ fn a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_detachment() {
 }
 
 #[test]
-fn a_manager_lists_only_the_growths_that_it_has_made_itself() {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    let sizes = |lab: &Deployment| {
-        lab.world().directory.volumes["v"].growth.map(|growth| (growth.from, growth.to))
-    };
-    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
-    lab.client.grow_volume(&name("v"), 3 * MIB).unwrap();
-    eventually(Some((MIB, 3 * MIB)), || sizes(&lab));
-    lab.restart_manager(LONG);
-    eventually(None, || sizes(&lab));
-}
-
-/// A gateway names the size in its directory once the manager has answered.
-#[test]
-fn a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_growth() {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    lab.gateway = None;
-    lab.await_roles();
-    lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
-    lab.client.attach(&name("v"), &name("h")).unwrap();
-    lab.nodes.clear();
-    lab.restart_manager(LONG);
-    lab.start_gateway();
-    eventually(2 * MIB, || lab.world().directory.volumes["v"].size);
-    assert!(lab.world().directory.volumes["v"].hosts.is_empty());
-}
-
-#[test]
 fn a_group_creation_cut_short_by_a_crash_is_cleared_up() {
     let mut lab = Deployment::new(1);
     crash_while_founding(&mut lab);
@@ -399,7 +371,7 @@ fn a_backup_is_checked_before_anything_is_restored() {
         edit(group_in(&mut edited));
         assert_refused(import(&lab, &edited), describe_condition);
     }
-    for counter in ["/revoked/below", "/access", "/unfence_requests"] {
+    for counter in ["/revoked/below", "/access/epoch", "/release/serial"] {
         let (mut edited, mut fence) = (backup.clone(), json!(FencePolicy::default()));
         *fence.pointer_mut(counter).unwrap() = json!(u64::MAX);
         group_in(&mut edited)["volumes"][0]["fence"] = fence;

@@ -131,17 +131,19 @@ impl Deployment {
     }
 
     pub(crate) fn start_gateway(&mut self) {
-        let (world, cached) = (self.world.clone(), self.world().directory.clone());
-        let contact = self.contact(Role::Gateway(Site::A, GatewayId(0)));
-        self.gateway = Some(sync::gateway(
-            &contact,
-            GatewayId(0),
+        self.gateway = Some(self.gateway_at(Site::A));
+    }
+
+    pub(crate) fn gateway_at(&self, site: Site) -> SyncThread {
+        let (world, reported) = (self.world.clone(), self.world.clone());
+        let (id, cached) = (GatewayId(site.index() as u32), self.world().directory.clone());
+        sync::gateway(
+            &self.contact(Role::Gateway(site, id)),
+            id,
             cached,
-            move |it| {
-                world.lock().unwrap().directory = it.clone();
-            },
-            drop,
-        ));
+            move |it| world.lock().unwrap().directory = it.clone(),
+            move || Some(reported.lock().unwrap().gateways[site.index()].clone()),
+        )
     }
 
     pub(crate) fn start_witness(&mut self) {
@@ -213,7 +215,7 @@ impl Deployment {
             name: name(volume),
             group: name("g"),
             size_bytes,
-            access: Default::default(),
+            access: twinsite_protocol::types::fence::Access::Auto,
         };
         self.client.create_volume(&request).map(drop)
     }

@@ -3,8 +3,8 @@
 use twinsite_api::admin::{GroupOptions, SetVolume};
 use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, Attachment, AttachmentEpoch, Detachment, FencePolicy, NameHash,
-    Revocations,
+    Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, Detachment, FencePolicy,
+    NameHash, Revocations,
 };
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::status::Rule;
@@ -139,7 +139,7 @@ fn set(lab: &Deployment, access: Access) {
     lab.client.set_volume(&name("v"), &SetVolume { access }).unwrap();
 }
 
-/// Makes the volume exclusive, unfences it and shares it. Then the catalog and the nodes forget
+/// Makes the volume exclusive, releases it and shares it. Then the catalog and the nodes forget
 /// that, as in a promotion with an old catalog. Returns a backup that knows of it.
 fn give_up_changes(lab: &mut Deployment) -> Vec<u8> {
     give_up_changes_after(lab, |_| ())
@@ -152,12 +152,12 @@ fn give_up_changes_after(lab: &mut Deployment, first: impl FnOnce(&Deployment)) 
     lab.restart_manager(COMMAND_TIMEOUT);
     first(lab);
     set(lab, Access::Exclusive);
-    lab.client.unfence(&name("v")).unwrap();
+    lab.client.release(&name("v"), &Default::default()).unwrap();
     set(lab, Access::Shared);
     eventually(true, || {
         let world = lab.world();
         let mut fences = world.layouts.values().flat_map(|it| it.values()).map(|it| &it.fences);
-        fences.all(|it| it.iter().any(|(_, policy)| policy.access.access() == Access::Shared))
+        fences.all(|it| it.iter().any(|(_, policy)| policy.access.access == Access::Shared))
     });
     let backup = lab.client.back_up_catalog().unwrap();
 
@@ -186,22 +186,12 @@ fn restore_unheard(lab: &mut Deployment, backup: Vec<u8>) {
 
 #[track_caller]
 fn assert_still_fenced(lab: &Deployment) {
-    // Growth commits the layout that the restore has left, and waits for the gateway.
+    // Growth commits the layout that the restore has left.
     eventually(false, || lab.client.volume(&name("v")).unwrap().pending);
     lab.client.grow_volume(&name("v"), 2 * MIB).unwrap();
-    let at_gateway = lab.world().directory.volumes["v"].access;
     let policy = committed(lab);
     assert_eq!(lab.client.volume(&name("v")).unwrap().access, Access::Exclusive);
-    assert_eq!((policy.access.access(), policy.unfence_requests), (Access::Exclusive, 0));
-    assert_eq!(at_gateway, policy.access);
-}
-
-#[test]
-fn a_change_of_access_reaches_a_gateway_that_knows_of_changes_that_were_given_up() {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    give_up_changes(&mut lab);
-    set(&lab, Access::Exclusive);
-    assert_still_fenced(&lab);
+    assert_eq!((policy.access.access, policy.release.serial), (Access::Exclusive, 0));
 }
 
 #[test]
@@ -245,15 +235,6 @@ fn a_restore_does_not_share_a_volume_that_a_promotion_has_left_exclusive() {
 }
 
 #[test]
-fn a_gateway_stops_sharing_a_volume_that_a_promotion_has_left_exclusive() {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    set(&lab, Access::Exclusive);
-    give_up_changes(&mut lab);
-    eventually(Access::Exclusive, || lab.world().directory.volumes["v"].access.access());
-    assert_still_fenced(&lab);
-}
-
-#[test]
 fn an_old_catalog_does_not_make_a_volume_exclusive_that_the_nodes_share() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     set(&lab, Access::Exclusive);
@@ -269,26 +250,7 @@ fn an_old_catalog_does_not_make_a_volume_exclusive_that_the_nodes_share() {
     lab.client.adopt_unlisted().unwrap();
     [A0, B0].into_iter().for_each(|node| lab.start_node(node));
     eventually(Access::Shared, || lab.client.volume(&name("v")).unwrap().access);
-    assert_eq!(committed(&lab).access.access(), Access::Shared);
-}
-
-#[test]
-fn a_gateway_hears_of_a_sharing_only_once_the_shard_has_committed_it() {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    set(&lab, Access::Exclusive);
-    let exclusive = committed(&lab).access;
-    lab.restart_manager(SHORT);
-    lab.await_roles();
-    lab.world().commits_stall = true;
-    assert!(lab.client.set_volume(&name("v"), &SetVolume { access: Access::Shared }).is_err());
-    // The listing with this attachment is newer than the command.
-    lab.client.attach(&name("v"), &name("h")).unwrap();
-    eventually(true, || epoch_of(&lab, "h").is_some());
-    assert_eq!(lab.client.volume(&name("v")).unwrap().access, Access::Shared);
-    assert_eq!(lab.world().directory.volumes["v"].access, exclusive);
-
-    lab.world().commits_stall = false;
-    eventually(Access::Shared, || lab.world().directory.volumes["v"].access.access());
+    assert_eq!(committed(&lab).access.access, Access::Shared);
 }
 
 /// A time in the year 2200, in milliseconds, as a manager whose clock was wrong would have used.
@@ -300,7 +262,7 @@ fn a_change_of_access_outranks_those_that_were_given_up_although_the_clock_has_g
     let id = lab.world().directory.volumes["v"].address.volume;
     lab.gateway = None;
     let backup = give_up_changes_after(&mut lab, |lab| {
-        let access = AccessEpoch(FAR_AHEAD).with(Access::Exclusive);
+        let access = AccessSetting { epoch: AccessEpoch(FAR_AHEAD), access: Access::Exclusive };
         lab.world().only_group().fences.entry(id).or_default().policy.access = access;
         eventually(Access::Exclusive, || lab.client.volume(&name("v")).unwrap().access);
     });
@@ -367,37 +329,37 @@ fn so_it_does_if_that_followed_a_forgotten_detachment_in_a_log_which_is_heard_la
     assert!(is_forgotten_attachment_revoked(&lab, Detachment(FAR_AHEAD)));
 }
 
-/// See `journal/bugs/new-epochs-rest-on-the-clock.md`. Only the gateway knows of the earlier detachment.
-#[test]
-#[should_panic(expected = "the forgotten attachment is not revoked")]
-fn known_issue_a_detachment_misses_an_attachment_that_followed_one_which_only_a_gateway_knows() {
-    let lab = Deployment::with_volume(GroupOptions::default());
-    lab.client.attach(&name("v"), &name("h")).unwrap();
-    lab.client.detach(&name("v"), &name("h")).unwrap();
-    let is_revoked = is_forgotten_attachment_revoked(&lab, Detachment(FAR_AHEAD));
-    assert!(is_revoked, "the forgotten attachment is not revoked");
-}
-
-/// The volume is exclusive after a promotion. Returns the epoch in which a gateway that is not heard
-/// has it as shared.
-fn with_given_up_sharing() -> (Deployment, AccessEpoch) {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    set(&lab, Access::Exclusive);
+/// The gateway knows of a detachment of host h that no log and no catalog has.
+fn with_detachment_only_at_the_gateway(lab: &mut Deployment) {
     lab.gateway = None;
-    let given_up = committed(&lab).access.with(Access::Shared);
-    lab.world().only_group().config.id.timeline.promotions += 1;
+    lab.await_roles();
+    let earlier = Revocations::of_detachment(NameHash::of("h"), Detachment(FAR_AHEAD));
+    lab.world().directory.volumes.get_mut("v").unwrap().revoked = earlier;
     lab.restart_manager(COMMAND_TIMEOUT);
-    (lab, given_up)
+    lab.start_gateway();
+    lab.await_roles();
+    // An adoption waits for the gateway's directory.
+    lab.client.adopt_unlisted().unwrap();
 }
 
 #[test]
-fn a_volume_that_is_made_exclusive_again_after_a_promotion_outranks_a_given_up_sharing() {
-    let (lab, given_up) = with_given_up_sharing();
-    set(&lab, Access::Exclusive);
-    let raised = committed(&lab).access;
-    assert!(raised > given_up);
-    set(&lab, Access::Exclusive);
-    assert_eq!(committed(&lab).access, raised);
+fn and_if_it_followed_one_which_only_a_gateway_knows() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    with_detachment_only_at_the_gateway(&mut lab);
+    lab.client.detach(&name("v"), &name("h")).unwrap();
+    assert!(is_forgotten_attachment_revoked(&lab, Detachment(FAR_AHEAD)));
+    assert!(committed(&lab).revoked.last_detachment(NameHash::of("h")) > Detachment(FAR_AHEAD));
+}
+
+#[test]
+fn an_attachment_gives_the_log_the_detachment_that_its_gateway_dates_it_by() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    with_detachment_only_at_the_gateway(&mut lab);
+    lab.client.attach(&name("v"), &name("h")).unwrap();
+    let host = NameHash::of("h");
+    let heard = lab.world().directory.volumes["v"].revoked.last_detachment(host);
+    assert_eq!(committed(&lab).revoked.last_detachment(host), heard);
 }
 
 #[test]

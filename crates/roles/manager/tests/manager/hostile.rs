@@ -21,7 +21,7 @@ use twinsite_api::sync::{
 };
 use twinsite_identity::{Authority, Credential, Role, group_id_of, server_name};
 use twinsite_protocol::types::config::{Config, TailLimit};
-use twinsite_protocol::types::fence::{AttachmentEpoch, FencePolicy, FenceStatus};
+use twinsite_protocol::types::fence::{AttachmentEpoch, FenceStatus};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupKey, NodeId, ShardIndex, Site, VolumeId, WitnessId,
 };
@@ -429,13 +429,18 @@ fn an_adoption_gives_no_group_the_volume_of_another() {
     }
 }
 
+fn with_release_serial(serial: u64) -> FenceStatus {
+    let mut status = FenceStatus::default();
+    status.policy.release.serial = serial;
+    status
+}
+
 #[test]
 fn a_fence_that_cannot_rise_stays_out_of_the_backup() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.nodes.remove(&A0);
     let mut copies = lab.world().node_status(A0);
-    let policy = FencePolicy { unfence_requests: u64::MAX, ..FencePolicy::default() };
-    let fence = FenceStatus { policy, fenced: Vec::new(), bars_a_client: false };
+    let fence = with_release_serial(u64::MAX);
     copies[0].fences = vec![(copies[0].volumes[0].0, fence)];
     assert_eq!(post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies, Vec::new()))).0, 200);
     // This takes several rounds of reconciliation.
@@ -450,16 +455,17 @@ fn known_issue_a_forged_counter_keeps_a_volumes_fences_from_being_changed() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.nodes.remove(&A0);
     let mut copies = lab.world().node_status(A0);
-    let policy = FencePolicy { unfence_requests: (1 << 62) - 1, ..FencePolicy::default() };
-    let fence = FenceStatus { policy, fenced: Vec::new(), bars_a_client: false };
+    let fence = with_release_serial((1 << 62) - 1);
     copies[0].fences = vec![(copies[0].volumes[0].0, fence)];
     eventually(true, || {
         post(&lab, NODE, &report(&lab, NODE, A0, node_report(copies.clone(), Vec::new())));
-        lab.world().node_status(A0)[0].fences.iter().any(|(_, it)| it.policy.unfence_requests > 0)
+        lab.world().node_status(A0)[0].fences.iter().any(|(_, it)| it.policy.release.serial > 0)
     });
     lab.start_node(A0);
     lab.restart_manager(SHORT);
-    lab.client.unfence(&name("v")).expect("the fences can no longer be changed");
+    lab.client
+        .release(&name("v"), &Default::default())
+        .expect("the fences can no longer be changed");
 }
 
 /// A hostile member has put the fence into the log, so every copy reports it.
@@ -468,8 +474,7 @@ fn a_fence_that_cannot_rise_does_not_hide_its_group() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.nodes.remove(&A0);
     let mut copies = lab.world().node_status(A0);
-    let policy = FencePolicy { unfence_requests: 1 << 62, ..FencePolicy::default() };
-    let fence = FenceStatus { policy, fenced: Vec::new(), bars_a_client: false };
+    let fence = with_release_serial(1 << 62);
     copies[0].fences = vec![(copies[0].volumes[0].0, fence)];
     // The manager shows this only if it has kept the status.
     copies[0].volumes.push((VolumeId(1), MIB));

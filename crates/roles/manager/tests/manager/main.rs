@@ -5,6 +5,7 @@ mod catalog;
 mod deployment;
 mod failures;
 mod fences;
+mod guests;
 mod hostile;
 mod provisioning;
 mod resync;

@@ -162,8 +162,8 @@ impl Client {
         self.post(&format!("volumes/{volume}/set"), request, Some(CHANGE_TIMEOUT))
     }
 
-    pub fn unfence(&self, volume: &Name) -> Result<VolumeView, Error> {
-        self.post_empty(&format!("volumes/{volume}/unfence"), Some(CHANGE_TIMEOUT))
+    pub fn release(&self, volume: &Name, request: &ReleaseVolume) -> Result<VolumeView, Error> {
+        self.post(&format!("volumes/{volume}/release"), request, Some(CHANGE_TIMEOUT))
     }
 
     /// `host` is the name of a gateway, or the name in an NBD client's certificate.
@@ -177,6 +177,10 @@ impl Client {
 
     pub fn delete_volume(&self, volume: &Name) -> Result<(), Error> {
         self.delete(&format!("volumes/{volume}"))
+    }
+
+    pub fn delete_volume_in_use(&self, volume: &Name) -> Result<(), Error> {
+        self.delete(&format!("volumes/{volume}?force=true"))
     }
 
     pub fn import(&self, request: &Import) -> Result<Imported, Error> {

@@ -164,7 +164,7 @@ impl<'a> GroupHealth<'a> {
             witness_disk_is_slow: (self.witness_status)
                 .is_some_and(|it| it.slowness == Some(Slowness::Disk)),
             held_sites,
-            fenced_volumes: fences::with_fenced_clients(group, &self.copies),
+            fenced_volumes: fences::with_fenced_writers(group, &self.copies),
             warnings: self.warnings(),
             diverged_bytes: self.diverged_bytes(),
             priority: group.priority,

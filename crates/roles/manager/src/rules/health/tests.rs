@@ -357,7 +357,7 @@ fn a_copy_is_called_cut_off_only_if_its_source_cannot_reach_it() {
 #[test]
 fn reported_fences_reach_the_nodes_without_being_saved() {
     use twinsite_api::sync::wire::{Call, Changes, NodeOrder, NodeReport, Report, RunId, Stamp};
-    use twinsite_protocol::types::fence::{AccessEpoch, FenceStatus};
+    use twinsite_protocol::types::fence::{Access, FenceStatus};
 
     use crate::catalog::Record;
     use crate::state::{Nodes, Role};
@@ -365,7 +365,7 @@ fn reported_fences_reach_the_nodes_without_being_saved() {
     let Fixture { mut group, mut copies, .. } = pair("a0").says("a0", ReplicaState::Serving);
     let volume = group.add_volume("v".parse().unwrap(), ShardIndex(0), 4096).spec.id;
     let mut fence = FenceStatus::default();
-    fence.policy.access = AccessEpoch(1);
+    fence.policy.access = fence.policy.access.changed_to(Access::Exclusive);
     (copies[0].key, copies[0].fences) = (group.key, vec![(volume, fence.clone())]);
     let (id, survivor) = (group.id, node("a0"));
     let (name, address) = ("a0".to_owned(), String::new());

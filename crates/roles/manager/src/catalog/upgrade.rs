@@ -1,0 +1,58 @@
+//! Converts the records of 0.3, which its catalogs (format 4 in etcd) and backups (format 5) hold.
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use twinsite_protocol::types::fence::{
+    Access, AccessEpoch, AccessSetting, Client, FencePolicy, Release, Revocations,
+};
+use twinsite_protocol::types::ids::GatewayId;
+
+#[derive(Deserialize)]
+struct OldPolicy {
+    revoked: Revocations,
+    /// The volume was shared in even epochs.
+    access: AccessEpoch,
+    unfence_requests: u64,
+    takeover: Option<Takeover>,
+}
+
+#[derive(Deserialize)]
+struct Takeover {
+    #[serde(default)]
+    fenced: Vec<(Session, Option<String>)>,
+    /// The policy's count at the time. A later request has let the clients of `fenced` in again.
+    #[serde(default)]
+    unfence_requests: u64,
+}
+
+#[derive(Deserialize)]
+struct Session {
+    gateway: GatewayId,
+}
+
+/// Brings a record up to date, and returns whether it was old. Only a volume's fence policy differs.
+pub(crate) fn convert(record: &mut Value) -> bool {
+    let volumes = record.pointer_mut("/group/volumes").and_then(Value::as_array_mut);
+    let mut was_old = false;
+    for fence in volumes.into_iter().flatten().filter_map(|volume| volume.get_mut("fence")) {
+        if let Ok(old) = OldPolicy::deserialize(&*fence) {
+            (*fence, was_old) = (json!(FencePolicy::from(old)), true);
+        }
+    }
+    was_old
+}
+
+impl From<OldPolicy> for FencePolicy {
+    fn from(OldPolicy { revoked, access: epoch, unfence_requests, takeover }: OldPolicy) -> Self {
+        let access = if epoch.0.is_multiple_of(2) { Access::Shared } else { Access::Exclusive };
+        let in_force = takeover.filter(|it| it.unfence_requests >= unfence_requests);
+        let fenced = in_force.into_iter().flat_map(|it| it.fenced);
+        FencePolicy {
+            revoked,
+            access: AccessSetting { epoch, access },
+            has_detached_host: false,
+            release: Release { serial: unfence_requests, grants: Vec::new() },
+            barred: fenced.map(|(Session { gateway }, host)| Client { gateway, host }).collect(),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Who uses a volume now, and whether it could be used in the same way at each site.
+
+use twinsite_api::Name;
+use twinsite_api::sync::GatewayStatus;
+use twinsite_api::words::some_of;
+use twinsite_protocol::types::fence::{NameHash, Tenant};
+use twinsite_protocol::types::ids::{Peer, Site};
+
+use super::fences::{self, Statuses};
+use super::gateways;
+use crate::catalog::Volume;
+use crate::error::Error;
+use crate::state::State;
+
+fn holders<'a>(
+    statuses: &Statuses<'a>,
+    volume: &Volume,
+) -> impl Iterator<Item = &'a Tenant> + use<'a> {
+    let seats = statuses.get(&volume.spec.id).copied().into_iter().flat_map(|it| &it.seats);
+    seats.filter_map(|seat| seat.holder.as_ref())
+}
+
+/// Fails if the volume is attached or open. The log speaks for a gateway that is silent.
+pub(crate) fn require_unused(state: &State, name: &Name) -> Result<(), Error> {
+    let (group, volume) = state.wanted.volume(name)?;
+    let heard = || state.reports.gateway_statuses(state.now);
+    let open = heard().filter(|(_, it)| it.status.open.contains(&volume.spec.id));
+    let connected = holders(&fences::statuses(state, group), volume).filter(|it| it.is_connected);
+    let unheard = connected
+        .filter_map(|holder| Some(holder.client.as_ref()?.gateway))
+        .filter(|gateway| heard().all(|(other, _)| other != *gateway));
+    let gateways = open.map(|(gateway, _)| gateway).chain(unheard);
+    let gateways = Vec::from_iter(gateways.map(|it| state.name_of(Peer::Gateway(it))));
+    let how = if !gateways.is_empty() {
+        format!("a client has it open at {}", some_of(gateways.iter().map(String::as_str)))
+    } else if !volume.hosts.is_empty() {
+        format!("it is attached to {}", some_of(volume.hosts.keys().map(Name::as_str)))
+    } else {
+        return Ok(());
+    };
+    Err(Error::VolumeInUse { volume: name.clone(), how })
+}
+
+/// The volumes that are attached or have a holder, and whose guest the gateways of some site would
+/// all turn away. A site without a gateway is a fault of its own. A host that is not a gateway may
+/// be at either site.
+pub(crate) fn served_at_one_site(state: &State) -> Vec<Name> {
+    let sites = gateways::sites(state);
+    let heard = Site::BOTH.map(|site| {
+        let all = state.reports.gateway_statuses(state.now).map(|(id, it)| (Peer::Gateway(id), it));
+        let there = all.filter(|(peer, _)| state.site_of(*peer) == Some(site));
+        Vec::from_iter(there.map(|(peer, it)| (state.name_of(peer), it.status)))
+    });
+    let mut names = Vec::new();
+    for group in state.wanted.groups() {
+        let statuses = fences::statuses(state, group);
+        for volume in &group.volumes {
+            if volume.hosts.is_empty() && holders(&statuses, volume).next().is_none() {
+                continue;
+            }
+            let has_host = volume.hosts.keys().any(|it| !sites.contains_key(it.as_str()));
+            let needs_socket = holders(&statuses, volume).any(|it| may_use_socket(state, it));
+            let serves = |(name, status): &(String, &GatewayStatus)| {
+                let was_detached = volume.fence.revoked.last_detachment(NameHash::of(name)).0 > 0;
+                let admits = volume.hosts.contains_key(name.as_str())
+                    || status.serves_unattached && !was_detached;
+                if needs_socket { admits && status.has_socket } else { admits || has_host }
+            };
+            if heard.iter().any(|there| !there.is_empty() && !there.iter().any(serves)) {
+                names.push(volume.name.clone());
+            }
+        }
+    }
+    names
+}
+
+/// Whether the holder is on its gateway's machine, and that gateway is not known to lack a socket.
+fn may_use_socket(state: &State, holder: &Tenant) -> bool {
+    holder.client.as_ref().filter(|it| it.host.is_none()).is_some_and(|client| {
+        let mut heard = state.reports.gateway_statuses(state.now);
+        heard.all(|(gateway, it)| gateway != client.gateway || it.status.has_socket)
+    })
+}
