@@ -175,7 +175,7 @@ pub struct GroupView {
     pub witness_disk_is_slow: bool,
     /// The sites whose hosts are refused until `group resume`.
     pub held_sites: Vec<Site>,
-    /// The volumes of which a writer has been fenced, and has not left.
+    /// The volumes of which a writer has been fenced since their holder or access was last set.
     pub fenced_volumes: Vec<Name>,
     /// Descriptions of problems that need attention even if the group is in sync.
     pub warnings: Vec<String>,

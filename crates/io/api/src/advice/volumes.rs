@@ -14,7 +14,8 @@ pub(super) fn advise(status: &Status) -> impl Iterator<Item = Advice> {
         let text = format!(
             "A writer of {volumes} has been fenced; `twinsite volume list` says where and why. Stop \
              it, if it is a guest that was replaced or started twice. A volume that both sites \
-             write at once is created with `--access shared`, which `twinsite volume set` takes too."
+             write at once is created with `--access shared`. To end this warning, set the access \
+             with `twinsite volume set`, even to what it is."
         );
         Advice::non_urgent("A writer has been fenced", text)
     });

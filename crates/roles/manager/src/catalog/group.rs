@@ -384,14 +384,14 @@ impl Volume {
     /// The high bits of a new epoch count the group's `promotions`, so that it exceeds those that
     /// a promotion has given up, which backups may still have. The low bits are the wall-clock time
     /// in milliseconds, for a change that only a forgotten catalog has recorded.
+    ///
+    /// The epoch rises even if the access stays, which makes the log forget the last fenced writer.
     pub(crate) fn set_access(&mut self, access: Access, promotions: u32) {
-        if self.fence.access.access != access || self.is_shared_by_default() {
-            // The limits leave the epoch room to rise, whatever a member or the clock says.
-            let high = u64::from(promotions.min(1 << 16)) << 44;
-            let epoch = AccessEpoch(high | clock::wall_time().0.min(1 << 43));
-            let next = self.fence.access.changed_to(access);
-            self.fence.access = next.max(AccessSetting { epoch, access });
-            self.fence_pending = true;
-        }
+        // The limits leave the epoch room to rise, whatever a member or the clock says.
+        let high = u64::from(promotions.min(1 << 16)) << 44;
+        let epoch = AccessEpoch(high | clock::wall_time().0.min(1 << 43));
+        let next = self.fence.access.changed_to(access);
+        self.fence.access = next.max(AccessSetting { epoch, access });
+        self.fence_pending = true;
     }
 }

@@ -112,6 +112,7 @@ fn status_of(error: &Error) -> StatusCode {
         | NodeExists { .. }
         | WrongSite { .. }
         | NowhereToGo { .. }
+        | VolumeInUse { .. }
         | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
         | NodeKeepsUnsaved { .. }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use twinsite_api::Name;
 use twinsite_api::admin::CatalogState;
-use twinsite_protocol::types::fence::{FenceStatus, NameHash, Revocations};
+use twinsite_protocol::types::fence::{FenceStatus, Fenced, NameHash, Refusal, Revocations};
 use twinsite_protocol::types::ids::{ShardIndex, VolumeId};
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
@@ -110,10 +110,17 @@ pub(crate) fn is_reported_since(
 /// Names the volumes of which a writer has been fenced, according to `copies`.
 pub(crate) fn with_fenced_writers(group: &Group, copies: &[&ReplicaStatus]) -> Vec<Name> {
     let serving = copies.iter().filter(|copy| copy.state == ReplicaState::Serving);
-    let refusing = serving.flat_map(|copy| &copy.fences).filter(|(_, it)| it.refused.is_some());
+    let refusing = serving
+        .flat_map(|copy| &copy.fences)
+        .filter(|(_, it)| it.refused.is_some_and(needs_attention));
     let ids = Vec::from_iter(refusing.map(|(volume, _)| *volume));
     let volumes = group.volumes.iter().filter(|volume| ids.contains(&volume.spec.id));
     volumes.map(|volume| volume.name.clone()).collect()
+}
+
+/// That two writers have met matters even after one has left. The operator knows of the other causes.
+fn needs_attention(refusal: Refusal) -> bool {
+    refusal.is_connected || !matches!(refusal.reason, Fenced::Detached | Fenced::Promoted)
 }
 
 /// Whether a reported fence policy has yet to be saved. Always false while the catalog is down, so
