@@ -82,7 +82,7 @@ fn the_operator_is_told_of_a_fenced_writer_and_of_shared_volumes() {
         String::from_iter(all.into_iter().map(|it| it.text))
     };
     assert!(!advice().contains("fenced"));
-    let refusal = Refusal { gateway: GatewayId(0), reason: Fenced::Replaced };
+    let refusal = Refusal { gateway: GatewayId(0), reason: Fenced::Replaced, is_connected: false };
     in_log(&lab, |it| it.refused = Some(refusal));
     eventually(true, || advice().contains("A writer of v has been fenced"));
     assert!(advice().contains("`--access shared`"));

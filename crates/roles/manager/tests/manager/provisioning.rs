@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use twinsite_api::admin::*;
 use twinsite_api::sync::WitnessOrder;
 use twinsite_protocol::types::extent::VOLUME_SIZE_MAX;
+use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::status::VerifyStatus;
 
@@ -15,7 +16,13 @@ fn shape(copies_per_site: u8, shards: u16) -> GroupOptions {
 }
 
 fn row(group: &str, volume: &str, size_bytes: u64, prefer_site: Site) -> ImportRow {
-    ImportRow { group: name(group), volume: name(volume), size_bytes, prefer_site }
+    ImportRow {
+        group: name(group),
+        volume: name(volume),
+        size_bytes,
+        prefer_site,
+        access: Access::Auto,
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ use twinsite_api::admin::{
 };
 use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
+use twinsite_protocol::types::fence::Access;
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::status::{Exposure, Rule};
 
@@ -62,6 +63,7 @@ fn an_incomplete_catalog_gives_out_no_name_and_no_backup() {
             volume: name("v"),
             size_bytes: MIB,
             prefer_site: Site::A,
+            access: Access::Auto,
         };
         let import = Import { rows: vec![row], options: GroupOptions::default() };
         assert_refused(lab.client.import(&import), "catalog is out of date");
@@ -153,8 +155,13 @@ fn with_unheard_forgotten_volume(is_gateway_heard: bool) -> (Deployment, Vec<Nod
 }
 
 fn import_of(group: &str, volume: &str, size_bytes: u64) -> Import {
-    let row =
-        ImportRow { group: name(group), volume: name(volume), size_bytes, prefer_site: Site::A };
+    let row = ImportRow {
+        group: name(group),
+        volume: name(volume),
+        size_bytes,
+        prefer_site: Site::A,
+        access: Access::Auto,
+    };
     Import { rows: vec![row], options: GroupOptions::default() }
 }
 
