@@ -16,20 +16,31 @@ const RUNS_MAX: usize = 8;
 /// What a gateway is told of its entry, besides that it has committed.
 pub(crate) type Verdict = Result<Option<Description>, Failure>;
 
-/// For each gateway, the run that was heard last comes first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct RequestHistories(BTreeMap<GatewayId, Vec<RequestHistory>>);
+pub(super) struct RequestHistories(BTreeMap<GatewayId, Runs>);
+
+/// Those of one gateway. The run that was heard last comes first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Runs(pub(super) Vec<RequestHistory>);
 
 impl RequestHistories {
     pub(super) fn of(&mut self, origin: Origin) -> &mut RequestHistory {
+        self.keeping(origin, if mutants::active(Mutant::ForgetOtherRuns) { 1 } else { RUNS_MAX })
+    }
+
+    /// Forgets the gateway's other runs, as format 12 did.
+    pub(super) fn of_only(&mut self, origin: Origin) -> &mut RequestHistory {
+        self.keeping(origin, 1)
+    }
+
+    fn keeping(&mut self, origin: Origin, runs_max: usize) -> &mut RequestHistory {
         let Origin { gateway, incarnation, .. } = origin;
-        let runs = self.0.entry(gateway).or_default();
+        let Runs(runs) = self.0.entry(gateway).or_default();
         match runs.iter().position(|run| run.incarnation == incarnation) {
             Some(0) => {}
             Some(at) => runs[..=at].rotate_right(1),
             None => {
-                let forgets = mutants::active(Mutant::ForgetOtherRuns);
-                runs.truncate(if forgets { 0 } else { RUNS_MAX - 1 });
+                runs.truncate(runs_max - 1);
                 runs.reserve_exact(1);
                 runs.insert(0, RequestHistory { incarnation, ..RequestHistory::default() });
             }
@@ -41,11 +52,11 @@ impl RequestHistories {
 /// Those of one run of one gateway.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RequestHistory {
-    incarnation: Incarnation,
-    low_water: RequestId,
-    ids: BTreeMap<RequestId, Fingerprint>,
+    pub(super) incarnation: Incarnation,
+    pub(super) low_water: RequestId,
+    pub(super) ids: BTreeMap<RequestId, Fingerprint>,
     /// For those of `ids` that are changes of fences. A repeat gets the same verdict.
-    verdicts: Vec<(RequestId, Verdict)>,
+    pub(super) verdicts: Vec<(RequestId, Verdict)>,
 }
 
 impl RequestHistory {

@@ -2,7 +2,8 @@
 //! entries have built.
 
 pub mod fence;
-pub(crate) mod history;
+pub mod format_12;
+pub mod history;
 pub mod reservations;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,7 +16,7 @@ use crate::log::reservations::{Reservation, Reservations};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece, VOLUME_SIZE_MAX};
-use crate::types::fence::{FenceChange, FencePolicy, FencingToken};
+use crate::types::fence::{Authority, FenceChange, FencePolicy, FencingToken};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Index, Origin, Position, View};
@@ -55,6 +56,8 @@ pub enum Entry {
     Quorum(Quorum),
     /// Gives a write that is still to come its place in the order.
     Reserve(Reservation),
+    /// A change of fences that release 0.3 had logged.
+    Format12(VolumeId, format_12::Update),
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -93,7 +96,8 @@ impl Entry {
             Entry::Write(write) => write.volume == target && write.piece.extent().overlaps(extent),
             Entry::Resize { volume, .. }
             | Entry::Delete { volume }
-            | Entry::Fence { volume, .. } => *volume == target,
+            | Entry::Fence { volume, .. }
+            | Entry::Format12(volume, _) => *volume == target,
             Entry::Compare { .. }
             | Entry::Change(_)
             | Entry::Rescrub(_)
@@ -411,6 +415,13 @@ impl Log {
         self.tail.base = Position { view, index: self.tail.base.index.next() };
         let refused = |failure| Some(Applied::Refused(failure));
         match entry {
+            Entry::Write(write) if matches!(write.token.authority, Authority::Format12(_)) => {
+                self.apply_write_of_format_12(view, write)
+            }
+            Entry::Format12(volume, update) => {
+                self.apply_update_of_format_12(view, volume, update);
+                None
+            }
             Entry::Write(write) => self.apply_write(view, write).unwrap_or_else(refused),
             Entry::Change(update) => self
                 .apply_change(view, &update)

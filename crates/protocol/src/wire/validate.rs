@@ -16,6 +16,7 @@ use crate::log::reservations::Reservation;
 use crate::log::{Entry, FenceUpdate, Tail, Write};
 use crate::membership::{Announcement, Omissions, Report};
 use crate::types::extent::{BLOCK, Content, Piece};
+use crate::types::fence::Authority;
 use crate::types::ids::{NodeId, Peer};
 use crate::types::layout::PLACEMENTS_MAX;
 use crate::types::outcome::Outcome;
@@ -59,7 +60,10 @@ impl GroupMessage {
                 Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
                     matches!(sender, Peer::Gateway(_))
                 }
-                Request::Write { write, .. } => sender == Peer::Gateway(write.origin.gateway),
+                Request::Write { write, .. } => {
+                    sender == Peer::Gateway(write.origin.gateway)
+                        && !matches!(write.token.authority, Authority::Format12(_))
+                }
                 Request::Reserve { reservation, .. } => {
                     sender == Peer::Gateway(reservation.origin.gateway)
                 }
@@ -247,6 +251,7 @@ impl Validate for Entry {
                 let FenceUpdate { origin: _, volume: _, change } = &**update;
                 change.validate()
             }
+            Entry::Format12(_, update) => update.validate(),
             Entry::Delete { volume: _ } | Entry::Rescrub(_) | Entry::Quorum(_) => Ok(()),
         }
     }

@@ -27,7 +27,7 @@ use self::resends::LastWrites;
 use self::seats::{Occupant, Seats};
 use self::stamp::Stamp;
 pub(crate) use self::wanted::WantedFences;
-use crate::log::Write;
+use crate::log::{Write, format_12};
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{
     Access, Applicant, Authority, Client, Era, FenceChange, FencePolicy, FenceStatus, Fenced,
@@ -47,7 +47,7 @@ pub(crate) struct Now {
 
 /// The fence state of one volume.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Fences {
+pub struct Fences {
     policy: FencePolicy,
     /// When each host or gateway was last detached. To attach it again revives no older token.
     detached: BTreeMap<NameHash, Index>,
@@ -58,9 +58,15 @@ pub(crate) struct Fences {
     last_writes: LastWrites,
     /// The writer that was last refused, with its [`Authority::since`].
     refused: Option<(Index, Refusal)>,
+    /// What release 0.3 had, for as long as entries of its own may follow.
+    pub(super) format_12: Option<Box<format_12::Fences>>,
 }
 
 impl Fences {
+    pub(super) fn converted(policy: FencePolicy, old: format_12::Fences) -> Fences {
+        Fences { policy, format_12: Some(Box::new(old)), ..Fences::default() }
+    }
+
     pub(crate) fn policy(&self) -> &FencePolicy {
         &self.policy
     }
@@ -81,6 +87,7 @@ impl Fences {
     }
 
     pub(crate) fn note_new_era(&mut self) {
+        self.format_12.iter_mut().for_each(|old| old.note_promotion());
         self.seats.note_new_era();
         (self.last_writes, self.refused) = Default::default();
     }
@@ -89,6 +96,7 @@ impl Fences {
     pub(crate) fn follow(&mut self, now: Index, wanted: &FencePolicy) {
         let (was_shared, before) = (self.is_shared(), self.policy.clone());
         self.policy.merge(wanted);
+        self.format_12 = None;
         let detached = self.policy.revoked.detached_since(&before.revoked);
         self.detached.extend(detached.map(|name| (name, now)));
         if self.policy.release != before.release {
@@ -143,6 +151,7 @@ impl Fences {
             Authority::Granted { seat: SeatId::NONE, grant, path } => {
                 Ok(self.seats.plain.is_held_by(grant, path)? || self.is_shared())
             }
+            Authority::Format12(_) => Err(Fenced::Replaced.into()),
             Authority::Granted { .. } if !self.is_shared() => Err(Fenced::NoSeats.into()),
             Authority::Granted { seat, grant, path } => {
                 Ok(self.seats.get(seat).is_held_by(grant, path)?)
@@ -211,7 +220,7 @@ impl Fences {
     pub(crate) fn note_write(&mut self, now: Index, write: &Write, is_overwritten: bool) {
         match write.token.authority {
             Authority::Granted { seat, .. } => self.seats.note_write(seat, now),
-            Authority::Anonymous { .. } => self.seats.note_write(SeatId::NONE, now),
+            _ => self.seats.note_write(SeatId::NONE, now),
         }
         if self.is_shared() {
             self.last_writes.note(write, is_overwritten);
@@ -225,6 +234,7 @@ impl Fences {
         gateway: GatewayId,
         change: &FenceChange,
     ) -> Result<(), Failure> {
+        self.format_12 = None;
         let issued = GrantId { era: now.era, number: now.index };
         match *change {
             FenceChange::Issue(ref applicant) => self.check_applicant(now, applicant, issued),
@@ -361,7 +371,9 @@ impl Validate for Fences {
             stamp: _,
             last_writes,
             refused: _,
+            format_12,
         } = self;
+        format_12.iter().try_for_each(|old| old.validate())?;
         at_most(detached.len(), 2 * FENCE_ITEMS_MAX)?;
         policy.validate().and(seats.validate()).and(last_writes.validate())
     }

@@ -58,7 +58,7 @@ impl LastWrites {
                 let at = self.0.iter().position(|it| it.0 == grant);
                 Some((grant, path, at.map(|at| self.0.remove(at).1).unwrap_or_default()))
             }
-            Authority::Anonymous { .. } => None,
+            _ => None,
         };
         for other in self.0.iter_mut().flat_map(|it| &mut it.1) {
             other.is_overwritten |= other.extent.overlaps(extent);

@@ -44,6 +44,15 @@ pub enum Authority {
     Anonymous { since: Index, is_certified: bool },
     /// By the entry that issued its grant, and by the one that opened its path.
     Granted { seat: SeatId, grant: Index, path: Index },
+    /// As release 0.3 did. Only a write that it had logged has this.
+    Format12(Connection),
+}
+
+/// How release 0.3 knew a connection: by the epoch of its shared volume, or by its session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Connection {
+    Sessionless(AccessEpoch),
+    Session(u64),
 }
 
 impl Authority {
@@ -51,6 +60,7 @@ impl Authority {
     pub fn since(self) -> Index {
         match self {
             Authority::Anonymous { since, .. } | Authority::Granted { grant: since, .. } => since,
+            Authority::Format12(_) => Index(0),
         }
     }
 }

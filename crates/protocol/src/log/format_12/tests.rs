@@ -1,0 +1,1 @@
+//! The conversion of what 0.3 logged.
