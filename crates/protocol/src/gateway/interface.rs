@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::{Tag, VolumeAddress};
-use crate::types::extent::{Extent, Piece};
+use crate::types::extent::{Extent, Piece, SECTOR};
 use crate::types::fence::{Attachment, Grant, ProcessRecord};
 use crate::types::ids::newtype;
 use crate::types::outcome::{Failure, Outcome};
@@ -91,6 +91,18 @@ pub enum HostRequest {
     Write(Piece),
     /// Asks which ranges of the extent hold data.
     Map(Extent),
+}
+
+impl HostRequest {
+    /// How it is announced, by a driver that has all of it already.
+    pub fn demand(&self, since: Instant) -> Demand {
+        let (bytes, writes, is_glance) = match self {
+            HostRequest::Read(extent) => (extent.len, false, extent.end() <= SECTOR),
+            HostRequest::Write(piece) => (piece.payload(), true, false),
+            HostRequest::Map(extent) => (0, false, extent.end() <= SECTOR),
+        };
+        Demand { bytes, writes, is_glance, since }
+    }
 }
 
 /// What the driver says about one connection.

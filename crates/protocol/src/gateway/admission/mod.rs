@@ -25,6 +25,8 @@ mod queue_timeout;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use self::aging::Aging;
@@ -50,11 +52,20 @@ pub(super) struct Admission {
     /// The bytes of the writes that are set aside.
     set_aside: u64,
     resuming: bool,
-    /// The number of abandoned writes of each volume that has any.
-    abandoned_writes: Map<VolumeId, usize>,
-    /// Ordered by when each request reached the head of its connection. A connection has at most
-    /// one request here, so connections are served in round robin.
-    waiting: Vec<Waiter>,
+    /// Those of the volumes that have any.
+    abandoned_writes: Map<VolumeId, AbandonedWrites>,
+    /// Each is ordered by when its requests reached the heads of their connections. A connection has at
+    /// most one request here, so connections are served in round robin.
+    queues: Map<FlowKey, VecDeque<Waiter>>,
+    /// It is empty between turns, and is kept for its capacity.
+    due: BinaryHeap<Reverse<(Instant, usize)>>,
+}
+
+#[derive(Default)]
+struct AbandonedWrites {
+    count: usize,
+    /// The writes that wait for them. They are in no queue, so that they delay no other volume.
+    blocked: Vec<Waiter>,
 }
 
 struct Waiter {
@@ -153,13 +164,39 @@ impl Admission {
             return Some(self.issue(now, request));
         }
         let at_head = last_admitted.max(request.since);
-        let place = self.waiting.partition_point(|other| other.at_head <= at_head);
-        self.waiting.insert(place, Waiter { connection, request, at_head });
+        self.enqueue(now, Waiter { connection, request, at_head });
         None
     }
 
-    pub(super) fn leave(&mut self, connection: ConnectionId) {
-        self.waiting.retain(|waiter| waiter.connection != connection);
+    fn enqueue(&mut self, now: Instant, waiter: Waiter) {
+        let request = waiter.request;
+        if self.is_blocked(request) {
+            return self.abandoned_writes[&request.address.volume].blocked.push(waiter);
+        }
+        self.flow_of(request).aging.see(now, request.since);
+        let queue = self.queues.entry(request.flow_key()).or_default();
+        queue.insert(queue.partition_point(|other| other.at_head <= waiter.at_head), waiter);
+    }
+
+    pub(super) fn leave(
+        &mut self,
+        connection: ConnectionId,
+        address: VolumeAddress,
+        demand: Demand,
+    ) {
+        if let Some(queue) = self.queues.get_mut(&Request::new(address, demand).flow_key()) {
+            queue.retain(|waiter| waiter.connection != connection);
+        }
+        if let Some(abandoned) = self.abandoned_writes.get_mut(&address.volume) {
+            abandoned.blocked.retain(|waiter| waiter.connection != connection);
+        }
+    }
+
+    pub(super) fn tick(&mut self, now: Instant) {
+        self.queues.retain(|key, queue| {
+            let oldest = queue.iter().map(|waiter| waiter.request.since).min();
+            oldest.inspect(|since| self.flows[key].aging.see(now, *since)).is_some()
+        });
     }
 
     pub(super) fn is_overdue(&self, now: Instant, address: VolumeAddress, demand: Demand) -> bool {
@@ -173,22 +210,35 @@ impl Admission {
         self.resuming = resuming;
     }
 
-    /// Issues permits to the waiting requests that can now be admitted.
-    pub(super) fn advance(&mut self, now: Instant) -> Vec<(ConnectionId, Permit)> {
-        let (mut waiting, mut permits) = (std::mem::take(&mut self.waiting), Vec::new());
-        // Those that an abandoned write blocks are left out, so that they do not delay other volumes.
-        for Waiter { request, .. } in &waiting {
-            if !self.is_blocked(*request) {
-                self.flow_of(*request).aging.see(now, request.since);
+    /// Appends permits for the waiting requests that can now be admitted. A full flow costs one look,
+    /// however many wait in it.
+    pub(super) fn advance(&mut self, now: Instant, permits: &mut Vec<(ConnectionId, Permit)>) {
+        (0..self.queues.len()).for_each(|queue| self.offer_next(now, queue));
+        while let Some(Reverse((_, queue))) = self.due.pop() {
+            // Another flow may have taken the memory meanwhile.
+            let Some(place) = self.next_in(now, queue) else { continue };
+            let waiter = self.queues[queue].remove(place).expect("it has just been found");
+            match self.is_blocked(waiter.request) {
+                true => self.enqueue(now, waiter),
+                false => permits.push((waiter.connection, self.issue(now, waiter.request))),
             }
+            self.offer_next(now, queue);
         }
-        waiting.retain(|waiter| {
-            let is_due = self.allows(now, waiter.request);
-            permits.extend(is_due.then(|| (waiter.connection, self.issue(now, waiter.request))));
-            !is_due
-        });
-        self.waiting = waiting;
-        permits
+    }
+
+    fn offer_next(&mut self, now: Instant, queue: usize) {
+        if let Some(place) = self.next_in(now, queue) {
+            self.due.push(Reverse((self.queues[queue][place].at_head, queue)));
+        }
+    }
+
+    /// The place of the request whose turn it is, if there is room for it.
+    fn next_in(&self, now: Instant, queue: usize) -> Option<usize> {
+        let (key, queue) = self.queues.get_index(queue)?;
+        let flow =
+            self.flows.get(key).filter(|it| self.resuming || it.inflight_limit.has_room())?;
+        let place = queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))?;
+        self.memory_budget.has_room(key.group, queue[place].request.bytes).then_some(place)
     }
 
     fn flow_of(&mut self, request: Request) -> &mut FlowState {
@@ -239,7 +289,7 @@ impl Admission {
     /// been answered.
     pub(super) fn mark_abandoned(&mut self, permit: &mut Permit) {
         if permit.request.writes && !std::mem::replace(&mut permit.abandoned, true) {
-            *self.abandoned_writes.entry(permit.volume()).or_default() += 1;
+            self.abandoned_writes.entry(permit.volume()).or_default().count += 1;
         }
     }
 
@@ -256,10 +306,11 @@ impl Admission {
             queue_timeout.learn(now, request.since, admitted.at);
         }
         if abandoned {
-            let count = &mut self.abandoned_writes[&request.address.volume];
-            *count -= 1;
-            if *count == 0 {
-                self.abandoned_writes.swap_remove(&request.address.volume);
+            let volume = request.address.volume;
+            self.abandoned_writes[&volume].count -= 1;
+            if self.abandoned_writes[&volume].count == 0 {
+                let ended = self.abandoned_writes.swap_remove(&volume).unwrap_or_default();
+                ended.blocked.into_iter().for_each(|waiter| self.enqueue(now, waiter));
             }
         }
     }

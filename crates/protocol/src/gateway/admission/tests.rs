@@ -11,27 +11,44 @@ const LARGE: Kind = (32 << 20, false);
 const NEVER: Instant = Instant(0);
 const NOW: Instant = Instant(60_000_000);
 
+/// Volume 23 is in group 2.
+fn request(volume: u64, (bytes, writes): Kind, seconds: u64) -> (VolumeAddress, Demand) {
+    let demand =
+        Demand { bytes, writes, is_glance: false, since: NOW.before(Duration::from_secs(seconds)) };
+    let (group, volume) = (GroupId((volume / 10).into()), VolumeId(volume));
+    let address = VolumeAddress { group, shard: ShardIndex(0), volume };
+    (address, demand)
+}
+
 impl Admission {
     /// Leaves the queue again if it gets no permit.
     fn try_now(&mut self, volume: u64, kind: Kind) -> Option<Permit> {
         let permit = self.ask_aged(u64::MAX, volume, kind, 0, NEVER);
-        self.leave(ConnectionId(u64::MAX));
+        self.give_up(u64::MAX, volume, kind);
         permit
     }
 
-    /// Volume 23 is in group 2.
     fn ask_aged(
         &mut self,
         connection: u64,
         volume: u64,
-        (bytes, writes): Kind,
+        kind: Kind,
         seconds: u64,
         last_admitted: Instant,
     ) -> Option<Permit> {
-        let demand = Demand { bytes, writes, since: NOW.before(Duration::from_secs(seconds)) };
-        let (group, volume) = (GroupId((volume / 10).into()), VolumeId(volume));
-        let address = VolumeAddress { group, shard: ShardIndex(0), volume };
+        let (address, demand) = request(volume, kind, seconds);
         self.ask(NOW, ConnectionId(connection), address, demand, last_admitted)
+    }
+
+    fn give_up(&mut self, connection: u64, volume: u64, kind: Kind) {
+        let (address, demand) = request(volume, kind, 0);
+        self.leave(ConnectionId(connection), address, demand);
+    }
+
+    fn admitted(&mut self) -> Vec<(ConnectionId, Permit)> {
+        let mut permits = Vec::new();
+        self.advance(NOW, &mut permits);
+        permits
     }
 
     fn finish(&mut self, permit: Permit) {
@@ -50,7 +67,7 @@ fn first_to_go(askers: [(Kind, u64, Instant); 2]) -> u64 {
     let mut inflight_limit = InflightLimit::default();
     inflight_limit.take(NOW, PART.0);
     admission.flow_of(full[0].request).inflight_limit = inflight_limit;
-    let [(first, _)] = &admission.advance(NOW)[..] else { panic!("there is room for one") };
+    let [(first, _)] = &admission.admitted()[..] else { panic!("there is room for one") };
     first.0
 }
 
@@ -81,9 +98,9 @@ fn writes_wait_until_every_abandoned_write_of_their_volume_is_answered() {
     let [first, second, _read] = abandoned;
     assert!(admission.ask_aged(1, 10, WRITE, 0, NEVER).is_none());
     admission.finish(first);
-    assert!(admission.advance(NOW).is_empty());
+    assert!(admission.admitted().is_empty());
     admission.finish(second);
-    assert_eq!(admission.advance(NOW).len(), 1);
+    assert_eq!(admission.admitted().len(), 1);
 }
 
 #[test]
@@ -125,10 +142,10 @@ fn a_stalled_group_delays_only_itself_and_its_waiters_go_in_order() {
     let of_another_group = admission.try_now(20, LARGE).unwrap();
     admission.finish(of_another_group);
 
-    admission.leave(ConnectionId(0));
+    admission.give_up(0, 10, LARGE);
     for expected in [1, 2] {
         admission.finish(running);
-        let Ok([(next, permit)]) = <[_; 1]>::try_from(admission.advance(NOW)) else {
+        let Ok([(next, permit)]) = <[_; 1]>::try_from(admission.admitted()) else {
             panic!("there is room for one");
         };
         assert_eq!(next, ConnectionId(expected));

@@ -164,12 +164,13 @@ impl Connection {
     }
 
     pub(super) fn withdraw(&mut self, now: Instant, shared: &mut Shared) {
-        match self.next.take().map(|next| next.stage) {
-            Some(Stage::Queued) => shared.admission.leave(self.link.id),
-            Some(Stage::Renewing(permit) | Stage::Admitted(permit)) => {
+        let Some(Next { demand, stage, .. }) = self.next.take() else { return };
+        match stage {
+            Stage::Queued => shared.admission.leave(self.link.id, self.link.address, demand),
+            Stage::Renewing(permit) | Stage::Admitted(permit) => {
                 shared.admission.release(now, permit, Duration::ZERO);
             }
-            Some(Stage::Preparing) | None => {}
+            Stage::Preparing => {}
         }
     }
 

@@ -26,6 +26,7 @@ use self::connection::Connection;
 use self::greeting::Greeting;
 use self::paths::Turn;
 use self::shared::Shared;
+use super::admission::Permit;
 use super::interface::{ConnectionId, Demand, Handshake, HostEffect, HostEvent};
 use super::router::{Command, RouterInput};
 use super::{Tag, VolumeAddress};
@@ -49,6 +50,8 @@ pub(super) struct Hosts {
     greetings: Map<ConnectionId, Greeting>,
     connections: Map<ConnectionId, Connection>,
     shared: Shared,
+    /// It is empty between turns, and is kept for its capacity.
+    permits: Vec<(ConnectionId, Permit)>,
 }
 
 fn description(outcome: Outcome) -> Description {
@@ -60,7 +63,8 @@ fn description(outcome: Outcome) -> Description {
 
 impl Hosts {
     pub(super) fn new(seed: u64) -> Hosts {
-        Hosts { greetings: Map::default(), connections: Map::default(), shared: Shared::new(seed) }
+        let (greetings, connections, permits) = Default::default();
+        Hosts { greetings, connections, shared: Shared::new(seed), permits }
     }
 
     pub(super) fn handle(&mut self, now: Instant, id: ConnectionId, event: HostEvent) {
@@ -243,16 +247,20 @@ impl Hosts {
 
     pub(super) fn tick(&mut self, now: Instant) {
         self.shared.running.set_aside_writes_of_silent_hosts(now, &mut self.shared.admission);
+        self.shared.admission.tick(now);
         while let Some(id) = self.shared.pop_due(now) {
             self.update(now, id, |_, _| {});
         }
     }
 
     pub(super) fn admit_waiting(&mut self, now: Instant) {
-        for (id, permit) in self.shared.admission.advance(now) {
+        let mut permits = std::mem::take(&mut self.permits);
+        self.shared.admission.advance(now, &mut permits);
+        for (id, permit) in permits.drain(..) {
             assert!(self.connections.contains_key(&id), "a connection has gone, and still waits");
             self.update(now, id, |it, _| it.take_permit(now, permit));
         }
+        self.permits = permits;
     }
 
     pub(super) fn set_resuming(&mut self, is_resuming: bool) {

@@ -1,7 +1,8 @@
 //! Splitting a host's request into parts, and combining the results of the parts.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
+
+use smallvec::{SmallVec, smallvec};
 
 use super::{Command, RouterOutput, ShardId, Tag};
 use crate::types::class::BULK_PART;
@@ -12,6 +13,7 @@ use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::RequestId;
 use crate::types::time::Instant;
 use crate::types::validate::{PART_MAX, SPAN_MAX};
+use crate::util::tables::Map;
 
 /// A piece of a host's request that is small enough for one message.
 pub(super) struct Part {
@@ -51,7 +53,7 @@ struct Job {
 /// The requests that are not yet answered, and the answers that the driver has yet to take.
 #[derive(Default)]
 pub(super) struct Jobs {
-    open: BTreeMap<Tag, Job>,
+    open: Map<Tag, Job>,
     answers: Vec<RouterOutput>,
 }
 
@@ -191,7 +193,7 @@ impl Jobs {
             pieces.sort_by_key(|piece| piece.offset);
         }
         self.answers.push(RouterOutput::Done(tag, result, job.peer_wait));
-        self.open.remove(&tag);
+        self.open.swap_remove(&tag);
     }
 
     pub(super) fn take_answers(&mut self) -> impl Iterator<Item = RouterOutput> {
@@ -199,7 +201,7 @@ impl Jobs {
     }
 }
 
-fn split(command: Command) -> Vec<Command> {
+fn split(command: Command) -> SmallVec<[Command; 1]> {
     match command {
         Command::Read(extent, token) if extent.len > PART_MAX => {
             cut(extent, PART_MAX).map(|part| Command::Read(part, token)).collect()
@@ -222,7 +224,7 @@ fn split(command: Command) -> Vec<Command> {
             let parts = cut(Extent { offset, len }, SPAN_MAX);
             parts.map(|part| Command::Write(zeros(part), token)).collect()
         }
-        whole => vec![whole],
+        whole => smallvec![whole],
     }
 }
 

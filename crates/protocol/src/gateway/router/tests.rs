@@ -1,9 +1,11 @@
 //! A gateway whose two nodes are scripted by the test.
 
 use super::*;
-use crate::log::{Applied, Entry, Log, SessionUpdate};
+use crate::log::{Applied, Entry, FenceUpdate, Log};
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Content;
+use crate::types::fence::{Applicant, SEATS_MAX};
+use crate::types::ids::VolumeId;
 use crate::types::position::{Index, Origin, RequestId};
 use crate::types::time::TICK;
 use crate::wire::message::{Preference, Request, Route};
@@ -79,7 +81,10 @@ impl Fixture {
     }
 
     fn read(&mut self) {
-        self.request(Command::Read(Extent { offset: 0, len: 512 }), Duration::ZERO);
+        self.request(
+            Command::Read(Extent { offset: 0, len: 512 }, FencingToken::default()),
+            Duration::ZERO,
+        );
     }
 
     fn write(&mut self, fill: u8, len: usize) {
@@ -174,7 +179,7 @@ impl Fixture {
             let reply = match request {
                 Request::Write { .. } if is_full => Reply::Failed(Failure::NoSpace),
                 Request::Write { write, .. } => self.apply(Entry::Write(write)),
-                Request::Session { update, .. } => self.apply(Entry::Session(update)),
+                Request::Change { update, .. } => self.apply(Entry::Change(update)),
                 _ => Reply::Done(Outcome::Read(vec![Piece {
                     offset: 0,
                     content: Content::Zero(512),
@@ -194,10 +199,9 @@ impl Fixture {
             fingerprint: Default::default(),
         };
         let (token, stamp) = (FencingToken::default(), WriterStamp(stamp));
-        let change = SessionChange::StartWriting { token, known: None, stamp, waited: None };
-        let update =
-            SessionUpdate { origin, volume: VolumeId(0), number: SessionNumber(0), change };
-        self.apply(Entry::Session(update.into()));
+        let change = FenceChange::StartWriting { token, known: None, stamp, waited: None };
+        let update = FenceUpdate { origin, volume: VolumeId(0), change };
+        self.apply(Entry::Change(update.into()));
     }
 
     fn tell(&mut self, input: RouterInput) {
@@ -208,6 +212,7 @@ impl Fixture {
         self.log.append(entry);
         match self.log.apply_next() {
             Some(Applied::Refused(failure)) => return Reply::Failed(failure),
+            Some(Applied::Described(it)) => return Reply::Done(Outcome::Described(it)),
             Some(Applied::Write(_, write, _)) => self.applied.push(write.piece.offset),
             _ => {}
         }
@@ -286,7 +291,7 @@ fn a_shard_that_was_never_open_has_no_grace_period() {
 /// The wait in the driver's queue counts, and the driver admits no request that has waited over 8 s.
 #[test]
 fn a_request_that_no_node_answers_fails_within_ten_seconds_of_its_arrival() {
-    let read = || Command::Read(Extent { offset: 0, len: 512 });
+    let read = || Command::Read(Extent { offset: 0, len: 512 }, FencingToken::default());
     let write = || {
         Command::Write(Piece { offset: 0, content: Content::Zero(512) }, FencingToken::default())
     };
@@ -662,15 +667,16 @@ impl Fixture {
     }
 }
 
-/// A volume's session changes are sent one at a time, so a late answer would delay all the others.
+/// A grant's changes are sent one at a time, so a late answer would delay all the others.
 #[test]
-fn a_session_that_the_table_has_no_room_for_is_answered_at_once() {
+fn a_change_that_the_log_refuses_is_answered_at_once() {
     let mut fixture = writable();
-    for number in 0..100 {
-        let change =
-            SessionChange::Register { host: None, since: Default::default(), writes: false };
-        fixture.request(Command::Session(SessionNumber(number), change), Duration::ZERO);
-        assert!(fixture.run(IN_SYNC, 500).is_some(), "session {number} has no answer");
+    for seat in 0..=SEATS_MAX {
+        let applicant =
+            Applicant { attachment: Default::default(), host: None, seat: Some(seat.to_string()) };
+        fixture
+            .request(FenceChange::Claim { applicant, is_handover: false }.into(), Duration::ZERO);
+        assert!(fixture.run(IN_SYNC, 500).is_some(), "claim {seat} has no answer");
     }
-    assert!(matches!(fixture.answer, Some(Err(Failure::TooManySessions))));
+    assert!(matches!(fixture.answer, Some(Err(Failure::TooManySeats))));
 }

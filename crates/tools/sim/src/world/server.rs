@@ -8,7 +8,6 @@ use twinsite_protocol::gateway::{
     Tag,
 };
 use twinsite_protocol::machine::Rejection;
-use twinsite_protocol::types::extent::SECTOR;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
@@ -110,15 +109,6 @@ fn tell(gateway: &mut Gateway, now: Instant, id: ConnectionId, event: HostEvent)
     gateway.handle(now, Event::Local(GatewayInput::Host(id, event)));
 }
 
-fn demand(request: &HostRequest, since: Instant) -> Demand {
-    let (bytes, writes, is_glance) = match request {
-        HostRequest::Read(extent) => (extent.len, false, extent.end() <= SECTOR),
-        HostRequest::Write(piece) => (piece.payload(), true, false),
-        HostRequest::Map(extent) => (0, false, extent.end() <= SECTOR),
-    };
-    Demand { bytes, writes, is_glance, since }
-}
-
 impl Machine for Server {
     type Input = ServerInput;
     type Output = GatewayOutput;
@@ -126,7 +116,7 @@ impl Machine for Server {
     fn handle(&mut self, now: Instant, event: Event<ServerInput>) {
         match event {
             Event::Local(ServerInput::Request(id, tag, request)) => {
-                let demand = demand(&request, now);
+                let demand = request.demand(now);
                 match self.sockets.get_mut(&id) {
                     Some(socket) => socket.unread.push_back((tag, request, demand)),
                     None => self.refuse(id, tag, Failure::Unavailable),

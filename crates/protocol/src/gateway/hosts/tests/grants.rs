@@ -1,0 +1,196 @@
+//! Processes on the gateway's machine, and hosts that show a grant.
+
+use super::*;
+use crate::types::fence::{Fenced, QUIET};
+
+const NEW_PROCESS: Identity = Identity::NewProcess { seat: None, is_inherited: false };
+const DONE: Option<Result<(), Failure>> = Some(Ok(()));
+
+fn refused(fenced: Fenced) -> Option<Result<(), Failure>> {
+    Some(Err(fenced.into()))
+}
+
+fn with_holder() -> (Fixture, ConnectionId) {
+    let mut fixture = Fixture::new(Access::Auto);
+    let holder = fixture.connect(NEW_PROCESS);
+    assert_eq!(fixture.write(holder), DONE);
+    (fixture, holder)
+}
+
+impl Fixture {
+    fn process_of(&mut self, id: ConnectionId) -> Identity {
+        Identity::Process { seat: None, record: self.socket(id).record.unwrap() }
+    }
+
+    fn claim(&mut self) -> Identity {
+        let id = self.connect(Identity::Claim { seat: None, is_handover: false });
+        self.tell(id, HostEvent::Gone { answered: true });
+        let grant = self.socket(id).greeting.unwrap().unwrap().grant.unwrap();
+        Identity::Token { seat: None, grant }
+    }
+
+    /// Whether each path that has been left had had all its replies.
+    fn leaves(&self) -> Vec<bool> {
+        Vec::from_iter(self.changes.iter().filter_map(|change| match change {
+            FenceChange::Leave { was_answered, .. } => Some(*was_answered),
+            _ => None,
+        }))
+    }
+}
+
+#[test]
+fn a_handshake_ends_only_once_the_grant_has_been_recorded() {
+    for has_succeeded in [true, false] {
+        let mut fixture = Fixture::new(Access::Auto);
+        fixture.records = None;
+        let id = fixture.connect(NEW_PROCESS);
+        assert_eq!(fixture.socket(id).greeting, None);
+        fixture.tell(id, HostEvent::Recorded(has_succeeded));
+        assert_eq!(fixture.socket(id).greeting.unwrap().is_ok(), has_succeeded);
+    }
+}
+
+#[test]
+fn a_volume_is_not_used_while_the_first_use_cannot_be_recorded() {
+    let mut fixture = Fixture::new(Access::Auto);
+    let id = fixture.connect(NEW_PROCESS);
+    fixture.records = Some(false);
+    assert_eq!(fixture.request(id, read_of(1)), Some(Err(Failure::Unrecorded)));
+    fixture.records = Some(true);
+    assert_eq!(fixture.request(id, read_of(1)), DONE);
+}
+
+#[test]
+fn a_grant_does_not_open_the_volume_that_has_inherited_its_name() {
+    let (mut fixture, holder) = with_holder();
+    let heir = VolumeAddress { volume: VolumeId(2), ..ADDRESS };
+    for identity in [fixture.process_of(holder), fixture.claim()] {
+        let id = fixture.connect_to(heir, identity);
+        assert_eq!(fixture.socket(id).greeting, Some(Err(Failure::OutOfRange)));
+        fixture.tell(id, HostEvent::Gone { answered: false });
+    }
+}
+
+#[test]
+fn a_frozen_holder_is_replaced_after_a_wait_and_stays_so() {
+    let (mut fixture, frozen) = with_holder();
+    let new = fixture.connect(NEW_PROCESS);
+    let write = fixture.start_write(new);
+    fixture.wait(QUIET - TICK);
+    assert_eq!(fixture.deliver(write), None);
+    fixture.wait(4 * TICK);
+    assert_eq!(fixture.deliver(write), DONE);
+    assert_eq!(fixture.write(frozen), refused(Fenced::Replaced));
+
+    fixture.hosts = Hosts::new(1);
+    let identity = fixture.process_of(frozen);
+    let again = fixture.connect(identity);
+    assert_eq!(fixture.write(again), refused(Fenced::Replaced));
+    assert_eq!(fixture.request(again, read_of(1)), DONE);
+}
+
+#[test]
+fn a_second_guest_cannot_take_a_busy_disk() {
+    let (mut fixture, holder) = with_holder();
+    let second = fixture.connect(NEW_PROCESS);
+    let stray = fixture.start_write(second);
+    assert_eq!(fixture.write(holder), DONE);
+    fixture.wait(4 * TICK);
+    assert_eq!((fixture.deliver(stray), fixture.write(holder)), (refused(Fenced::Outrun), DONE));
+}
+
+#[test]
+fn only_a_read_beyond_sector_0_lets_the_holder_outrun_a_newcomer_even_across_a_restart() {
+    for (sector, expected) in [(0, DONE), (1, refused(Fenced::Outrun))] {
+        let (mut fixture, source) = with_holder();
+        let destination = fixture.connect(NEW_PROCESS);
+        assert_eq!(fixture.request(destination, read_of(sector)), DONE);
+        assert_eq!(fixture.write(source), DONE);
+        fixture.tell(source, HostEvent::Gone { answered: true });
+        fixture.hosts = Hosts::new(1);
+        let identity = fixture.process_of(destination);
+        let destination = fixture.connect(identity);
+        assert_eq!(fixture.write(destination), expected);
+    }
+}
+
+#[test]
+fn a_process_has_one_first_use_whichever_connection_makes_it() {
+    let (mut fixture, holder) = with_holder();
+    let reader = fixture.connect(NEW_PROCESS);
+    let identity = fixture.process_of(reader);
+    let writer = fixture.connect(identity);
+    assert_eq!((fixture.request(reader, read_of(1)), fixture.write(holder)), (DONE, DONE));
+    assert_eq!(fixture.write(writer), refused(Fenced::Outrun));
+}
+
+#[test]
+fn the_connections_of_a_process_share_a_path_which_the_last_one_leaves() {
+    let (mut fixture, first) = with_holder();
+    fixture.tell(first, HostEvent::Gone { answered: true });
+    fixture.is_served = false;
+    let identity = fixture.process_of(first);
+    let [one, two] = [(); 2].map(|()| fixture.connect(identity.clone()));
+    fixture.is_served = true;
+    fixture.settle();
+    assert_eq!((fixture.write(two), fixture.write(one)), (DONE, DONE));
+    fixture.tell(one, HostEvent::Gone { answered: false });
+    assert_eq!((fixture.write(two), fixture.leaves()), (DONE, vec![true]));
+    fixture.tell(two, HostEvent::Gone { answered: true });
+    assert_eq!(fixture.leaves(), [true, false]);
+}
+
+#[test]
+fn a_tool_that_only_reads_costs_the_log_one_entry() {
+    let mut fixture = Fixture::new(Access::Exclusive);
+    let tool = fixture.connect(NEW_PROCESS);
+    assert_eq!(fixture.request(tool, read_of(1)), DONE);
+    fixture.tell(tool, HostEvent::Gone { answered: true });
+    assert!(matches!(fixture.changes[..], [FenceChange::Issue(_)]));
+}
+
+#[test]
+fn a_shown_grant_needs_no_check_because_its_next_connection_ends_the_last() {
+    let mut fixture = Fixture::new(Access::Auto);
+    let token = fixture.claim();
+    let old = fixture.connect(token.clone());
+    let late = fixture.start_write(old);
+    fixture.hold(late, Need::Check);
+    let new = fixture.connect(token);
+    assert_eq!((fixture.deliver(late), fixture.write(new)), (refused(Fenced::OldPath), DONE));
+    fixture.tell(old, HostEvent::Gone { answered: false });
+    assert_eq!((fixture.write(new), fixture.socket(old).checks), (DONE, 0));
+    assert!(!fixture.changes.iter().any(|it| matches!(it, FenceChange::StartWriting { .. })));
+}
+
+#[test]
+fn a_handshake_that_was_given_up_cannot_end_the_path_that_followed_it() {
+    let mut fixture = Fixture::new(Access::Auto);
+    let token = fixture.claim();
+    fixture.is_served = false;
+    let given_up = fixture.connect(token.clone());
+    fixture.tell(given_up, HostEvent::Gone { answered: false });
+    let new = fixture.connect(token);
+    fixture.unanswered.reverse();
+    fixture.is_served = true;
+    fixture.settle();
+    assert_eq!(fixture.write(new), DONE);
+}
+
+#[test]
+fn a_connection_follows_a_change_of_access_in_either_direction() {
+    let mut fixture = Fixture::new(Access::Shared);
+    let id = fixture.connect(NEW_PROCESS);
+    assert_eq!(fixture.write(id), DONE);
+    fixture.set_access(Access::Exclusive);
+    let write = fixture.start_write(id);
+    assert_eq!((fixture.deliver(write), fixture.deliver(write)), (None, DONE));
+
+    fixture.set_access(Access::Shared);
+    let other = fixture.connect(Identity::Anonymous);
+    assert_eq!(fixture.write(other), DONE);
+    let write = fixture.start_write(id);
+    assert_eq!(fixture.deliver(write), None);
+    fixture.answer_check(id, true, 0);
+    assert_eq!(fixture.deliver(write), DONE);
+}

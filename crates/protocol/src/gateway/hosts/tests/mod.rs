@@ -1,0 +1,248 @@
+//! Scripted hosts, whose requests a real log judges in place of the router and the nodes.
+
+mod anonymous;
+mod grants;
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::gateway::interface::{Accepted, CheckId, HostRequest, Identity};
+use crate::log::{Applied, Entry, FenceUpdate, Log, Write};
+use crate::types::extent::{Content, Extent, Piece, SECTOR};
+use crate::types::fence::{Access, FencePolicy, ProcessRecord};
+use crate::types::ids::{GroupId, ShardIndex, VolumeId};
+use crate::types::position::{Origin, RequestId};
+use crate::types::time::TICK;
+
+const VOLUME: VolumeId = VolumeId(1);
+const ADDRESS: VolumeAddress =
+    VolumeAddress { group: GroupId(0), shard: ShardIndex(0), volume: VOLUME };
+
+/// What the driver knows of a connection.
+#[derive(Default)]
+struct Socket {
+    greeting: Option<Result<Accepted, Failure>>,
+    record: Option<ProcessRecord>,
+    announced: Option<(Tag, HostRequest)>,
+    /// The check that the host has yet to answer, and how many it has been asked for.
+    check: Option<CheckId>,
+    checks: usize,
+}
+
+struct Fixture {
+    now: Instant,
+    hosts: Hosts,
+    log: Log,
+    policy: FencePolicy,
+    sockets: Vec<Socket>,
+    tags: u64,
+    /// Whether the shard answers the gateway's own requests, and the driver's records succeed.
+    is_served: bool,
+    records: Option<bool>,
+    unanswered: Vec<(Tag, Command)>,
+    changes: Vec<FenceChange>,
+    /// The hosts' requests that the router has. They stay there until the test delivers them.
+    sent: BTreeMap<Tag, Command>,
+    abandoned: Vec<Tag>,
+    answers: BTreeMap<Tag, Result<(), Failure>>,
+    unserved: usize,
+}
+
+fn write_of(len: u64) -> HostRequest {
+    HostRequest::Write(Piece { offset: 0, content: Content::Data(vec![7; len as usize].into()) })
+}
+
+fn read_of(sector: u64) -> HostRequest {
+    HostRequest::Read(Extent { offset: sector * SECTOR, len: SECTOR })
+}
+
+impl Fixture {
+    fn new(access: Access) -> Fixture {
+        let mut fixture = Fixture {
+            now: Instant(1),
+            hosts: Hosts::new(0),
+            log: Log::default(),
+            policy: FencePolicy::default(),
+            sockets: Vec::new(),
+            tags: 0,
+            is_served: true,
+            records: Some(true),
+            unanswered: Vec::new(),
+            changes: Vec::new(),
+            sent: BTreeMap::new(),
+            abandoned: Vec::new(),
+            answers: BTreeMap::new(),
+            unserved: 0,
+        };
+        fixture.set_access(access);
+        fixture.apply(Entry::Resize { volume: VOLUME, size: 64 << 20 }).unwrap();
+        fixture
+    }
+
+    fn set_access(&mut self, access: Access) {
+        self.policy.access = self.policy.access.changed_to(access);
+        self.apply(Entry::Fence { volume: VOLUME, policy: self.policy.clone().into() }).unwrap();
+    }
+
+    fn apply(&mut self, entry: Entry) -> Result<Outcome, Failure> {
+        self.log.append(entry);
+        match self.log.apply_next() {
+            Some(Applied::Refused(failure)) => Err(failure),
+            Some(Applied::Described(description)) => Ok(Outcome::Described(description)),
+            _ => Ok(Outcome::Written),
+        }
+    }
+
+    fn judge(&mut self, command: Command) -> Result<Outcome, Failure> {
+        let (id, volume) = (RequestId(self.log.committed().index.0), VOLUME);
+        let (gateway, incarnation, fingerprint) = Default::default();
+        let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
+        match command {
+            Command::Describe => Ok(Outcome::Described(self.log.describe(volume).unwrap())),
+            Command::Read(_, token) | Command::Map(_, token) => {
+                self.log.check_read(volume, token).map(|()| Outcome::Read(Vec::new()))
+            }
+            Command::Write(piece, token) => {
+                let (piece, first, place) = (piece.into(), true, None);
+                self.apply(Entry::Write(Write { origin, volume, token, piece, first, place }))
+            }
+            Command::Change(change) => {
+                self.changes.push((*change).clone());
+                self.apply(Entry::Change(FenceUpdate { origin, volume, change: *change }.into()))
+            }
+        }
+    }
+
+    fn socket(&mut self, id: ConnectionId) -> &mut Socket {
+        &mut self.sockets[id.0 as usize]
+    }
+
+    fn tell(&mut self, id: ConnectionId, event: HostEvent) {
+        self.hosts.handle(self.now, id, event);
+        self.settle();
+    }
+
+    fn finish(&mut self, tag: Tag, result: Result<Outcome, Failure>) {
+        self.sent.remove(&tag);
+        self.hosts.finish(self.now, tag, result, Duration::ZERO);
+        self.settle();
+    }
+
+    fn settle(&mut self) {
+        self.hosts.admit_waiting(self.now);
+        for input in Vec::from_iter(self.hosts.take_router_inputs()) {
+            match input {
+                RouterInput::Request(tag, _, it, _) if tag >= calls::FIRST_TAG => {
+                    self.unanswered.push((tag, it));
+                }
+                RouterInput::Request(tag, _, command, _) => _ = self.sent.insert(tag, command),
+                RouterInput::Abandon(tag) => self.abandoned.push(tag),
+                RouterInput::Confirmed(tag, stamp) => match self.sent.get_mut(&tag) {
+                    Some(Command::Write(_, token)) => token.stamp = stamp,
+                    other => panic!("{other:?} needs no stamp"),
+                },
+                _ => {}
+            }
+        }
+        for (id, effect) in Vec::from_iter(self.hosts.take_effects()) {
+            self.carry_out(id, effect);
+        }
+        if self.is_served && !self.unanswered.is_empty() {
+            let (tag, command) = self.unanswered.remove(0);
+            let result = self.judge(command);
+            self.finish(tag, result);
+        }
+    }
+
+    fn carry_out(&mut self, id: ConnectionId, effect: HostEffect) {
+        let socket = self.socket(id);
+        match effect {
+            HostEffect::Greet(greeting) => assert!(socket.greeting.replace(greeting).is_none()),
+            HostEffect::Record(record) => {
+                socket.record = Some(record);
+                self.records.into_iter().for_each(|it| self.tell(id, HostEvent::Recorded(it)));
+            }
+            HostEffect::Admitted => {
+                let (tag, request) = socket.announced.take().unwrap();
+                self.tell(id, HostEvent::Sent(tag, request, Duration::ZERO));
+            }
+            HostEffect::Check(it, _) => {
+                (socket.check, socket.checks) = (Some(it), socket.checks + 1)
+            }
+            HostEffect::DropCheck(check) => assert_eq!(socket.check.take(), Some(check)),
+            HostEffect::Done { tag, result, is_unserved } => {
+                assert!(self.answers.insert(tag, result.map(drop)).is_none());
+                self.unserved += usize::from(is_unserved);
+            }
+        }
+    }
+
+    fn wait(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.now = self.now + TICK;
+            self.hosts.tick(self.now);
+            self.settle();
+        }
+    }
+
+    fn connect_to(&mut self, address: VolumeAddress, identity: Identity) -> ConnectionId {
+        let id = ConnectionId(self.sockets.len() as u64);
+        self.sockets.push(Socket::default());
+        let (host, is_certified, attachment) = Default::default();
+        let handshake = Handshake { address, host, is_certified, attachment, identity };
+        self.tell(id, HostEvent::Connected(handshake.into()));
+        id
+    }
+
+    fn connect(&mut self, identity: Identity) -> ConnectionId {
+        self.connect_to(ADDRESS, identity)
+    }
+
+    fn start(&mut self, id: ConnectionId, request: HostRequest) -> Tag {
+        self.tags += 1;
+        let (tag, demand) = (Tag(self.tags), request.demand(self.now));
+        self.socket(id).announced = Some((tag, request));
+        self.hosts.handle(self.now, id, HostEvent::Announced { demand, checks: 0 });
+        if self.hosts.is_admitted(id) {
+            self.carry_out(id, HostEffect::Admitted);
+        }
+        self.settle();
+        tag
+    }
+
+    fn start_write(&mut self, id: ConnectionId) -> Tag {
+        self.start(id, write_of(SECTOR))
+    }
+
+    fn hold(&mut self, tag: Tag, need: Need) {
+        self.hosts.hold(self.now, tag, need);
+        self.settle();
+    }
+
+    /// Has the log judge a request that has been sent. Returns the host's answer, if it has one by then.
+    fn deliver(&mut self, tag: Tag) -> Option<Result<(), Failure>> {
+        match self.sent.get(&tag).cloned().map(|command| self.judge(command)) {
+            Some(Err(Failure::OldStamp(stamp))) => self.hold(tag, Need::Stamp(stamp)),
+            Some(Err(Failure::NotSeated)) => self.hold(tag, Need::Seat),
+            Some(result) => self.finish(tag, result),
+            None => {}
+        }
+        self.answers.get(&tag).copied()
+    }
+
+    fn request(&mut self, id: ConnectionId, request: HostRequest) -> Option<Result<(), Failure>> {
+        let tag = self.start(id, request);
+        self.deliver(tag)
+    }
+
+    fn write(&mut self, id: ConnectionId) -> Option<Result<(), Failure>> {
+        self.request(id, write_of(SECTOR))
+    }
+
+    /// The host has had so many `checks` since its last reply.
+    fn answer_check(&mut self, id: ConnectionId, is_there: bool, checks: usize) {
+        let check = self.socket(id).check.take().expect("the host is being checked");
+        self.tell(id, HostEvent::Seen { check, is_there, checks });
+    }
+}
