@@ -27,7 +27,7 @@ pub struct SessionUpdate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename = "Fenced12")]
-pub(super) enum Fenced {
+pub(crate) enum Fenced {
     Detached,
     Replaced,
     Reconnected,
