@@ -44,7 +44,7 @@ struct Arguments {
     /// Which kind of scenario to run.
     #[arg(long, value_enum, default_value_t)]
     scenario: Family,
-    /// Count the known issues of stopped clocks, aftershocks and idle guests' migrations as failures.
+    /// Count the known issues of stopped clocks and aftershocks as failures.
     // This shows the failures that the checks excuse. There is no gain to measure. It is off
     // because they would hide new ones in a campaign, so turn it on to reproduce one or to test its
     // fix. See `journal/simulator-checks.md`.

@@ -254,6 +254,7 @@ impl Router {
                 // Our placements may be old, and the node may have another shard by now.
                 let route = if held == Some(id.1) { route } else { Route::Closed };
                 shard.set_route(now, node, Some(route));
+                shard.leave_closed_routes(now, &mut self.context);
                 if matches!(route, Route::Open(_)) {
                     shard.set_absence(absence);
                     self.cuts.note_open_route(id, absence.is_some());

@@ -363,6 +363,22 @@ impl Shard {
     pub(super) fn disconnect(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         self.set_route(now, node, None);
         self.mark.take_if(|(of, _)| *of == node);
+        self.take_back_from(now, context, node);
+    }
+
+    /// A replica that has closed its route will only turn requests away, and a slow path may take seconds to
+    /// bring them there. So they are sent again at once, if another replica serves.
+    pub(super) fn leave_closed_routes(&mut self, now: Instant, context: &mut Context) {
+        if self.target(&context.connections).is_some() {
+            for (node, route) in self.routes.clone() {
+                if route == Some(Route::Closed) {
+                    self.take_back_from(now, context, node);
+                }
+            }
+        }
+    }
+
+    fn take_back_from(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         for (id, pending) in &mut self.pending {
             if pending.in_flight.take_if(|(to, _)| *to == node).is_some() {
                 context.window(node, pending.class()).cancel(pending.cost());

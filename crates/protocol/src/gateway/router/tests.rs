@@ -316,6 +316,16 @@ fn writable() -> Fixture {
 }
 
 #[test]
+fn a_write_does_not_wait_for_a_replica_that_has_closed_its_route() {
+    let mut fixture = writable();
+    fixture.replies = false;
+    fixture.write(1, 512);
+    assert_eq!(fixture.run(IN_SYNC, 50), None);
+    fixture.replies = true;
+    assert_eq!(fixture.run([IN_SYNC[1], IN_SYNC[0]], 200), Some(true));
+}
+
+#[test]
 fn a_copy_that_is_slow_to_read_is_not_left_for_one_that_refuses_data() {
     let routes = [Preference::SlowToRead, Preference::NearlyFull].map(|it| Some(Route::Open(it)));
     let mut fixture = writable();

@@ -1,11 +1,15 @@
 //! The gateway's copy of the manager's directory of volumes.
 
+use std::collections::HashMap;
 use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinsite_api::sync::{self, Contact, Directory, Listing, SyncThread};
+use twinsite_api::sync::{self, Contact, Directory, GatewayStatus, Listing, SyncThread};
+use twinsite_protocol::gateway::ConnectionId;
+use twinsite_protocol::types::ids::VolumeId;
 use twinsite_settings::GatewaySettings;
 
 use super::cache;
@@ -24,6 +28,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
     refresh_wait_until: Instant,
+    /// The volume of each connection, which the thread reports to the manager.
+    open: Arc<Mutex<HashMap<ConnectionId, VolumeId>>>,
 }
 
 impl Volumes {
@@ -42,12 +48,27 @@ impl Volumes {
                 tracing::warn!(%error, "cannot cache the directory");
             }
         };
-        let thread = sync::gateway(manager, settings.id, cached, publish, |_| {});
-        Ok((Volumes::new(directory), thread))
+        let volumes = Volumes::new(directory);
+        let (has_socket, serves_unattached) =
+            (settings.socket().is_some(), settings.serve_unattached);
+        let reported = volumes.clone();
+        let status = move || {
+            let open = reported.open().values().copied().collect();
+            Some(GatewayStatus { open, has_socket, serves_unattached })
+        };
+        Ok((volumes, sync::gateway(manager, settings.id, cached, publish, status)))
     }
 
     pub(super) fn new(directory: watch::Receiver<Directory>) -> Volumes {
-        Volumes { directory, refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT }
+        Volumes {
+            directory,
+            refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT,
+            open: Arc::default(),
+        }
+    }
+
+    pub(super) fn open(&self) -> MutexGuard<'_, HashMap<ConnectionId, VolumeId>> {
+        self.open.lock().expect("no thread panics with the lock")
     }
 
     pub(super) fn current(&self) -> watch::Ref<'_, Directory> {

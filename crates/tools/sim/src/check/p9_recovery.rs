@@ -121,6 +121,8 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
     let possible = match failure {
         Failure::Unavailable => true,
         Failure::NoSpace => request.has_payload && met_a_full_member(evidence, request),
+        // Only a host that has gone fails its check.
+        Failure::OldStamp(_) => evidence.connections.get(request.connection).ended < NEVER,
         Failure::InDoubt => super::p10_fences::may_repeat(evidence, request),
         Failure::Held
         | Failure::Shared
@@ -128,7 +130,6 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         | Failure::TooManySeats
         | Failure::Unrecorded
         | Failure::IdReused
-        | Failure::OldStamp(_)
         | Failure::StampHeld(..)
         | Failure::NotReserved => false,
         Failure::Fenced(fenced) => return super::p10_fences::on_refusal(evidence, request, fenced),

@@ -19,6 +19,7 @@ use twinsite_protocol::types::outcome::Failure;
 
 use super::NbdBackend;
 use super::machine::SharedMachine;
+use crate::gateway::directory::Volumes;
 
 /// The connections that the state machine knows of.
 pub(super) type Connections = Rc<RefCell<HashMap<ConnectionId, Rc<Connection>>>>;
@@ -58,6 +59,7 @@ pub(super) struct Connection {
 pub(in crate::gateway) struct ExportHandle {
     pub(super) connection: Rc<Connection>,
     all: Connections,
+    volumes: Volumes,
 }
 
 /// An announced request's place or admission. Dropping it gives that up, unless it has been used.
@@ -113,12 +115,17 @@ impl NbdBackend {
             has_been_fenced,
         });
         self.connections.borrow_mut().insert(id, connection.clone());
+        self.volumes.open().insert(id, target.address.volume);
         let Target { address, attachment, client_address, .. } = *target;
         let host = target.host.clone().or_else(|| client_address.and_then(name_of_address));
         let handshake =
             Handshake { address, host, is_certified: target.host.is_some(), attachment, identity };
         connection.tell(HostEvent::Connected(Box::new(handshake)));
-        let handle = ExportHandle { connection, all: self.connections.clone() };
+        let handle = ExportHandle {
+            connection,
+            all: self.connections.clone(),
+            volumes: self.volumes.clone(),
+        };
         let accepted = greeted.await.expect("every handshake is answered")?;
         is_listed().map(|()| (handle, accepted))
     }
@@ -182,6 +189,7 @@ impl Drop for ExportHandle {
     fn drop(&mut self) {
         let connection = &self.connection;
         self.all.borrow_mut().remove(&connection.id);
+        self.volumes.open().remove(&connection.id);
         connection.checks.take().into_values().for_each(|task| task.abort());
         connection.tell(HostEvent::Gone { answered: connection.was_answered.get() });
     }
