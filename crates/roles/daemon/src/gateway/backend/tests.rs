@@ -73,7 +73,7 @@ struct Scene {
     requests: mpsc::UnboundedReceiver<(RequestId, Request)>,
 }
 
-fn directory(volumes: &[(&str, u64, u64)]) -> Directory {
+fn directory(volumes: &[(&str, u64)]) -> Directory {
     let mut directory = directory_of(volumes);
     let placement = Placement { shard: ShardIndex(0), site: Site::A, node: NodeId(0) };
     directory.volumes.values_mut().for_each(|it| it.placements = vec![placement]);
@@ -111,7 +111,7 @@ async fn run(backend: Rc<NbdBackend>, requests: mpsc::UnboundedSender<(RequestId
 
 async fn with_scene(test: impl AsyncFnOnce(Scene)) {
     let scene = async {
-        let (manager, directory) = watch::channel(directory(&[("v", 1, 1)]));
+        let (manager, directory) = watch::channel(directory(&[("v", 1)]));
         let backend = Rc::new(NbdBackend::new(
             Gateway::new(GatewayId(0), Site::A, 0, clock::now(), Saved::default()),
             watch::Sender::default(),
@@ -160,7 +160,7 @@ impl Scene {
         tokio::join!(Client::connect(&backend), self.answer(answer)).0
     }
 
-    async fn list(&self, volumes: &[(&str, u64, u64)]) {
+    async fn list(&self, volumes: &[(&str, u64)]) {
         self.manager.send_replace(directory(volumes));
         sleep(Duration::from_millis(10)).await;
     }
@@ -197,7 +197,7 @@ async fn a_handshake_names_the_shards_size_or_fails_although_the_volume_is_liste
 async fn a_deletion_fails_old_connections_although_another_volume_has_the_name() {
     with_scene(async |mut scene| {
         let mut old = scene.connect(described(4096)).await.unwrap();
-        scene.list(&[("v", 2, 2)]).await;
+        scene.list(&[("v", 2)]).await;
         old.send(WRITE).await;
         assert_eq!(old.errno().await, EIO);
         drop(old);
@@ -211,7 +211,7 @@ async fn a_deletion_fails_old_connections_although_another_volume_has_the_name()
 
 #[tokio::test]
 async fn a_handshake_fails_if_its_volume_loses_its_name_meanwhile() {
-    for news in [&[("v", 2, 2)][..], &[]] {
+    for news in [&[("v", 2)][..], &[]] {
         with_scene(async |mut scene| {
             let backend = scene.backend.clone();
             let (client, ()) = tokio::join!(Client::connect(&backend), async {
@@ -283,8 +283,8 @@ async fn a_group_with_a_saved_point_is_followed_although_the_cached_directory_la
         let (group, point) = (GroupId(2), (LogPoint::default(), NodeId(0)));
         scene.backend.follow_groups_of(&[((group, ShardIndex(0)), point)].into());
         // The first news from the manager need not have the group either.
-        scene.list(&[("v", 1, 1)]).await;
-        let mut directory = directory(&[("v", 1, 1), ("w", 2, 1)]);
+        scene.list(&[("v", 1)]).await;
+        let mut directory = directory(&[("v", 1), ("w", 2)]);
         directory.volumes.get_mut("w").unwrap().address.group = group;
         scene.manager.send_replace(directory);
         while !scene.backend.placements.borrow().contains_key(&group) {
