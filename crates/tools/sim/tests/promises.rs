@@ -227,7 +227,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             Mutant::KeepLateWrites | Mutant::ExpireByClockAlone => Family::StoppedClocks,
             Mutant::IgnoreStamp => Family::Failovers,
-            Mutant::ForgetLostTakeover => Family::LostTakeovers,
+            Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged
             | Mutant::ForgetDeposed

@@ -105,21 +105,18 @@ pub(super) mod tests {
     use super::*;
 
     /// From names, ids and sizes, all in one group.
-    pub(in crate::gateway) fn directory_of(volumes: &[(&str, u64, u64)]) -> Directory {
-        let listed = |&(name, id, size): &(&str, u64, u64)| {
+    pub(in crate::gateway) fn directory_of(volumes: &[(&str, u64)]) -> Directory {
+        let listed = |&(name, id): &(&str, u64)| {
             let address =
                 VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(id) };
             (
                 name.parse().unwrap(),
                 Listing {
                     address,
-                    size,
                     placements: Vec::new(),
                     revision: 1,
                     hosts: [].into(),
-                    access: Default::default(),
                     revoked: Default::default(),
-                    growth: None,
                 },
             )
         };
@@ -128,20 +125,22 @@ pub(super) mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lookup_gives_the_manager_a_moment_but_works_without_it() {
-        let (publisher, directory) = watch::channel(directory_of(&[("v", 1, 512)]));
+        let (publisher, directory) = watch::channel(directory_of(&[("v", 1)]));
         let volumes = Volumes::new(directory);
-        let size_after = async |name, news| {
+        let id_after = async |name, news| {
             let publish = async {
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 publisher.send_replace(directory_of(news));
             };
-            tokio::join!(volumes.find(name, |_| true), publish).0.map(|listing| listing.size)
+            tokio::join!(volumes.find(name, |_| true), publish)
+                .0
+                .map(|listing| listing.address.volume.0)
         };
-        assert_eq!(size_after("v", &[("v", 1, 1024)]).await, Some(1024));
-        assert_eq!(size_after("w", &[("w", 2, 2048)]).await, Some(2048));
+        assert_eq!(id_after("v", &[("v", 2)]).await, Some(2));
+        assert_eq!(id_after("w", &[("w", 3)]).await, Some(3));
         assert_eq!(volumes.find("v", |_| true).await, None);
 
-        let (_silent, cached) = watch::channel(directory_of(&[("v", 1, 512)]));
+        let (_silent, cached) = watch::channel(directory_of(&[("v", 1)]));
         assert!(Volumes::new(cached).find("v", |_| true).await.is_some());
     }
 }

@@ -22,9 +22,10 @@ impl Failovers {
         let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
         trace!(world, "request", "the host of {left:?} moves to {gateway:?}");
         let Request { connection, address, extent, .. } = *evidence.history.request(left);
-        let ended = &mut evidence.connections.get_mut(connection).ended;
-        if *ended == NEVER {
-            *ended = world.now;
+        match evidence.connections.get_mut(connection) {
+            // A host sends nothing before the end of its handshake, so the write has never left it.
+            old if old.opened == NEVER => sockets::close(world, evidence, connection),
+            old => old.ended = old.ended.min(world.now),
         }
         if world.is_up(Peer::Gateway(gateway)) {
             let new = sockets::connect_ordinary(world, evidence, (gateway, address.volume));

@@ -108,7 +108,7 @@ impl Hosts {
             (18..22, Some(source)) => self.migrate(world, evidence, address, source),
             (22..29, Some(guest)) => _ = connect(world, evidence, guest),
             (29..35, Some(guest)) => {
-                if let Some(id) = world.rng.pick(connections_of(evidence, guest).into_iter()) {
+                if let Some(id) = world.rng.pick(connections_of(evidence, guest)) {
                     sockets::close(world, evidence, id);
                 }
             }
@@ -261,7 +261,7 @@ fn connect(world: &mut World, evidence: &mut Evidence, guest: usize) -> Option<C
 /// Uses any of the guest's connections, or else reconnects as QEMU does.
 fn request(world: &mut World, evidence: &mut Evidence, guest: usize, verb: Verb) -> Option<Tag> {
     address(evidence)?;
-    let open = world.rng.pick(connections_of(evidence, guest).into_iter());
+    let open = world.rng.pick(connections_of(evidence, guest));
     let id = open.or_else(|| connect(world, evidence, guest))?;
     let is_claim = matches!(evidence.connections.guests[guest].identity, Identity::Claim { .. });
     let extent = Extent { offset: world.rng.within(0..=1) * SECTOR, len: SECTOR };
