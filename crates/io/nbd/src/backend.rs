@@ -5,11 +5,12 @@ use std::net::IpAddr;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{ClientProbe, Reply};
+use crate::{ClientProbe, Process, Reply};
 
 /// The store behind the server. It lives on the server's thread, so it need not be `Send`.
 pub trait Backend {
-    /// The backend's handle for one connection's export.
+    /// The backend's handle for one connection's export. It is dropped as soon as the connection ends,
+    /// and nobody then reads the replies that the backend still holds.
     type Volume;
 
     /// The backend's capacity for one request. Dropping the permit releases that capacity.
@@ -18,47 +19,47 @@ pub trait Backend {
     /// The names of the exports that a client may use. `host` is the name in its certificate.
     fn list(&self, host: Option<&str>) -> Vec<String>;
 
-    /// Looks an export up during the handshake, which may wait a few seconds for the answer.
+    /// Looks an export up for a client that only asks about it. This may take some seconds.
     fn find(
         &self,
         name: &str,
-        host: Option<&str>,
-    ) -> impl Future<Output = Option<Export<Self::Volume>>>;
+        caller: Caller<'_>,
+    ) -> impl Future<Output = Result<Export<Self::Volume>, Refusal>>;
 
-    /// The same, for a backend that also wants the client's `address`, which is known over TCP.
-    fn find_from(
+    /// The same, for an option whose answer does not include the size.
+    fn check_name(
         &self,
-        _address: Option<IpAddr>,
         name: &str,
-        host: Option<&str>,
-    ) -> impl Future<Output = Option<Export<Self::Volume>>> {
-        self.find(name, host)
+        caller: Caller<'_>,
+    ) -> impl Future<Output = Result<(), Refusal>> {
+        async move { self.find(name, caller).await.map(drop) }
     }
 
-    /// Fails, with the reason, if the size of an export that has been found must not be told.
-    fn check_size(&self, _: &Self::Volume) -> Result<(), &'static str> {
-        Ok(())
+    /// The same, for a client that has chosen the export. The handshake completes when this future does.
+    fn open(
+        &self,
+        name: &str,
+        caller: Caller<'_>,
+    ) -> impl Future<Output = Result<Export<Self::Volume>, Refusal>> {
+        self.find(name, caller)
     }
 
-    /// Called when the client has chosen the export. The handshake completes when this future does.
-    /// An error refuses the client, with the given reason.
-    fn open(&self, _: &Self::Volume) -> impl Future<Output = Result<(), &'static str>> {
-        std::future::ready(Ok(()))
+    /// Answers [`option::CLAIM`](crate::wire::option::CLAIM) with a name that carries a grant.
+    fn claim(
+        &self,
+        _name: &str,
+        _: Caller<'_>,
+        _is_handover: bool,
+    ) -> impl Future<Output = Result<String, Refusal>> {
+        async { Err(Refusal::Other("this server has no grants".into())) }
     }
 
     /// Called when the handshake is complete, before the first request is read.
     fn connected(&self, _: &Self::Volume, _: ClientProbe) {}
 
-    /// Called when the connection ends in a way that may make the client reconnect and send a write
-    /// again: it failed or was reset, a request was unanswered or its reply had not arrived, or the
-    /// last write got an error.
-    fn lost(&self, _: &Self::Volume) {}
-
-    /// Called when the connection ends in any other way, provided that the client has sent a request
-    /// or `NBD_CMD_DISC`. A client that sent neither may have timed out in the handshake and be about
-    /// to try again. `by_client` is false for a TCP close without `NBD_CMD_DISC`, which a proxy may
-    /// have made.
-    fn closed(&self, _: &Self::Volume, _by_client: bool) {}
+    /// Called if the client itself ends the connection and has no write to send again: it has had every
+    /// reply, and its last write succeeded. Over TCP that takes `NBD_CMD_DISC`, since a proxy may close.
+    fn closed(&self, _: &Self::Volume) {}
 
     /// Waits until the backend has capacity for a request. The connection's later requests wait
     /// behind it.
@@ -81,10 +82,41 @@ pub trait Backend {
     /// Starts a command, which is aligned, not empty and inside the export. The reply may be sent
     /// at once or later, in any order.
     fn submit(&self, volume: &Self::Volume, command: Command, reply: Reply, permit: Self::Permit);
+}
 
-    /// The connection has ended while the backend still holds some of its replies, which nobody
-    /// will read. See [`Reply::connection`].
-    fn abandon(&self, connection: ConnectionId);
+/// What is known of a client in its handshake.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller<'a> {
+    /// The name in its certificate.
+    pub host: Option<&'a str>,
+    pub origin: Origin,
+}
+
+/// Where a connection comes from.
+#[derive(Clone, Copy, Debug)]
+pub enum Origin {
+    Tcp(IpAddr),
+    /// It has no process if that has ended, or is hidden from the server.
+    Unix(Option<Process>),
+    /// A stream that was given to [`serve_connection`](crate::serve_connection).
+    Stream,
+}
+
+impl Origin {
+    pub fn address(self) -> Option<IpAddr> {
+        if let Origin::Tcp(address) = self { Some(address) } else { None }
+    }
+}
+
+/// Why a client does not get an export or a grant.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The client may use no export of this name.
+    Unknown,
+    /// The export cannot have a holder, so there is nothing to claim. The text is for the user.
+    NothingToClaim(&'static str),
+    /// The text tells the user what to do.
+    Other(String),
 }
 
 /// A volume that a client has looked up by name.
@@ -93,6 +125,25 @@ pub struct Export<V> {
     /// The size in bytes. A connection keeps the size that it was given in the handshake.
     pub size: u64,
     pub volume: V,
+    /// The volume's own name, if the client's name for it may differ.
+    pub alias_of: Option<String>,
+    /// Whether the client may use several connections at once.
+    pub allows_several_connections: bool,
+    /// Whether the backend itself stops the late writes of a client that has gone. If not, the server
+    /// takes a write only from a client that it has just seen.
+    pub fences_late_writes: bool,
+}
+
+impl<V> Export<V> {
+    pub fn new(size: u64, volume: V) -> Export<V> {
+        Export {
+            size,
+            volume,
+            alias_of: None,
+            allows_several_connections: true,
+            fences_late_writes: false,
+        }
+    }
 }
 
 /// What is known of a request before its payload is read.
@@ -106,10 +157,6 @@ pub struct RequestInfo {
     /// When the request began to wait for the server. See [`Reply::waited`].
     pub since: Instant,
 }
-
-/// Identifies a connection. A server never reuses an id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
 
 /// A validated request for the backend. Offsets and lengths are in bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::ioctl_fionread;
-use rustix::net::sockopt::set_tcp_keepidle;
 use tokio::io::{AsyncWrite, Interest};
 use tokio::time::{Instant, sleep};
 
@@ -156,12 +155,6 @@ impl ClientSocket {
     /// Whether the client's machine has said, within that `time`, that it has no room for replies.
     pub(crate) fn has_reported_no_room(&self, time: Duration) -> bool {
         peer_state(&self.socket).is_ok_and(|peer| peer.is_window_closed && peer.silence < time)
-    }
-
-    /// Sets the silence after which the kernel sends a keepalive. It sends one at once if that is due.
-    pub(crate) fn send_keepalive_after(&self, silence: Duration) {
-        // A Unix socket refuses this, and needs none.
-        let _ = set_tcp_keepidle(&self.socket, silence);
     }
 
     /// Polls the socket. If `poll` fails, the result is readable and writable, which never counts

@@ -18,7 +18,7 @@ pub enum ConnectionError {
     #[error("no volume is called {0:?}, or it is not attached to this host")]
     UnknownExport(String),
     #[error("{0}")]
-    Refused(&'static str),
+    Refused(String),
     #[error("the client asked for a volume without TLS, which is required")]
     TlsRequired,
     #[error("the client's certificate is not a host's")]

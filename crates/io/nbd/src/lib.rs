@@ -13,6 +13,7 @@ mod client_socket;
 mod error;
 mod handshake;
 pub mod memory;
+mod process;
 mod server;
 mod socket;
 mod tls;
@@ -20,9 +21,10 @@ mod transmission;
 pub mod wire;
 
 pub use backend::{
-    Answer, Backend, Chunk, Command, ConnectionId, Export, Failure, RequestInfo, Run,
+    Answer, Backend, Caller, Chunk, Command, Export, Failure, Origin, Refusal, RequestInfo, Run,
 };
 pub use error::ConnectionError;
+pub use process::Process;
 pub use server::{Budgets, Limits, serve, serve_connection};
 pub use socket::Listener;
 pub use tls::Tls;

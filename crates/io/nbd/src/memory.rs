@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 
 use crate::{
-    Answer, BLOCK_MIN, Backend, Chunk, Command, ConnectionId, Export, Reply, RequestInfo, Run,
+    Answer, BLOCK_MIN, Backend, Caller, Chunk, Command, Export, Refusal, Reply, RequestInfo, Run,
 };
 
 const SECTOR: u64 = BLOCK_MIN as u64;
@@ -33,7 +33,7 @@ impl Backend for Memory {
         self.exports.keys().cloned().collect()
     }
 
-    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Volume>> {
+    async fn find(&self, name: &str, _: Caller<'_>) -> Result<Export<Volume>, Refusal> {
         self.exports.get(name).cloned()
     }
 
@@ -41,10 +41,6 @@ impl Backend for Memory {
 
     fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         reply.send(Ok(volume.apply(command)));
-    }
-
-    fn abandon(&self, _: ConnectionId) {
-        unreachable!("every request is answered at once");
     }
 }
 

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::net::IpAddr;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use crate::client_socket::{ClientSocket, PriorConnection};
 use crate::handshake::{Ending, Handshake, Pace, Security, Session, within};
 use crate::socket::Accepted;
 use crate::transmission::{Client, ReadAheadBudget, SlowClientBuffer};
-use crate::{Backend, ConnectionError, ConnectionId, Listener, PAYLOAD_MAX, Tls, transmission};
+use crate::{Backend, ConnectionError, Listener, Origin, PAYLOAD_MAX, Tls, transmission};
 
 /// The pause after `accept` fails, as it does when file descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -41,7 +40,7 @@ pub struct Limits {
     /// The most bytes read ahead, over all connections, to learn how long queued requests have
     /// waited.
     pub read_ahead_bytes: usize,
-    /// The time allowed for each step of the handshake.
+    /// The time that a client is allowed for each step of the handshake. The backend bounds its own waits.
     pub handshake_timeout: Duration,
 }
 
@@ -98,15 +97,13 @@ where
         hosts,
     });
     let (slots, mut connections) = (Handshakes::default(), JoinSet::new());
-    let mut id = ConnectionId(0);
     loop {
         tokio::select! {
             accepted = listener.accept(), if connections.len() < limits.connections => {
                 match accepted {
                     Ok(accepted) => {
-                        id.0 += 1;
-                        let slot = slots.admit(accepted.address);
-                        connections.spawn_local(server.clone().handle_connection(accepted, id, slot));
+                        let slot = slots.admit(accepted.origin.address());
+                        connections.spawn_local(server.clone().handle_connection(accepted, slot));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an NBD connection");
@@ -135,14 +132,10 @@ struct Server<B> {
 impl<B: Backend> Server<B> {
     async fn handle_connection(
         self: Rc<Self>,
-        Accepted { reader, writer, client, address }: Accepted,
-        id: ConnectionId,
+        Accepted { reader, writer, client, origin }: Accepted,
         slot: Slot,
     ) {
-        match slot
-            .run(self.run_phases(reader, &ClientSocket::new(writer), address, id, &slot))
-            .await
-        {
+        match slot.run(self.run_phases(reader, &ClientSocket::new(writer), origin, &slot)).await {
             Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
             Ok(Ok(()) | Err(ConnectionError::Gone)) => {
                 tracing::debug!(%client, "an NBD client left")
@@ -155,26 +148,25 @@ impl<B: Backend> Server<B> {
         &self,
         mut reader: impl AsyncRead + Unpin,
         socket: &Rc<ClientSocket>,
-        address: Option<IpAddr>,
-        id: ConnectionId,
+        origin: Origin,
         slot: &Slot,
     ) -> Result<(), ConnectionError> {
         let (mut writer, timeout) = (&**socket, self.limits.handshake_timeout);
         let security = match &self.tls {
             None => Security::Unavailable,
-            Some(tls) if tls.terms(address).required => Security::Required,
+            Some(tls) if tls.terms(origin.address()).required => Security::Required,
             Some(_) => Security::Offered,
         };
-        let handshake = Handshake::begin(&mut reader, &mut writer, address, timeout).await?;
+        let handshake = Handshake::begin(&mut reader, &mut writer, origin, timeout).await?;
         slot.mark_started();
         let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.backend, security);
         match self.pace.run(negotiation).await? {
             Ending::Leave => Ok(()),
-            Ending::StartTls => self.run_phases_in_tls(handshake, reader, socket, id, slot).await,
+            Ending::StartTls => self.run_phases_in_tls(handshake, reader, socket, slot).await,
             Ending::Transmit(session) => {
                 let _counted = self.count_connection(None)?;
                 slot.release();
-                self.transmit(session, reader, writer, socket, id).await
+                self.transmit(session, reader, writer, socket).await
             }
         }
     }
@@ -184,11 +176,10 @@ impl<B: Backend> Server<B> {
         handshake: Handshake,
         reader: impl AsyncRead + Unpin,
         socket: &Rc<ClientSocket>,
-        id: ConnectionId,
         slot: &Slot,
     ) -> Result<(), ConnectionError> {
         let tls = self.tls.as_ref().expect("TLS starts only where it is offered");
-        let tls = tls.terms(handshake.address);
+        let tls = tls.terms(handshake.origin.address());
         let timeout = self.limits.handshake_timeout;
         let accepting = within(timeout, tls.accept(tokio::io::join(reader, &**socket)));
         let (stream, host) = self.pace.run(accepting).await?;
@@ -198,7 +189,7 @@ impl<B: Backend> Server<B> {
         if let Ending::Transmit(session) = self.pace.run(negotiation).await? {
             let _counted = self.count_connection(host.clone())?;
             slot.release();
-            self.transmit(session, reader, &mut writer, socket, id).await?;
+            self.transmit(session, reader, &mut writer, socket).await?;
         }
         within(timeout, async { Ok(writer.shutdown().await?) }).await
     }
@@ -209,13 +200,12 @@ impl<B: Backend> Server<B> {
         reader: impl AsyncRead + Unpin,
         writer: impl AsyncWrite + Unpin,
         socket: &Rc<ClientSocket>,
-        id: ConnectionId,
     ) -> Result<(), ConnectionError> {
         let prior_connections = self.register_connection(&session.name, socket);
         let (slow_buffer, read_ahead_budget) =
             (self.slow_buffer.clone(), self.read_ahead_budget.clone());
         let client =
-            Client { id, socket: Some(socket), prior_connections, slow_buffer, read_ahead_budget };
+            Client { socket: Some(socket), prior_connections, slow_buffer, read_ahead_budget };
         transmission::run(reader, writer, &*self.backend, session, client, self.limits).await
     }
 
@@ -224,7 +214,7 @@ impl<B: Backend> Server<B> {
         let is_allowed = Rc::strong_count(&counted) - 1 <= self.limits.host_connections;
         is_allowed
             .then_some(counted)
-            .ok_or(ConnectionError::Refused("its host has too many connections"))
+            .ok_or_else(|| ConnectionError::Refused("its host has too many connections".into()))
     }
 
     /// Records a new connection to `export`, and returns the earlier ones that have a backlog.
@@ -249,14 +239,14 @@ pub async fn serve_connection<B: Backend>(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
     backend: &B,
-    id: ConnectionId,
     budgets: impl Into<Budgets>,
 ) -> Result<(), ConnectionError> {
     let Budgets { limits, slow_buffer, read_ahead_budget } = budgets.into();
     let client =
-        Client { id, socket: None, prior_connections: Vec::new(), slow_buffer, read_ahead_budget };
+        Client { socket: None, prior_connections: Vec::new(), slow_buffer, read_ahead_budget };
     let handshake =
-        Handshake::begin(&mut reader, &mut writer, None, limits.handshake_timeout).await?;
+        Handshake::begin(&mut reader, &mut writer, Origin::Stream, limits.handshake_timeout)
+            .await?;
     let ending =
         handshake.negotiate(&mut reader, &mut writer, backend, Security::Unavailable).await?;
     let Ending::Transmit(session) = ending else { return Ok(()) };

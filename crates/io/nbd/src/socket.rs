@@ -1,7 +1,6 @@
 //! TCP and Unix sockets behind one interface.
 
 use std::io::{self, IoSlice};
-use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -10,8 +9,10 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncRead, Interest, Ready};
 use tokio::net::{TcpListener, TcpStream, UnixListener, tcp, unix};
 
+use crate::{Origin, Process};
+
 /// How long a connection may be silent before its host is probed, and the time between probes.
-pub(crate) const KEEPALIVE: Duration = Duration::from_secs(10);
+const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// A socket on which the server accepts clients.
 pub enum Listener {
@@ -26,7 +27,7 @@ pub(crate) struct Accepted {
     pub(crate) writer: WriteHalf,
     /// The client's address as text, for log messages.
     pub(crate) client: String,
-    pub(crate) address: Option<IpAddr>,
+    pub(crate) origin: Origin,
 }
 
 impl Listener {
@@ -47,12 +48,19 @@ impl Listener {
                 }
                 let (reader, writer) = stream.into_split();
                 let (reader, writer) = (Box::new(reader), WriteHalf::Tcp(writer));
-                Accepted { reader, writer, client: client.to_string(), address: Some(client.ip()) }
+                Accepted {
+                    reader,
+                    writer,
+                    client: client.to_string(),
+                    origin: Origin::Tcp(client.ip()),
+                }
             }
             Listener::Unix(listener) => {
-                let (reader, writer) = ready!(listener.poll_accept(cx))?.0.into_split();
+                let (stream, _) = ready!(listener.poll_accept(cx))?;
+                let origin = Origin::Unix(Process::of_peer(&stream));
+                let (reader, writer) = stream.into_split();
                 let (reader, writer) = (Box::new(reader), WriteHalf::Unix(writer));
-                Accepted { reader, writer, client: "local".into(), address: None }
+                Accepted { reader, writer, client: "local".into(), origin }
             }
         }))
     }

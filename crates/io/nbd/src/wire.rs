@@ -29,6 +29,11 @@ pub mod option {
     pub const STRUCTURED_REPLY: u32 = 8;
     pub const LIST_META_CONTEXT: u32 = 9;
     pub const SET_META_CONTEXT: u32 = 10;
+    /// twinsite's own. The data is the name of an export. The answer is that of `LIST`, with the one
+    /// name that carries the new grant, or `POLICY` if the export cannot have a holder.
+    pub const CLAIM: u32 = u32::from_be_bytes(*b"TWCL");
+    /// The same, for a grant that leaves the holder alone until its own first write.
+    pub const CLAIM_HANDOVER: u32 = u32::from_be_bytes(*b"TWHO");
 }
 
 pub mod option_reply {
@@ -39,6 +44,7 @@ pub mod option_reply {
     /// Set in every error.
     pub const ERROR: u32 = 1 << 31;
     pub const UNSUPPORTED: u32 = ERROR | 1;
+    pub const POLICY: u32 = ERROR | 2;
     pub const INVALID: u32 = ERROR | 3;
     pub const TLS_REQUIRED: u32 = ERROR | 5;
     pub const UNKNOWN: u32 = ERROR | 6;

@@ -4,7 +4,6 @@ mod negotiation;
 mod options;
 mod pace;
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::BufMut;
@@ -13,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use self::negotiation::Negotiation;
 pub(crate) use self::pace::Pace;
 use crate::wire::{handshake_flag, magic};
-use crate::{Backend, ConnectionError};
+use crate::{Backend, ConnectionError, Origin};
 
 /// The longest option that is accepted, in bytes. Valid options are shorter, because a name is at
 /// most 4 KiB.
@@ -21,8 +20,10 @@ const OPTION_MAX: u32 = 8 << 10;
 
 /// The export that the client chose, and the features that it negotiated.
 pub(crate) struct Session<V> {
+    /// The volume's own name.
     pub(crate) name: String,
     pub(crate) volume: V,
+    pub(crate) fences_late_writes: bool,
     pub(crate) negotiated: Negotiated,
 }
 
@@ -61,8 +62,7 @@ pub(crate) enum Ending<V> {
 /// A connection on which the initial greeting and flags have been exchanged.
 pub(crate) struct Handshake {
     padded: bool,
-    /// The client's, if it is on TCP.
-    pub(crate) address: Option<IpAddr>,
+    pub(crate) origin: Origin,
     timeout: Duration,
 }
 
@@ -70,11 +70,11 @@ impl Handshake {
     pub(crate) async fn begin(
         reader: &mut (impl AsyncRead + Unpin),
         writer: &mut (impl AsyncWrite + Unpin),
-        address: Option<IpAddr>,
+        origin: Origin,
         timeout: Duration,
     ) -> Result<Handshake, ConnectionError> {
         let flags = within(timeout, greet(reader, writer)).await?;
-        Ok(Handshake { padded: flags & handshake_flag::NO_ZEROES == 0, address, timeout })
+        Ok(Handshake { padded: flags & handshake_flag::NO_ZEROES == 0, origin, timeout })
     }
 
     /// Handles options until one ends the negotiation. It reads no byte beyond that option, so that
@@ -86,15 +86,12 @@ impl Handshake {
         backend: &B,
         security: Security<'_>,
     ) -> Result<Ending<B::Volume>, ConnectionError> {
-        let mut negotiation = Negotiation::new(backend, self.padded, self.address, security);
+        let mut negotiation = Negotiation::new(backend, self.padded, self.origin, security);
         loop {
-            let exchange = async {
-                let (code, data) = read_option(reader).await?;
-                let (replies, ending) = negotiation.handle(code, &data).await?;
-                send(writer, &replies).await?;
-                Ok(ending)
-            };
-            if let Some(ending) = within(self.timeout, exchange).await? {
+            let (code, data) = within(self.timeout, read_option(reader)).await?;
+            let (replies, ending) = negotiation.handle(code, &data).await?;
+            within(self.timeout, async { Ok(send(writer, &replies).await?) }).await?;
+            if let Some(ending) = ending {
                 return Ok(ending);
             }
             // Each option is a step of its own, however many have arrived. See `pace.rs`.

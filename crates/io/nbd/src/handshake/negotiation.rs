@@ -1,13 +1,14 @@
 //! Answers each option, and remembers what has been agreed. It touches no socket.
 
-use std::net::IpAddr;
-
 use bytes::BufMut;
 
 use super::options::{ClientOption, Contexts, InfoRequest};
 use super::{Ending, Negotiated, Security, Session};
 use crate::wire::{allocation, export_flag, info, magic, option, option_reply};
-use crate::{BLOCK_MIN, BLOCK_PREFERRED, Backend, ConnectionError, Export, PAYLOAD_MAX};
+use crate::{
+    BLOCK_MIN, BLOCK_PREFERRED, Backend, Caller, ConnectionError, Export, Origin, PAYLOAD_MAX,
+    Refusal,
+};
 
 /// The reserved bytes that the oldest clients expect after `EXPORT_NAME`.
 const PADDING: usize = 124;
@@ -19,7 +20,7 @@ const IDLE_OPTIONS_MAX: u32 = 32;
 pub(super) struct Negotiation<'a, B> {
     backend: &'a B,
     padded: bool,
-    address: Option<IpAddr>,
+    origin: Origin,
     security: Security<'a>,
     structured: bool,
     /// The export for which the client selected block status.
@@ -31,13 +32,13 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     pub(super) fn new(
         backend: &'a B,
         padded: bool,
-        address: Option<IpAddr>,
+        origin: Origin,
         security: Security<'a>,
     ) -> Self {
         Negotiation {
             backend,
             padded,
-            address,
+            origin,
             security,
             structured: false,
             block_status_of: None,
@@ -77,14 +78,16 @@ impl<'a, B: Backend> Negotiation<'a, B> {
                 out.ack();
                 ending = Some(Ending::Leave);
             }
-            Some(ClientOption::List) => self.list(&mut out),
+            Some(ClientOption::List) => out.names(self.backend.list(self.security.host())),
             Some(ClientOption::Info(info_request)) => {
-                if let Some(export) = self.find(info_request.export, &mut out).await {
+                let found = self.backend.find(info_request.export, self.caller()).await;
+                if let Some(export) = out.accept(info_request.export, found) {
                     self.describe(&info_request, &export, &mut out);
                 }
             }
             Some(ClientOption::Go(info_request)) => {
-                if let Some(export) = self.open(info_request.export, &mut out).await {
+                let opened = self.backend.open(info_request.export, self.caller()).await;
+                if let Some(export) = out.accept(info_request.export, opened) {
                     self.describe(&info_request, &export, &mut out);
                     ending = Some(Ending::Transmit(self.session(info_request.export, export)));
                 }
@@ -95,6 +98,12 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             }
             Some(ClientOption::ListContexts(asked)) => self.list_contexts(&asked, &mut out).await,
             Some(ClientOption::SetContexts(asked)) => self.set_contexts(&asked, &mut out).await,
+            Some(ClientOption::Claim { export, is_handover }) => {
+                let claimed = self.backend.claim(export, self.caller(), is_handover).await;
+                if let Some(granted) = out.accept(export, claimed) {
+                    out.names([granted]);
+                }
+            }
             Some(ClientOption::Unsupported) => {
                 out.error(option_reply::UNSUPPORTED, "this option is not supported");
             }
@@ -103,6 +112,10 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         }
         self.idle_options += u32::from(!out.found_export);
         Ok((out.bytes, ending))
+    }
+
+    fn caller(&self) -> Caller<'a> {
+        Caller { host: self.security.host(), origin: self.origin }
     }
 
     fn start_tls(&self, out: &mut Replies) -> Option<Ending<B::Volume>> {
@@ -125,34 +138,18 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     ) -> Result<Session<B::Volume>, ConnectionError> {
         let export = self
             .backend
-            .find_from(self.address, name, self.security.host())
+            .open(name, self.caller())
             .await
-            .ok_or_else(|| unknown_export(name.as_bytes()))?;
-        self.backend.check_size(&export.volume).map_err(ConnectionError::Refused)?;
-        self.backend.open(&export.volume).await.map_err(ConnectionError::Refused)?;
+            .map_err(|refusal| refused(name, refusal))?;
         out.put_u64(export.size);
-        out.put_u16(self.export_flags());
+        out.put_u16(self.export_flags(&export));
         out.put_bytes(0, if self.padded { PADDING } else { 0 });
         Ok(self.session(name, export))
     }
 
-    fn list(&self, out: &mut Replies) {
-        for name in self.backend.list(self.security.host()) {
-            out.add(option_reply::SERVER, &[&(name.len() as u32).to_be_bytes(), name.as_bytes()]);
-        }
-        out.ack();
-    }
-
-    /// Finds and opens an export, or adds an error reply to `out`.
-    async fn open(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
-        let export = self.find(name, out).await?;
-        let opened = self.backend.open(&export.volume).await;
-        opened.inspect_err(|reason| out.error(option_reply::UNKNOWN, reason)).ok().map(|()| export)
-    }
-
     fn describe(&self, asked: &InfoRequest<'_>, export: &Export<B::Volume>, out: &mut Replies) {
         let sizes = [BLOCK_MIN, BLOCK_PREFERRED, PAYLOAD_MAX].map(u32::to_be_bytes);
-        let (size, flags) = (export.size.to_be_bytes(), self.export_flags().to_be_bytes());
+        let (size, flags) = (export.size.to_be_bytes(), self.export_flags(export).to_be_bytes());
         out.add(option_reply::INFO, &[&info::EXPORT.to_be_bytes(), &size, &flags]);
         out.add(option_reply::INFO, &[&info::BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()]);
         if asked.wants_name {
@@ -162,7 +159,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
     }
 
     async fn list_contexts(&self, asked: &Contexts<'_>, out: &mut Replies) {
-        if self.find(asked.export, out).await.is_none() {
+        if !self.check_name(asked.export, out).await {
             return;
         }
         let matches = |query| [allocation::NAME, allocation::NAMESPACE].contains(query);
@@ -176,7 +173,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         if !self.structured {
             return out.error(option_reply::INVALID, "block status needs structured replies");
         }
-        if self.find(asked.export, out).await.is_none() {
+        if !self.check_name(asked.export, out).await {
             return;
         }
         if asked.queries.contains(&allocation::NAME) {
@@ -186,33 +183,42 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         out.ack();
     }
 
-    /// Finds an export, or adds an error reply to `out`.
-    async fn find(&self, name: &str, out: &mut Replies) -> Option<Export<B::Volume>> {
-        let export = self.backend.find_from(self.address, name, self.security.host()).await;
-        out.found_export = export.is_some();
-        if export.is_none() {
-            let message = match name {
-                "" => "there is no default export: give the name of a volume".to_owned(),
-                name => unknown_export(name.as_bytes()).to_string(),
-            };
-            out.error(option_reply::UNKNOWN, &message);
-        }
-        let export = export?;
-        let checked = self.backend.check_size(&export.volume);
-        checked.inspect_err(|reason| out.error(option_reply::UNKNOWN, reason)).ok().map(|()| export)
+    /// Whether the client may use the export. If not, it adds an error reply to `out`.
+    async fn check_name(&self, name: &str, out: &mut Replies) -> bool {
+        out.accept(name, self.backend.check_name(name, self.caller()).await).is_some()
     }
 
-    fn export_flags(&self) -> u16 {
+    fn export_flags(&self, export: &Export<B::Volume>) -> u16 {
         use export_flag::*;
-        let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | FAST_ZERO | MULTI_CONN;
-        if self.structured { always | DONT_FRAGMENT } else { always }
+        let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | FAST_ZERO;
+        let only_if = |holds, flag| if holds { flag } else { 0 };
+        always
+            | only_if(self.structured, DONT_FRAGMENT)
+            | only_if(export.allows_several_connections, MULTI_CONN)
     }
 
     fn session(&self, name: &str, export: Export<B::Volume>) -> Session<B::Volume> {
         let block_status = self.block_status_of.as_deref() == Some(name);
         let negotiated =
             Negotiated { size: export.size, structured: self.structured, block_status };
-        Session { name: name.into(), volume: export.volume, negotiated }
+        let Export { volume, alias_of, fences_late_writes, .. } = export;
+        Session {
+            name: alias_of.unwrap_or_else(|| name.into()),
+            volume,
+            fences_late_writes,
+            negotiated,
+        }
+    }
+}
+
+fn refused(name: &str, refusal: Refusal) -> ConnectionError {
+    match refusal {
+        _ if name.is_empty() => {
+            ConnectionError::Refused("there is no default export: give the name of a volume".into())
+        }
+        Refusal::Unknown => unknown_export(name.as_bytes()),
+        Refusal::NothingToClaim(reason) => ConnectionError::Refused(reason.into()),
+        Refusal::Other(reason) => ConnectionError::Refused(reason),
     }
 }
 
@@ -235,6 +241,23 @@ impl Replies {
         self.bytes.put_u32(kind);
         self.bytes.put_u32(parts.iter().map(|part| part.len() as u32).sum());
         parts.iter().for_each(|part| self.bytes.put_slice(part));
+    }
+
+    /// Passes on what the backend has found under a name, or adds an error reply.
+    fn accept<T>(&mut self, name: &str, found: Result<T, Refusal>) -> Option<T> {
+        self.found_export = found.is_ok();
+        let kind = match found {
+            Err(Refusal::NothingToClaim(_)) => option_reply::POLICY,
+            _ => option_reply::UNKNOWN,
+        };
+        found.map_err(|refusal| self.error(kind, &refused(name, refusal).to_string())).ok()
+    }
+
+    fn names(&mut self, names: impl IntoIterator<Item = String>) {
+        for name in names {
+            self.add(option_reply::SERVER, &[&(name.len() as u32).to_be_bytes(), name.as_bytes()]);
+        }
+        self.ack();
     }
 
     fn ack(&mut self) {

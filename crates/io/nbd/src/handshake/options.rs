@@ -18,6 +18,7 @@ pub(super) enum ClientOption<'a> {
     StructuredReply,
     ListContexts(Contexts<'a>),
     SetContexts(Contexts<'a>),
+    Claim { export: &'a str, is_handover: bool },
     Unsupported,
 }
 
@@ -47,6 +48,10 @@ impl ClientOption<'_> {
             option::STRUCTURED_REPLY => ClientOption::StructuredReply,
             option::LIST_META_CONTEXT => ClientOption::ListContexts(contexts(rest)?),
             option::SET_META_CONTEXT => ClientOption::SetContexts(contexts(rest)?),
+            option::CLAIM | option::CLAIM_HANDOVER => ClientOption::Claim {
+                export: text(rest, rest.len())?,
+                is_handover: code == option::CLAIM_HANDOVER,
+            },
             _ => return Some(ClientOption::Unsupported),
         };
         rest.is_empty().then_some(option)

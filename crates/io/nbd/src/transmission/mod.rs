@@ -50,8 +50,7 @@ pub(crate) async fn run<B: Backend>(
 ) -> Result<(), ConnectionError> {
     let (socket, structured) = (client.socket, session.negotiated.structured);
     let weak_socket = socket.map(Rc::downgrade).unwrap_or_default();
-    let outbox =
-        Outbox::new(client.id, weak_socket, structured, limits, client.slow_buffer.clone());
+    let outbox = Outbox::new(weak_socket, structured, limits, client.slow_buffer.clone());
     backend.connected(&session.volume, ClientProbe(outbox.clone()));
     let mut receiver = Receiver::new(reader, backend, session, client, &outbox);
     let ended = tokio::select! {
@@ -60,15 +59,12 @@ pub(crate) async fn run<B: Backend>(
         cut_off = outbox.deliver(writer) => Err(cut_off),
         ended = receiver.run() => ended,
     };
-    let has_disconnected = ended.is_ok();
-    let is_orderly = matches!(ended, Err(ConnectionError::Gone))
+    let has_closed_in_order = matches!(ended, Err(ConnectionError::Gone))
+        && receiver.has_received()
         && receiver.is_idle()
-        && !socket.is_some_and(|socket| socket.has_failed() || socket.has_unacknowledged());
-    if !(has_disconnected || is_orderly) || outbox.has_last_write_failed() {
-        backend.lost(receiver.volume());
-    } else if receiver.has_received() {
-        let by_client = has_disconnected || socket.is_none_or(|socket| socket.is_local());
-        backend.closed(receiver.volume(), by_client);
+        && socket.is_none_or(|it| it.is_local() && !it.has_failed() && !it.has_unacknowledged());
+    if (ended.is_ok() || has_closed_in_order) && !outbox.has_last_write_failed() {
+        backend.closed(receiver.volume());
     }
     ended
 }

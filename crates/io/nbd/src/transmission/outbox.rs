@@ -17,7 +17,7 @@ use super::sightings::Sightings;
 use super::slow_buffer::{BufferShare, SlowClientBuffer};
 use crate::client_socket::ClientSocket;
 use crate::wire::command;
-use crate::{Answer, ConnectionError, ConnectionId, Failure, Limits};
+use crate::{Answer, ConnectionError, Failure, Limits};
 
 /// No further request is admitted while answered requests of more than this many bytes wait to be
 /// written.
@@ -36,10 +36,6 @@ pub struct Reply {
 }
 
 impl Reply {
-    pub fn connection(&self) -> ConnectionId {
-        self.outbox.connection
-    }
-
     /// How long the request has waited for the server, including the known part of its time in the
     /// socket.
     pub fn waited(&self) -> Duration {
@@ -70,13 +66,12 @@ impl Drop for Reply {
 
 impl fmt::Debug for Reply {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Reply").field(&self.connection()).field(&self.context).finish()
+        f.debug_tuple("Reply").field(&self.context).finish()
     }
 }
 
 /// One connection's queue of replies.
 pub(super) struct Outbox {
-    pub(super) connection: ConnectionId,
     pub(super) share: BufferShare,
     pub(super) sightings: Sightings,
     /// Held while the client is checked for lack of a recent sighting, so that one byte serves all.
@@ -112,8 +107,6 @@ struct State {
     send_blocked: bool,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
-    /// Why the backend wants the connection closed, if it does.
-    refusal: Option<&'static str>,
     closed: bool,
 }
 
@@ -137,7 +130,6 @@ impl Load {
 
 impl Outbox {
     pub(super) fn new(
-        connection: ConnectionId,
         socket: Weak<ClientSocket>,
         structured: bool,
         limits: Limits,
@@ -147,7 +139,6 @@ impl Outbox {
         let (share, state) = (BufferShare::new(slow_buffer), RefCell::default());
         let (sightings, checking) = (Sightings::new(), Mutex::default());
         Rc::new(Outbox {
-            connection,
             share,
             sightings,
             checking,
@@ -254,9 +245,6 @@ impl Outbox {
         let mut frames = Frames::default();
         loop {
             self.posted.notified().await;
-            if let Some(reason) = self.state.borrow().refusal {
-                return ConnectionError::Refused(reason);
-            }
             mem::swap(&mut frames, &mut self.state.borrow_mut().frames);
             let batch = mem::take(&mut self.state.borrow_mut().posted);
             let buffered = mem::take(&mut self.state.borrow_mut().buffered);
@@ -276,11 +264,6 @@ impl Outbox {
             state.unsent_bytes -= batch.bytes;
             self.delivered.notify_waiters();
         }
-    }
-
-    pub(super) fn disconnect(&self, reason: &'static str) {
-        self.state.borrow_mut().refusal = Some(reason);
-        self.posted.notify_one();
     }
 
     pub(super) fn sent_ahead(&self) -> usize {
@@ -303,9 +286,9 @@ impl Outbox {
         self.state.borrow().closed
     }
 
-    /// Discards the queued replies, and returns how many requests the backend has not answered.
-    pub(super) fn close(&self) -> usize {
+    /// Discards the queued replies.
+    pub(super) fn close(&self) {
         self.share.clear();
-        self.state.replace(State { closed: true, ..State::default() }).unanswered
+        self.state.replace(State { closed: true, ..State::default() });
     }
 }

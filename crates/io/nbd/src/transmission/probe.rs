@@ -15,16 +15,9 @@ use tokio::time::{Instant, sleep};
 use super::outbox::Outbox;
 use super::sightings::RECENT;
 use crate::client_socket::ClientSocket;
-use crate::socket::{KEEPALIVE, PeerState};
 
 /// How long a client's machine may take to acknowledge a byte. TCP sends it four times by then.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The shortest silence after which the kernel can be made to send a keepalive.
-const KEEPALIVE_MIN: Duration = Duration::from_secs(1);
-
-/// How many keepalives a client's machine may leave unanswered.
-const KEEPALIVES: u32 = 3;
 
 /// An answer that is late may have been held up by a cut, during which the client has closed. So the
 /// client is checked again. Its path may only be slow, so a further answer counts however late it is,
@@ -167,46 +160,10 @@ impl ClientProbe {
         None
     }
 
-    /// Whether the client's machine has stopped answering on this connection, or has reset it. This
-    /// uses a keepalive, which sends no byte, so it suits an idle connection. That can take a second, so
-    /// unless it `must_answer`, a machine passes if it was heard in the last second or its window is closed.
-    pub async fn is_cut_off(&self, must_answer: bool) -> bool {
-        let began = Instant::now();
-        let (mut keepalives, mut next_keepalive) = (0, began);
-        let is_cut_off = loop {
-            let Some(socket) = self.0.socket() else { return false };
-            let PeerState { silence, is_window_closed, .. } = socket.peer();
-            let passes = match must_answer && !socket.is_local() {
-                true => silence + TRANSIT_MAX <= began.elapsed(),
-                false => is_window_closed || silence <= began.elapsed() + KEEPALIVE_MIN,
-            };
-            if passes {
-                break false;
-            }
-            let is_due = Instant::now() >= next_keepalive;
-            if socket.is_closed() || is_due && keepalives == KEEPALIVES {
-                break true;
-            }
-            if is_due {
-                socket.send_keepalive_after(KEEPALIVE_MIN);
-                (keepalives, next_keepalive) = (keepalives + 1, Instant::now() + KEEPALIVE_MIN);
-            }
-            drop(socket);
-            sleep(PAUSE_MAX).await;
-        };
-        self.0.socket().inspect(|socket| socket.send_keepalive_after(KEEPALIVE));
-        is_cut_off
-    }
-
     /// How many checks have used up a byte of the next reply. There are six or seven such bytes, and
     /// after those a check succeeds only if a reply is sent meanwhile.
     pub fn checks_since_reply(&self) -> usize {
         self.0.sent_ahead()
-    }
-
-    /// Closes the connection, and sends no further reply.
-    pub fn disconnect(&self, reason: &'static str) {
-        self.0.disconnect(reason);
     }
 
     /// Waits until the client is known to have closed its socket. This sends nothing.

@@ -14,11 +14,10 @@ use super::slow_buffer::SlowClientBuffer;
 use crate::client_socket::{ClientSocket, PriorConnection};
 use crate::handshake::Session;
 use crate::wire::command;
-use crate::{Answer, Backend, ConnectionError, ConnectionId};
+use crate::{Answer, Backend, ConnectionError};
 
-/// A connection's identity and socket, and the budgets that it shares with other connections.
+/// A connection's socket, and the budgets that it shares with other connections.
 pub(crate) struct Client<'a> {
-    pub(crate) id: ConnectionId,
     /// None if the stream is not a socket.
     pub(crate) socket: Option<&'a Rc<ClientSocket>>,
     /// The earlier connections to the export, which the first write must wait for.
@@ -46,7 +45,7 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
     ) -> Self {
         let socket = socket.map(|socket| &**socket);
         let inbox = Inbox::new(ReadAhead::new(reader, socket, read_ahead_budget));
-        let requests = RequestReader::new(inbox, outbox, socket);
+        let requests = RequestReader::new(inbox, outbox, socket, !session.fences_late_writes);
         Receiver {
             requests,
             backend,
@@ -61,7 +60,8 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
         &self.session.volume
     }
 
-    /// Whether the client has sent any request, including `NBD_CMD_DISC`.
+    /// Whether the client has sent any request, including `NBD_CMD_DISC`. One that has not may have
+    /// timed out in the handshake, and be about to try again.
     pub(super) fn has_received(&self) -> bool {
         self.has_received
     }
@@ -126,8 +126,6 @@ impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
 
 impl<R, B: Backend> Drop for Receiver<'_, R, B> {
     fn drop(&mut self) {
-        if self.requests.outbox.close() > 0 {
-            self.backend.abandon(self.requests.outbox.connection);
-        }
+        self.requests.outbox.close();
     }
 }

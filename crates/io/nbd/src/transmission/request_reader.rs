@@ -4,7 +4,7 @@
 //! rewritten the same blocks by another connection, so its remaining requests are dropped. They are
 //! carried out only for a client that has sent `NBD_CMD_DISC` and still waits for the replies.
 //! A close may also be stuck behind a write that the network has held up, so a write is taken only
-//! from a client that has just been seen.
+//! from a client that has just been seen, unless the backend fences late writes.
 //! The waits for capacity also end when the backend says that the request is overdue.
 
 use std::future::{pending, ready};
@@ -52,6 +52,8 @@ pub(super) struct RequestReader<'a, R> {
     pub(super) inbox: Inbox<'a, R>,
     pub(super) outbox: &'a Rc<Outbox>,
     socket: Option<&'a ClientSocket>,
+    /// Whether a write is taken only from a client that has just been seen.
+    checks_writers: bool,
     /// Whether the client has stopped sending, has left `NBD_CMD_DISC` among its unread requests, and
     /// was then still there to take the replies.
     sent_disconnect: bool,
@@ -62,8 +64,9 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
         inbox: Inbox<'a, R>,
         outbox: &'a Rc<Outbox>,
         socket: Option<&'a ClientSocket>,
+        checks_writers: bool,
     ) -> Self {
-        RequestReader { inbox, outbox, socket, sent_disconnect: false }
+        RequestReader { inbox, outbox, socket, checks_writers, sent_disconnect: false }
     }
 
     pub(super) async fn submit<B: Backend>(
@@ -114,6 +117,7 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
     ) -> Result<B::Permit, Stop> {
         let probe = self.probe();
         if request.info.writes
+            && self.checks_writers
             && !probe.was_seen_lately()
             && !self.wait_for(request, probe.is_still_there_for_new_write()).await?
         {
@@ -169,7 +173,8 @@ impl<'a, R: AsyncRead + Unpin> RequestReader<'a, R> {
     /// The network may have held up the end of a payload that `began` to arrive a while ago. The
     /// write keeps its permit during this check, so it cannot wait long.
     async fn is_there_after_payload(&self, began: Option<Instant>) -> bool {
-        began.is_none_or(|at| at.elapsed() < RECENT)
+        !self.checks_writers
+            || began.is_none_or(|at| at.elapsed() < RECENT)
             || timeout(RECENT, self.probe().is_still_there_for_new_write()).await == Ok(true)
     }
 

@@ -1,0 +1,223 @@
+//! Which grant each local process has for each export name.
+//!
+//! The records lie beside the Unix socket, so they outlive the gateway and end with the machine's
+//! other processes. A record stays for as long as its process lives, above all once its grant is
+//! dead: without it, the process would pass for a new one when it reconnects.
+
+mod file;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::fs;
+
+use anyhow::Context;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::task::spawn_blocking;
+use twinsite_nbd::Process;
+use twinsite_protocol::types::fence::ProcessRecord;
+
+use self::file::{Header, Line, Past};
+
+/// The most records, and the most of one process, so that none can use them all up.
+const RECORDS_MAX: usize = 1 << 17;
+const PROCESS_RECORDS_MAX: usize = 1 << 14;
+
+/// How often the records of processes that have ended are dropped.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A file in the gateway's own folder, which names the last boot in which it has kept records.
+const LAST_BOOT: &str = "last-boot";
+
+pub(super) struct Records {
+    path: PathBuf,
+    header: Header,
+    /// It has only what has been saved.
+    table: RefCell<Table>,
+    /// Held while the file is written. It says whether a line can be added to it.
+    is_file_whole: Mutex<bool>,
+    turns: RefCell<HashMap<Key, Weak<Mutex<()>>>>,
+}
+
+/// A process, and the export name that it has asked for.
+pub(super) type Key = (Process, String);
+
+/// What is known of a process's use of an export.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Recorded(ProcessRecord),
+    /// It has had no grant. One that `is_inherited` may have used a gateway that gave none.
+    New { is_inherited: bool },
+    /// It may have had a record, which has been lost.
+    Forgotten,
+}
+
+#[derive(Default)]
+struct Table {
+    processes: HashMap<Process, HashMap<String, ProcessRecord>>,
+    len: usize,
+}
+
+impl Table {
+    fn get(&self, (process, export): &Key) -> Option<ProcessRecord> {
+        self.processes.get(process)?.get(export).copied()
+    }
+
+    fn has_room_for(&self, process: Process) -> bool {
+        self.len < RECORDS_MAX
+            && self.processes.get(&process).is_none_or(|its| its.len() < PROCESS_RECORDS_MAX)
+    }
+
+    fn insert(&mut self, Line { pid, started, export, record }: Line) {
+        let exports = self.processes.entry(Process { pid, started }).or_default();
+        self.len += usize::from(exports.insert(export, record).is_none());
+    }
+
+    fn remove(&mut self, process: &Process) {
+        self.len -= self.processes.remove(process).map_or(0, |exports| exports.len());
+    }
+
+    fn lines(&self) -> impl Iterator<Item = Line> {
+        self.processes.iter().flat_map(|(&process, exports)| {
+            exports.iter().map(move |(export, &record)| Line::new((process, export.clone()), record))
+        })
+    }
+}
+
+impl Records {
+    /// Loads the records that lie beside `socket`, or begins them. `dir` is the gateway's own folder,
+    /// and `has_run_before` says whether a gateway had used that.
+    pub(super) fn open(socket: &Path, dir: &Path, has_run_before: bool) -> anyhow::Result<Records> {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")
+            .context("cannot read the boot's id in /proc")?;
+        let path = socket.with_added_extension("grants");
+        Records::open_in_boot(&path, &dir.join(LAST_BOOT), has_run_before, boot.trim())
+            .with_context(|| format!("cannot keep the records of grants in {}", path.display()))
+    }
+
+    fn open_in_boot(
+        path: &Path,
+        last_boot: &Path,
+        has_run_before: bool,
+        boot: &str,
+    ) -> io::Result<Records> {
+        let noted = fs::read(last_boot);
+        let is_noted = noted.as_ref().is_ok_and(|noted| noted == boot.as_bytes());
+        let past = match noted {
+            Ok(_) if is_noted => Past::Lost,
+            Ok(_) => Past::Nothing,
+            Err(error) if error.kind() != ErrorKind::NotFound => Past::Lost,
+            Err(_) if has_run_before => Past::WithoutGrants,
+            Err(_) => Past::Nothing,
+        };
+        let (header, lines) = match file::read(path)? {
+            Some((header, lines)) if header.boot == boot => (header, lines),
+            _ => {
+                if past == Past::Lost {
+                    tracing::warn!(
+                        "{} is missing or damaged, so programs that are running now must be \
+                         restarted before they can use the socket",
+                        path.display()
+                    );
+                }
+                (Header::new(boot, past), Vec::new())
+            }
+        };
+        let mut table = Table::default();
+        lines.into_iter().for_each(|line| table.insert(line));
+        file::replace(path, &header, table.lines())?;
+        // It matters only within this boot, so it needs no sync. Hosts are served without a disk too.
+        if !is_noted && let Err(error) = fs::write(last_boot, boot) {
+            tracing::warn!(%error, "cannot write {}", last_boot.display());
+        }
+        Ok(Records {
+            path: path.into(),
+            header,
+            table: table.into(),
+            is_file_whole: true.into(),
+            turns: RefCell::default(),
+        })
+    }
+
+    pub(super) fn standing(&self, key: &Key) -> Standing {
+        let past = if key.0.started < self.header.since { self.header.past } else { Past::Nothing };
+        match (self.table.borrow().get(key), past) {
+            (Some(record), _) => Standing::Recorded(record),
+            (None, Past::Lost) => Standing::Forgotten,
+            (None, past) => Standing::New { is_inherited: past == Past::WithoutGrants },
+        }
+    }
+
+    /// Until they have a record, the connections of one process take turns, so that they get one grant.
+    pub(super) async fn turn(&self, key: &Key) -> Option<OwnedMutexGuard<()>> {
+        let lock = {
+            let mut turns = self.turns.borrow_mut();
+            turns.retain(|_, lock| lock.strong_count() > 0);
+            let lock = turns.get(key).and_then(Weak::upgrade).unwrap_or_default();
+            turns.insert(key.clone(), Arc::downgrade(&lock));
+            lock
+        };
+        let turn = lock.lock_owned().await;
+        self.table.borrow().get(key).is_none().then_some(turn)
+    }
+
+    /// Once this has succeeded, the record outlives the gateway.
+    pub(super) async fn save(self: Rc<Self>, key: Key, mut record: ProcessRecord) -> io::Result<()> {
+        let mut is_whole = self.is_file_whole.lock().await;
+        let known = self.table.borrow().get(&key);
+        match known {
+            Some(known) if known.grant != record.grant => {
+                return Err(io::Error::other("the process has another grant"));
+            }
+            Some(known) => record.first_use = known.first_use.or(record.first_use),
+            None if self.table.borrow().has_room_for(key.0) => {}
+            None => return Err(io::Error::other("the process, or this machine, has too many")),
+        }
+        if known == Some(record) {
+            return Ok(());
+        }
+        let line = Line::new(key, record);
+        let (path, added) = (self.path.clone(), line.clone());
+        if !*is_whole || spawn_blocking(move || file::append(&path, &added)).await?.is_err() {
+            *is_whole = false;
+            self.rewrite(Some(line.clone())).await?;
+            *is_whole = true;
+        }
+        self.table.borrow_mut().insert(line);
+        Ok(())
+    }
+
+    async fn rewrite(&self, added: Option<Line>) -> io::Result<()> {
+        let lines = Vec::from_iter(self.table.borrow().lines().chain(added));
+        let (path, header) = (self.path.clone(), self.header.clone());
+        spawn_blocking(move || file::replace(&path, &header, lines)).await?
+    }
+
+    pub(super) async fn keep_swept(self: Rc<Self>) {
+        loop {
+            if let Err(error) = self.sweep().await {
+                tracing::warn!(%error, "cannot rewrite {}", self.path.display());
+            }
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+        }
+    }
+
+    async fn sweep(&self) -> io::Result<()> {
+        let all = Vec::from_iter(self.table.borrow().processes.keys().copied());
+        let ended = spawn_blocking(|| Vec::from_iter(all.into_iter().filter(|it| it.has_ended())));
+        let ended = ended.await?;
+        if ended.is_empty() {
+            return Ok(());
+        }
+        let _writing = self.is_file_whole.lock().await;
+        ended.iter().for_each(|process| self.table.borrow_mut().remove(process));
+        self.rewrite(None).await
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,141 @@
+use std::io::Write;
+
+use tempfile::TempDir;
+use twinsite_protocol::types::position::Index;
+
+use super::*;
+
+const NEW: Standing = Standing::New { is_inherited: false };
+
+struct Machine(TempDir);
+
+impl Machine {
+    fn new() -> Machine {
+        Machine(TempDir::new().unwrap())
+    }
+
+    fn file(&self) -> PathBuf {
+        self.0.path().join("nbd.grants")
+    }
+
+    fn open(&self, has_run_before: bool, boot: &str) -> io::Result<Rc<Records>> {
+        let last_boot = self.0.path().join(LAST_BOOT);
+        Records::open_in_boot(&self.file(), &last_boot, has_run_before, boot).map(Rc::new)
+    }
+
+    fn install(&self) -> Rc<Records> {
+        self.open(false, "first").unwrap()
+    }
+
+    fn restart_gateway(&self) -> Rc<Records> {
+        self.open(true, "first").unwrap()
+    }
+
+    fn append(&self, text: &str) {
+        let mut file = fs::File::options().append(true).open(self.file()).unwrap();
+        file.write_all(text.as_bytes()).unwrap();
+    }
+}
+
+fn old(export: &str) -> Key {
+    (Process { pid: std::process::id() as i32, started: 0 }, export.into())
+}
+
+fn young(export: &str) -> Key {
+    (Process { pid: 2, started: Process::clock() }, export.into())
+}
+
+fn record(number: u64, first_use: Option<u64>) -> ProcessRecord {
+    let grant = format!("{:016x}-0-{number:x}", 7).parse().unwrap();
+    ProcessRecord { grant, first_use: first_use.map(Index), is_inherited: false }
+}
+
+#[tokio::test]
+async fn a_process_keeps_its_grant_and_its_first_use_until_the_machine_restarts() {
+    let machine = Machine::new();
+    let records = machine.install();
+    for first_use in [None, Some(4), Some(9), None] {
+        records.clone().save(old("v"), record(3, first_use)).await.unwrap();
+    }
+    records.save(old("v"), record(10, None)).await.unwrap_err();
+    machine.append("{\"pid\":");
+    machine.restart_gateway().save(old("w"), record(5, None)).await.unwrap();
+
+    let records = machine.restart_gateway();
+    assert_eq!(records.standing(&old("v")), Standing::Recorded(record(3, Some(4))));
+    assert_eq!(records.standing(&old("w")), Standing::Recorded(record(5, None)));
+    assert_eq!(records.standing(&old("v/seat")), NEW);
+    assert_eq!(machine.open(true, "second").unwrap().standing(&old("v")), NEW);
+}
+
+#[test]
+fn the_format_is_pinned_and_an_unknown_one_is_left_alone() {
+    let machine = Machine::new();
+    let text = r#"{"format":1,"boot":"first","since":9,"past":"without-grants"}
+{"pid":2,"started":3,"export":"v","record":{"grant":{"volume":7,"id":{"era":0,"number":3}},"first_use":4,"is_inherited":false}}
+"#;
+    fs::write(machine.file(), text).unwrap();
+    let standing = machine.restart_gateway().standing(&(Process { pid: 2, started: 3 }, "v".into()));
+    assert_eq!(standing, Standing::Recorded(record(3, Some(4))));
+    assert_eq!(fs::read_to_string(machine.file()).unwrap(), text);
+
+    fs::write(machine.file(), "{\"format\":2}\n").unwrap();
+    assert!(machine.open(true, "first").is_err_and(|it| it.to_string().contains("format 2")));
+    assert_eq!(fs::read_to_string(machine.file()).unwrap(), "{\"format\":2}\n");
+}
+
+#[tokio::test]
+async fn older_processes_are_refused_once_the_records_have_been_lost() {
+    let losses: [fn(&Machine); 3] = [
+        |machine| fs::remove_file(machine.file()).unwrap(),
+        |machine| fs::write(machine.file(), "").unwrap(),
+        |machine| machine.append("damage\n"),
+    ];
+    for lose in losses {
+        let machine = Machine::new();
+        machine.install().save(old("v"), record(3, None)).await.unwrap();
+        lose(&machine);
+        for records in [machine.restart_gateway(), machine.restart_gateway()] {
+            assert_eq!(records.standing(&old("v")), Standing::Forgotten);
+            assert_eq!(records.standing(&young("v")), NEW);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_running_gateway_writes_a_file_that_has_been_removed_again() {
+    let machine = Machine::new();
+    let records = machine.install();
+    records.clone().save(old("v"), record(3, None)).await.unwrap();
+    fs::remove_file(machine.file()).unwrap();
+    records.save(old("w"), record(4, None)).await.unwrap();
+    assert_eq!(machine.restart_gateway().standing(&old("v")), Standing::Recorded(record(3, None)));
+}
+
+#[test]
+fn only_processes_from_before_an_upgrade_are_inherited() {
+    assert_eq!(Machine::new().install().standing(&old("v")), NEW);
+    let upgraded = Machine::new();
+    for records in [upgraded.restart_gateway(), upgraded.restart_gateway()] {
+        assert_eq!(records.standing(&old("v")), Standing::New { is_inherited: true });
+        assert_eq!(records.standing(&young("v")), NEW);
+    }
+}
+
+#[tokio::test]
+async fn one_process_cannot_fill_the_table_and_leaves_nothing_once_it_has_ended() {
+    let machine = Machine::new();
+    let records = machine.install();
+    for number in 0..PROCESS_RECORDS_MAX {
+        records.table.borrow_mut().insert(Line::new(old(&format!("v/{number}")), record(1, None)));
+    }
+    records.clone().save(old("v"), record(2, None)).await.unwrap_err();
+    let living = (Process::with_pid(std::process::id() as i32).unwrap(), "v".to_owned());
+    records.clone().save(living.clone(), record(3, None)).await.unwrap();
+    records.clone().save(old("v/0"), record(1, Some(4))).await.unwrap();
+
+    records.sweep().await.unwrap();
+    assert_eq!(records.table.borrow().len, 1);
+    assert_eq!(fs::read_to_string(machine.file()).unwrap().lines().count(), 2);
+    assert_eq!(machine.restart_gateway().standing(&living), Standing::Recorded(record(3, None)));
+}
