@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 use twinsite_nbd::memory::{Memory, Volume};
 use twinsite_nbd::wire::{allocation, magic, option};
 use twinsite_nbd::{
-    BLOCK_MIN, Backend, Command, ConnectionId, Export, Limits, PAYLOAD_MAX, Reply, RequestInfo,
+    BLOCK_MIN, Backend, Command, Caller, Refusal, Export, Limits, PAYLOAD_MAX, Reply, RequestInfo,
     serve_connection,
 };
 
@@ -48,7 +48,7 @@ async fn converse(stream: &[u8], window: usize) {
     let limits = Limits { requests: 2, bytes: 1024, ..Limits::default() };
     let (mut client, reader) = tokio::io::duplex(window);
     let send = async move { _ = client.write_all(stream).await };
-    let serve = serve_connection(reader, tokio::io::sink(), &backend, ConnectionId(1), limits);
+    let serve = serve_connection(reader, tokio::io::sink(), &backend, limits);
     let both = async { tokio::join!(send, serve) };
     let _either_way = tokio::time::timeout(Duration::from_secs(3600), both).await.expect("it hung");
 }
@@ -63,8 +63,8 @@ impl Backend for Strict {
         self.0.list(host)
     }
 
-    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<Volume>> {
-        self.0.find(name, host).await
+    async fn find(&self, name: &str, caller: Caller<'_>) -> Result<Export<Volume>, Refusal> {
+        self.0.find(name, caller).await
     }
 
     async fn permit(&self, _: &Volume, _: RequestInfo) {}
@@ -81,9 +81,5 @@ impl Backend for Strict {
         let inside = offset.checked_add(len).is_some_and(|end| end <= SIZE);
         assert!(aligned && inside && (1..=len_max.into()).contains(&len), "{command:?}");
         self.0.submit(volume, command, reply, ());
-    }
-
-    fn abandon(&self, connection: ConnectionId) {
-        self.0.abandon(connection);
     }
 }

@@ -41,6 +41,12 @@ enum Command {
     Manager(twinsite_manager::Args),
     #[command(flatten)]
     Admin(twinsite_cli::Command),
+    /// Take a volume from whoever holds it, and print an export name that may write it.
+    ///
+    /// It asks a gateway, and needs no manager.
+    Claim(twinsite_claim::Args),
+    /// Claim a guest's disks for libvirt, which runs this as a hook.
+    LibvirtHook(twinsite_claim::libvirt::Args),
     /// Show the web console, by way of an address on this machine.
     Console(twinsite_manager::relay::Args),
     /// Issue credentials for processes, operators and hosts, and make the cluster's authority.
@@ -110,6 +116,8 @@ fn run(cli: Cli) -> anyhow::Result<()> {
             twinsite_manager::run(&args)
         }
         Command::Admin(command) => twinsite_cli::run(&cli.target, command),
+        Command::Claim(args) => twinsite_claim::run(&args, cli.target.is_named()),
+        Command::LibvirtHook(args) => twinsite_claim::libvirt::run(&args),
         Command::Console(args) => twinsite_manager::relay::run(cli.target.client()?, &args),
         Command::Certificates(args) => twinsite_identity::command::run(&args),
         Command::Link(args) => twinsite_link::run(args),

@@ -59,6 +59,19 @@ impl Credential {
         Credential::from_file(path, &secret::read(path)?)
     }
 
+    /// Loads a host's credential from a folder as QEMU and libnbd expect one.
+    pub fn load_folder(dir: &Path) -> Result<Credential, Error> {
+        let public = |name| {
+            let path = dir.join(name);
+            std::fs::read_to_string(&path).map_err(|error| Error::from(error).in_file(&path))
+        };
+        let key = secret::read(&dir.join("client-key.pem"))?;
+        Credential::from_file(
+            dir,
+            &[key, public("client-cert.pem")?, public("ca-cert.pem")?].join("\n"),
+        )
+    }
+
     /// Loads a credential that must be for the given role, and reloads it whenever the file
     /// changes.
     pub fn load_as(path: &Path, expected: Role) -> Result<Credential, Error> {

@@ -135,6 +135,11 @@ impl GatewaySettings {
         let socket = self.nbd_socket.as_deref().or(default).map(NbdAddress::Unix);
         socket.into_iter().chain(self.nbd.as_deref().map(NbdAddress::from)).collect()
     }
+
+    /// The Unix socket beside which the grants of local processes are recorded.
+    pub fn socket(&self) -> Option<&Path> {
+        if let NbdAddress::Unix(path) = self.nbd_addresses()[0] { Some(path) } else { None }
+    }
 }
 
 /// The configuration file of `twinsite witness`.

@@ -7,12 +7,14 @@
 
 pub mod admin;
 pub mod advice;
+mod export_name;
 mod leader;
 mod name;
 pub mod sync;
 pub mod transport;
 pub mod words;
 
+pub use export_name::{BadExportName, ExportName};
 pub use leader::LeaderState;
 pub use name::{BadName, Name};
 

@@ -20,7 +20,7 @@ pub struct Memory {
 
 impl Memory {
     pub fn with_volume(mut self, name: &str, size: u64) -> Memory {
-        self.exports.insert(name.to_owned(), Export { size, volume: Volume::default() });
+        self.exports.insert(name.to_owned(), Export::new(size, Volume::default()));
         self
     }
 }
@@ -34,7 +34,7 @@ impl Backend for Memory {
     }
 
     async fn find(&self, name: &str, _: Caller<'_>) -> Result<Export<Volume>, Refusal> {
-        self.exports.get(name).cloned()
+        self.exports.get(name).cloned().ok_or(Refusal::Unknown)
     }
 
     async fn permit(&self, _: &Volume, _: RequestInfo) {}

@@ -20,6 +20,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// Whether the command line names a deployment.
+    pub fn is_named(&self) -> bool {
+        self.lab.is_some() || self.api.is_some()
+    }
+
     pub fn client(&self) -> anyhow::Result<Client> {
         // The variable is read here, because the argument parser would treat it as a conflict with
         // --lab.

@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use twinsite_bench::{BenchArgs, FloorServer, Report};
 use twinsite_nbd::memory::Volume;
 use twinsite_nbd::{
-    Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Reply, RequestInfo,
+    Answer, Backend, Caller, Command, Export, Failure, Limits, Refusal, Reply, RequestInfo,
 };
 
 /// What a server does with a command, given the volume that it is meant for.
@@ -43,10 +43,10 @@ impl Backend for Server {
         Vec::new()
     }
 
-    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Volume>> {
+    async fn find(&self, name: &str, _: Caller<'_>) -> Result<Export<Volume>, Refusal> {
         let volume = self.disks.lock().unwrap().entry(name.to_owned()).or_default().clone();
         let is_of_a_profile = name.contains("-g");
-        Some(Export { size: if is_of_a_profile { 67 << 30 } else { 1 << 20 }, volume })
+        Ok(Export::new(if is_of_a_profile { 67 << 30 } else { 1 << 20 }, volume))
     }
 
     async fn permit(&self, _: &Volume, _: RequestInfo) {}
@@ -54,8 +54,6 @@ impl Backend for Server {
     fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         self.held.borrow_mut().push((volume.clone(), command, reply));
     }
-
-    fn abandon(&self, _: ConnectionId) {}
 }
 
 /// The server lasts as long as the test process.

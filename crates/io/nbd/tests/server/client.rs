@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::{JoinHandle, LocalSet};
 use twinsite_nbd::memory::Memory;
 use twinsite_nbd::wire::{RequestHeader, allocation, chunk, command, magic, option, option_reply};
-use twinsite_nbd::{Backend, Budgets, ConnectionError, ConnectionId, Limits, serve_connection};
+use twinsite_nbd::{Backend, Budgets, ConnectionError, Limits, serve_connection};
 
 pub(crate) const SIZE: u64 = 1 << 40;
 
@@ -81,7 +81,7 @@ impl Client {
         let ((stream, far), budgets) = (tokio::io::duplex(window), budgets.into());
         let server = tokio::task::spawn_local(async move {
             let (reader, writer) = tokio::io::split(far);
-            serve_connection(reader, writer, &*backend, ConnectionId(7), budgets).await
+            serve_connection(reader, writer, &*backend, budgets).await
         });
         Client { stream, server }
     }

@@ -11,8 +11,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::{RequestHeader, command_flag, errno};
 use twinsite_nbd::{
-    Answer, Backend, Chunk, Command, ConnectionError, ConnectionId, Export, Failure, Limits, Reply,
-    RequestInfo, Run,
+    Answer, Backend, Caller, Chunk, Command, ConnectionError, Export, Failure, Limits, Refusal,
+    Reply, RequestInfo, Run,
 };
 
 use crate::client::*;
@@ -24,35 +24,32 @@ struct Holder {
     payloads: RefCell<Vec<Bytes>>,
     /// None if there is always room.
     room: Option<Arc<Semaphore>>,
-    abandoned: RefCell<Vec<ConnectionId>>,
+    /// Each open connection has a clone.
+    handle: Rc<()>,
 }
 
 impl Backend for Holder {
-    type Volume = ();
+    type Volume = Rc<()>;
     type Permit = Option<OwnedSemaphorePermit>;
 
     fn list(&self, _: Option<&str>) -> Vec<String> {
         Vec::new()
     }
 
-    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
-        Some(Export { size: SIZE, volume: () })
+    async fn find(&self, _: &str, _: Caller<'_>) -> Result<Export<Rc<()>>, Refusal> {
+        Ok(Export::new(SIZE, self.handle.clone()))
     }
 
-    async fn permit(&self, (): &(), _: RequestInfo) -> Self::Permit {
+    async fn permit(&self, _: &Rc<()>, _: RequestInfo) -> Self::Permit {
         self.room.clone()?.acquire_owned().await.ok()
     }
 
-    fn submit(&self, (): &(), command: Command, reply: Reply, permit: Self::Permit) {
+    fn submit(&self, _: &Rc<()>, command: Command, reply: Reply, permit: Self::Permit) {
         permit.into_iter().for_each(OwnedSemaphorePermit::forget);
         if let Command::Write { data, .. } = command {
             self.payloads.borrow_mut().push(data);
         }
         self.held.borrow_mut().push(reply);
-    }
-
-    fn abandon(&self, connection: ConnectionId) {
-        self.abandoned.borrow_mut().push(connection);
     }
 }
 
@@ -126,10 +123,10 @@ fn a_disconnect_finishes_what_is_in_flight() {
         client.send(header(DISCONNECT, 0, 0), 0).await;
         client.stream.shutdown().await.unwrap();
         settle().await;
+        assert_eq!(Rc::strong_count(&holder.handle), 2);
         holder.latest().send(Ok(Answer::Written));
         assert_eq!(client.receive(header(WRITE, 0, 0)).await.error, 0);
         client.ending().await.unwrap();
-        assert_eq!(holder.abandoned.take(), []);
     });
 }
 
@@ -144,7 +141,7 @@ fn the_backend_hears_of_a_client_that_vanishes() {
 
         assert_eq!(holder.count().await, 1, "half a write must not be submitted");
         let reply = holder.latest();
-        assert_eq!(holder.abandoned.take(), [reply.connection()]);
+        assert_eq!(Rc::strong_count(&holder.handle), 1);
         reply.send(Ok(Answer::Written));
     });
 }

@@ -11,7 +11,7 @@ use tokio::task::{LocalSet, spawn_local};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::{chunk, magic};
 use twinsite_nbd::{
-    Answer, Backend, Chunk, ClientProbe, Command, ConnectionId, Export, Limits, Listener, Reply,
+    Answer, Backend, Caller, Chunk, ClientProbe, Command, Export, Limits, Listener, Refusal, Reply,
     RequestInfo, serve,
 };
 
@@ -25,44 +25,42 @@ struct Recorder {
     /// The first byte of each write, in the order they were submitted.
     writes: RefCell<Vec<u8>>,
     held: RefCell<Vec<Reply>>,
-    abandoned: Cell<bool>,
-    /// Whether the connection that ended last was lost.
-    was_lost: Cell<Option<bool>>,
+    /// Each open connection has a clone.
+    handle: Rc<()>,
+    was_closed: Cell<bool>,
     has_given_permit: Cell<bool>,
     holds_reads: Cell<bool>,
+    fences_late_writes: Cell<bool>,
     /// For the newest connection.
     probe: Cell<Option<ClientProbe>>,
 }
 
 impl Backend for Recorder {
-    type Volume = ();
+    type Volume = Rc<()>;
     type Permit = ();
 
     fn list(&self, _: Option<&str>) -> Vec<String> {
         Vec::new()
     }
 
-    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
-        Some(Export { size: SIZE, volume: () })
+    async fn find(&self, _: &str, _: Caller<'_>) -> Result<Export<Rc<()>>, Refusal> {
+        let fences_late_writes = self.fences_late_writes.get();
+        Ok(Export { fences_late_writes, ..Export::new(SIZE, self.handle.clone()) })
     }
 
-    fn connected(&self, (): &(), probe: ClientProbe) {
+    fn connected(&self, _: &Rc<()>, probe: ClientProbe) {
         self.probe.set(Some(probe));
     }
 
-    fn lost(&self, (): &()) {
-        self.was_lost.set(Some(true));
-    }
-
-    fn closed(&self, (): &(), _: bool) {
-        self.was_lost.set(Some(false));
+    fn closed(&self, _: &Rc<()>) {
+        self.was_closed.set(true);
     }
 
     async fn permit(&self, _: &(), _: RequestInfo) {
         self.has_given_permit.set(true);
     }
 
-    fn submit(&self, (): &(), command: Command, reply: Reply, (): ()) {
+    fn submit(&self, _: &Rc<()>, command: Command, reply: Reply, (): ()) {
         let data = match command {
             Command::Write { data, .. } => data,
             Command::Read { .. } if self.holds_reads.get() => {
@@ -76,13 +74,13 @@ impl Backend for Recorder {
         self.writes.borrow_mut().push(data[0]);
         self.held.borrow_mut().push(reply);
     }
-
-    fn abandon(&self, _: ConnectionId) {
-        self.abandoned.set(true);
-    }
 }
 
 impl Recorder {
+    fn has_no_connection(&self) -> bool {
+        Rc::strong_count(&self.handle) == 1
+    }
+
     async fn next_probe(&self) -> ClientProbe {
         loop {
             match self.probe.take() {
@@ -180,7 +178,7 @@ fn a_client_that_dies_while_held_back_is_noticed_at_once() {
         old.write_all(&request(WRITE, OLD).repeat(3)).await.unwrap();
         recorder.until(|writes| writes == [OLD]).await;
         drop(old);
-        recorder.until(|_| recorder.abandoned.get()).await;
+        recorder.until(|_| recorder.has_no_connection()).await;
         assert_eq!(recorder.writes.take(), [OLD]);
     });
 }
@@ -300,13 +298,13 @@ fn a_close_abandons_the_writes_before_it_even_after_a_disconnect() {
             let mut old = connect(address).await;
             say_last_words(recorder, &mut old, writes).await;
             drop(old);
-            recorder.until(|_| recorder.abandoned.get()).await;
+            recorder.until(|_| recorder.has_no_connection()).await;
             assert_eq!(recorder.writes.take(), [OLD]);
         });
         with_local_client(async |recorder, mut old| {
             say_last_words(recorder, &mut old, writes).await;
             drop(old);
-            recorder.until(|_| recorder.abandoned.get()).await;
+            recorder.until(|_| recorder.has_no_connection()).await;
             assert_eq!(recorder.writes.take(), [OLD]);
         });
     }
@@ -321,7 +319,7 @@ async fn disconnect_and_wait(recorder: &Recorder, mut stream: impl AsyncRead + A
     let mut replies = Vec::new();
     stream.read_to_end(&mut replies).await.unwrap();
     assert_eq!(replies, [&magic::SIMPLE_REPLY.to_be_bytes()[..], &[0; 12]].concat().repeat(8));
-    assert!(!recorder.abandoned.get());
+    assert!(recorder.was_closed.get());
 }
 
 #[test]
@@ -446,6 +444,18 @@ fn a_write_that_follows_a_silence_waits_until_its_client_has_been_seen() {
             assert_eq!(reply[..], [&magic::SIMPLE_REPLY.to_be_bytes()[..], &[0; 12]].concat());
         });
     }
+}
+
+#[test]
+fn a_client_whose_late_writes_the_backend_fences_is_not_checked() {
+    with_server(async |recorder, address| {
+        recorder.fences_late_writes.set(true);
+        let mut client = connect(address).await;
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        client.write_all(&request(WRITE, OLD)).await.unwrap();
+        recorder.until(|writes| writes == [OLD]).await;
+        assert_eq!(recorder.next_probe().await.checks_since_reply(), 0);
+    });
 }
 
 #[test]
@@ -618,8 +628,8 @@ fn a_connection_is_lost_if_its_client_closes_before_a_reply_has_reached_it() {
                 client.read_exact(&mut [0; 16]).await.unwrap();
             }
             client.shutdown().await.unwrap();
-            recorder.until(|_| recorder.was_lost.get().is_some()).await;
-            assert_eq!(recorder.was_lost.get(), Some(is_cut));
+            recorder.until(|_| recorder.has_no_connection()).await;
+            assert_eq!(recorder.was_closed.get(), !is_cut);
         });
     }
 }
@@ -635,8 +645,8 @@ fn so_is_one_whose_local_client_shuts_it_down_with_a_reply_unread() {
                 client.read_exact(&mut [0; 16]).await.unwrap();
             }
             client.shutdown().await.unwrap();
-            recorder.until(|_| recorder.was_lost.get().is_some()).await;
-            assert_eq!(recorder.was_lost.get(), Some(is_unread));
+            recorder.until(|_| recorder.has_no_connection()).await;
+            assert_eq!(recorder.was_closed.get(), !is_unread);
         });
     }
 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno;
 use twinsite_nbd::{
-    Answer, Backend, Chunk, Command, ConnectionId, Export, Limits, Reply, RequestInfo,
+    Answer, Backend, Caller, Chunk, Command, Export, Limits, Refusal, Reply, RequestInfo,
 };
 
 use crate::client::*;
@@ -38,8 +38,8 @@ impl Backend for Slow {
         Vec::new()
     }
 
-    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
-        Some(Export { size: SIZE, volume: () })
+    async fn find(&self, _: &str, _: Caller<'_>) -> Result<Export<()>, Refusal> {
+        Ok(Export::new(SIZE, ()))
     }
 
     async fn permit(&self, (): &(), _: RequestInfo) {
@@ -62,8 +62,6 @@ impl Backend for Slow {
             other => panic!("{other:?}"),
         }));
     }
-
-    fn abandon(&self, _: ConnectionId) {}
 }
 
 fn fill(offset: u64) -> u8 {

@@ -9,8 +9,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{LocalSet, spawn_local};
 use twinsite_nbd::wire::{command, option, option_reply};
 use twinsite_nbd::{
-    Backend, Command, ConnectionError, ConnectionId, Export, Limits, Listener, Reply, RequestInfo,
-    serve,
+    Backend, Caller, Command, ConnectionError, Export, Limits, Listener, Refusal, Reply,
+    RequestInfo, serve,
 };
 
 use crate::client::*;
@@ -44,15 +44,13 @@ impl Backend for SlowToList {
         Vec::new()
     }
 
-    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
-        None
+    async fn find(&self, _: &str, _: Caller<'_>) -> Result<Export<()>, Refusal> {
+        Err(Refusal::Unknown)
     }
 
     async fn permit(&self, (): &(), _: RequestInfo) {}
 
     fn submit(&self, (): &(), _: Command, _: Reply, (): ()) {}
-
-    fn abandon(&self, _: ConnectionId) {}
 }
 
 #[tokio::test]

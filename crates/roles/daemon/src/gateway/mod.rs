@@ -10,13 +10,15 @@
 //! 5. Two other threads write and sync the `points` at which writes have committed.
 //! 6. The backend answers the NBD request.
 //!
-//! The `directory` says which nodes hold each volume, and `listen` which hosts may use it.
+//! The `directory` says which nodes hold each volume, `listen` which hosts may use it, and `records`
+//! which grant each local process has.
 
 mod backend;
 mod cache;
 mod directory;
 mod listen;
 mod points;
+mod records;
 mod saved;
 mod saver;
 mod translate;
@@ -40,6 +42,7 @@ use self::backend::NbdBackend;
 use self::directory::Volumes;
 use self::listen::ExportAcl;
 use self::points::PointsFile;
+use self::records::Records;
 use self::saver::Saver;
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
@@ -62,8 +65,10 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
+    let has_run_before = settings.dir.read_dir().is_ok_and(|mut files| files.next().is_some());
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
     let listener = listen::listen(&settings).await?;
+    let records = settings.socket().map(|socket| Records::open(socket, &settings.dir, has_run_before)).transpose()?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
@@ -98,10 +103,18 @@ async fn serve(
     started.get_or_init(|| backend.clone());
     backend.keep_points(points_file);
     backend.follow_groups_of(&points);
+    if let Some(records) = records.map(Rc::new) {
+backend.keep_records(records.clone());
+spawn_local(records.keep_swept());
+}
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
+    // systemd then starts the guests.
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+tracing::warn!(%error, "cannot tell systemd that the gateway is up");
+}
     match drive(backend.machine(), network, &*backend).await? {}
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use twinsite_nbd::{
-    Answer, Backend, Command, ConnectionId, Export, Failure, Limits, Reply, RequestInfo,
+    Answer, Backend, Command, Caller, Refusal, Export, Failure, Limits, Reply, RequestInfo,
     serve_connection,
 };
 
@@ -46,7 +46,7 @@ impl Worker {
         let mut stream = TcpStream::from_std(stream)?;
         let (reader, writer) = stream.split();
         // The worker never looks at a request's connection, so all connections share one id.
-        Ok(serve_connection(reader, writer, self, ConnectionId(0), Limits::default()).await?)
+        Ok(serve_connection(reader, writer, self, Limits::default()).await?)
     }
 
     async fn commit_for_ever(self: Rc<Self>, mut ring: Ring) {
@@ -74,8 +74,8 @@ impl Backend for Worker {
         vec!["floor".to_owned()]
     }
 
-    async fn find(&self, _: &str, _: Option<&str>) -> Option<Export<()>> {
-        Some(Export { size: EXPORT_SIZE, volume: () })
+    async fn find(&self, _: &str, _: Caller<'_>) -> Result<Export<()>, Refusal> {
+        Ok(Export::new(EXPORT_SIZE, ()))
     }
 
     async fn permit(&self, _: &(), _: RequestInfo) {}
@@ -88,6 +88,4 @@ impl Backend for Worker {
         self.arrived.notify_one();
     }
 
-    /// The writes are committed with the rest, and their replies go nowhere.
-    fn abandon(&self, _: ConnectionId) {}
-}
+    /// The writes are committed with the rest, and their replies go nowhere.}

@@ -1,22 +1,139 @@
-//! Turns the name that an NBD client asks for into a connection to a volume.
+//! Turns the name that an NBD client asks for into a connection to a volume, under the right identity.
 
-use std::net::IpAddr;
+use std::rc::Rc;
 
-use twinsite_nbd::Export;
-use twinsite_protocol::gateway::Identity;
+use twinsite_api::{BadExportName, ExportName, Name};
+use twinsite_nbd::{Caller, Export, Origin, Refusal};
+use twinsite_protocol::gateway::{Accepted, Identity};
+use twinsite_protocol::types::outcome::Failure;
 
 use super::NbdBackend;
-use super::handle::ExportHandle;
+use super::handle::{ExportHandle, Recorder, Target};
+use crate::gateway::records::{Key, Records, Standing};
+use crate::gateway::translate;
+
+const HIDDEN: &str = "the gateway cannot see the calling process in /proc; run the gateway in the \
+    machine's own PID namespace and without hidepid, or use the name that `twinsite claim` prints";
+const FORGOTTEN: &str = "the gateway has lost its records of grants since this program started; \
+    restart the program, or use the name that `twinsite claim` prints";
+const NAME_REUSED: &str = "the volume that this program knew by that name has been deleted; to use \
+    the new one, restart the program, or use the name that `twinsite claim` prints";
+
+fn refusal(failure: Failure) -> Refusal {
+    let reason = translate::reason(failure);
+    match failure {
+        Failure::Shared => Refusal::NothingToClaim(reason),
+        Failure::Unavailable => Refusal::Other(format!(
+            "the volume takes no connection now: {reason}; see `twinsite status`, and try again"
+        )),
+        _ => Refusal::Other(reason.into()),
+    }
+}
 
 impl NbdBackend {
-    pub(super) async fn export(
+    /// It must precede any connection on a Unix socket.
+    pub(in crate::gateway) fn keep_records(&self, records: Rc<Records>) {
+        self.records.get_or_init(|| records);
+    }
+
+    pub(super) async fn resolve(
         &self,
-        address: Option<IpAddr>,
         name: &str,
-        host: Option<&str>,
-    ) -> Option<Export<ExportHandle>> {
-        let target = self.look_up(name, host, address).await?;
-        let (volume, accepted) = self.connect(&target, Identity::Anonymous, None).await.ok()?;
-        Some(Export { size: accepted.size, volume })
+        caller: Caller<'_>,
+    ) -> Result<(ExportName, Target), Refusal> {
+        let name: ExportName = name.parse().map_err(|error| match error {
+            BadExportName::Volume => Refusal::Unknown,
+            _ => Refusal::Other(error.to_string()),
+        })?;
+        let target = self.look_up(name.volume.as_str(), caller.host, caller.origin.address()).await;
+        Ok((name, target.ok_or(Refusal::Unknown)?))
+    }
+
+    /// This leaves no trace in the log, and ends no path of a grant in the name.
+    pub(super) async fn describe_export(
+        &self,
+        name: &str,
+        caller: Caller<'_>,
+    ) -> Result<Export<ExportHandle>, Refusal> {
+        let (name, target) = self.resolve(name, caller).await?;
+        Ok(export(&name, self.connect_as(&target, Identity::Anonymous).await?))
+    }
+
+    pub(super) async fn open_export(
+        &self,
+        text: &str,
+        caller: Caller<'_>,
+    ) -> Result<Export<ExportHandle>, Refusal> {
+        let (name, target) = self.resolve(text, caller).await?;
+        let seat = name.seat.as_ref().map(Name::to_string);
+        let connected = match (name.grant, caller.origin) {
+            (Some(grant), _) => self.connect_as(&target, Identity::Token { seat, grant }).await,
+            (None, Origin::Unix(Some(process))) => {
+                self.connect_process(&target, seat, (process, text.into())).await
+            }
+            (None, Origin::Unix(None)) => Err(Refusal::Other(HIDDEN.into())),
+            (None, Origin::Tcp(_) | Origin::Stream) => {
+                self.connect_as(&target, Identity::Anonymous).await
+            }
+        };
+        Ok(export(&name, connected?))
+    }
+
+    /// A grant in the name is replaced by the new one.
+    pub(super) async fn claim_export(
+        &self,
+        name: &str,
+        caller: Caller<'_>,
+        is_handover: bool,
+    ) -> Result<String, Refusal> {
+        let (name, target) = self.resolve(name, caller).await?;
+        let seat = name.seat.as_ref().map(Name::to_string);
+        let (_, Accepted { grant, .. }) =
+            self.connect_as(&target, Identity::Claim { seat, is_handover }).await?;
+        assert!(grant.is_some(), "a claim that is accepted has a grant");
+        let granted = ExportName { grant, ..name };
+        tracing::info!(host = caller.host, is_handover, "{granted} has been claimed");
+        Ok(granted.to_string())
+    }
+
+    async fn connect_as(
+        &self,
+        target: &Target,
+        identity: Identity,
+    ) -> Result<(ExportHandle, Accepted), Refusal> {
+        self.connect(target, identity, None).await.map_err(refusal)
+    }
+
+    async fn connect_process(
+        &self,
+        target: &Target,
+        seat: Option<String>,
+        key: Key,
+    ) -> Result<(ExportHandle, Accepted), Refusal> {
+        let records = self.records.get().expect("a gateway with a socket keeps records").clone();
+        let _turn = records.turn(&key).await;
+        let identity = match records.standing(&key) {
+            Standing::Recorded(record) if record.grant.volume != target.address.volume => {
+                return Err(Refusal::Other(NAME_REUSED.into()));
+            }
+            Standing::Recorded(record) => Identity::Process { seat, record },
+            Standing::New { is_inherited } => Identity::NewProcess { seat, is_inherited },
+            Standing::Forgotten => return Err(Refusal::Other(FORGOTTEN.into())),
+        };
+        let recorder: Recorder =
+            Box::new(move |record| Box::pin(records.clone().save(key.clone(), record)));
+        self.connect(target, identity, Some(recorder)).await.map_err(refusal)
+    }
+}
+
+fn export(name: &ExportName, (volume, accepted): (ExportHandle, Accepted)) -> Export<ExportHandle> {
+    Export {
+        size: accepted.size,
+        volume,
+        alias_of: Some(name.volume.to_string()),
+        // Each connection that shows a grant ends the last one's path.
+        allows_several_connections: name.grant.is_none(),
+        // The log does not order a late write of one seat against the writes of another.
+        fences_late_writes: name.grant.is_some() && name.seat.is_none(),
     }
 }

@@ -9,10 +9,9 @@ mod handshake;
 mod listings;
 mod machine;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
-use std::net::IpAddr;
 use std::rc::Rc;
 use std::task::Context;
 use std::time::Duration;
@@ -21,7 +20,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use twinsite_busy_poll::BusyPoll;
-use twinsite_nbd::{self as nbd, Backend, ClientProbe, Export, Reply, RequestInfo};
+use twinsite_nbd::{self as nbd, Backend, Caller, ClientProbe, Export, Refusal, Reply, RequestInfo};
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
     Cuts, Demand, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent, PointChanges, Tag,
@@ -37,6 +36,7 @@ use self::machine::SharedMachine;
 use super::directory::Volumes;
 use super::listen::ExportAcl;
 use super::points::PointsFile;
+use super::records::Records;
 use super::translate;
 use crate::monitor::Monitor;
 
@@ -55,6 +55,8 @@ pub(super) struct NbdBackend {
     machine: Rc<SharedMachine>,
     volumes: Volumes,
     acl: ExportAcl,
+    /// It is set if the gateway listens on a Unix socket.
+    records: OnceCell<Rc<Records>>,
     connections: Connections,
     /// The placements that the state machine has been given. They cover only groups that hosts have
     /// used.
@@ -101,6 +103,7 @@ impl NbdBackend {
             machine: Rc::new(SharedMachine::new(gateway)),
             volumes,
             acl,
+records: OnceCell::new(),
             connections: Connections::default(),
             placements: RefCell::default(),
             inherited_groups: RefCell::default(),
@@ -166,27 +169,29 @@ impl Backend for NbdBackend {
         allowed.map(|(name, _)| name.to_string()).collect()
     }
 
-    async fn find(&self, name: &str, host: Option<&str>) -> Option<Export<ExportHandle>> {
-        self.export(None, name, host).await
+    async fn find(&self, name: &str, caller: Caller<'_>) -> Result<Export<ExportHandle>, Refusal> {
+        self.describe_export(name, caller).await
     }
 
-    async fn find_from(
-        &self,
-        address: Option<IpAddr>,
-        name: &str,
-        host: Option<&str>,
-    ) -> Option<Export<ExportHandle>> {
-        self.export(address, name, host).await
+    async fn check_name(&self, name: &str, caller: Caller<'_>) -> Result<(), Refusal> {
+        self.resolve(name, caller).await.map(drop)
+    }
+
+    async fn open(&self, name: &str, caller: Caller<'_>) -> Result<Export<ExportHandle>, Refusal> {
+        self.open_export(name, caller).await
+    }
+
+    async fn claim(&self, name: &str, caller: Caller<'_>, is_handover: bool) -> Result<String, Refusal> {
+        self.claim_export(name, caller, is_handover).await
     }
 
     fn connected(&self, handle: &ExportHandle, client: ClientProbe) {
         handle.connection.client.get_or_init(|| client);
     }
 
-    fn closed(&self, handle: &ExportHandle, by_client: bool) {
-        // A proxy that closes may have taken replies which it has not passed on.
-        handle.connection.was_answered.set(by_client);
-    }
+    fn closed(&self, handle: &ExportHandle) {
+handle.connection.was_answered.set(true);
+}
 
     async fn permit(&self, handle: &ExportHandle, info: RequestInfo) -> Permit {
         let (connection, now) = (&handle.connection, clock::now());
@@ -221,9 +226,7 @@ impl Backend for NbdBackend {
         self.machine.tell_of_host(now, connection.id, sent);
     }
 
-    /// The connection's handle is dropped next, which says the same.
-    fn abandon(&self, _: nbd::ConnectionId) {}
-}
+    /// The connection's handle is dropped next, which says the same.}
 
 impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
     type Error = Infallible;

@@ -1,0 +1,136 @@
+//! The client's side of a claim.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytes::{Buf, BufMut};
+use rustls::{ClientConnection, StreamOwned};
+use twinsite_api::ExportName;
+use twinsite_identity::{Credential, Identity, Role, server_name};
+use twinsite_nbd::wire::{handshake_flag, magic, option, option_reply};
+
+/// A gateway that runs answers sooner, even if the volume's group does not serve.
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+const REPLY_MAX: usize = 8 << 10;
+
+pub(crate) struct Gateway<'a> {
+    /// `HOST:PORT`, or a path with a slash in it.
+    pub(crate) address: &'a str,
+    pub(crate) certificates: Option<&'a Path>,
+}
+
+pub(crate) enum Claimed {
+    Granted(ExportName),
+    /// The export has no holder, because everybody may write it. This is how the gateway says so.
+    Shared(String),
+}
+
+trait Stream: Read + Write {}
+impl<T: Read + Write> Stream for T {}
+
+impl Gateway<'_> {
+    pub(crate) fn claim(&self, export: &ExportName, is_handover: bool) -> anyhow::Result<Claimed> {
+        let claim = || {
+            let mut handshake = self.connect()?;
+            let code = if is_handover { option::CLAIM_HANDOVER } else { option::CLAIM };
+            let (kind, data) = handshake.ask(code, export.to_string().as_bytes())?;
+            let text = |from| String::from_utf8_lossy(data.get(from..).unwrap_or_default());
+            match kind {
+                option_reply::SERVER => Ok(Claimed::Granted(text(4).parse()?)),
+                option_reply::POLICY => Ok(Claimed::Shared(text(0).into())),
+                option_reply::UNSUPPORTED => {
+                    bail!("that is not a gateway of twinsite 0.4 or later")
+                }
+                option_reply::TLS_REQUIRED => {
+                    bail!("the gateway requires TLS: give --certificates")
+                }
+                _ => bail!("{}", text(0)),
+            }
+        };
+        claim().with_context(|| format!("cannot claim {export} at {}", self.address))
+    }
+
+    fn connect(&self) -> anyhow::Result<Handshake> {
+        let credential = self.certificates.map(Credential::load_folder).transpose()?;
+        let mut handshake =
+            Handshake(dial(self.address).context("no gateway can be reached there")?);
+        handshake.greet()?;
+        match credential {
+            Some(credential) => handshake.start_tls(&credential),
+            None => Ok(handshake),
+        }
+    }
+}
+
+fn dial(address: &str) -> io::Result<Box<dyn Stream>> {
+    if address.contains('/') {
+        let socket = UnixStream::connect(address)?;
+        socket.set_read_timeout(Some(TIMEOUT))?;
+        return Ok(Box::new(socket));
+    }
+    let none = Err(ErrorKind::AddrNotAvailable.into());
+    let socket = address.to_socket_addrs()?.fold(none, |tried: io::Result<_>, address| {
+        tried.or_else(|_| TcpStream::connect_timeout(&address, TIMEOUT))
+    })?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    socket.set_nodelay(true)?;
+    Ok(Box::new(socket))
+}
+
+struct Handshake(Box<dyn Stream>);
+
+impl Handshake {
+    fn greet(&mut self) -> anyhow::Result<()> {
+        let mut greeting = &self.take(18)?[..];
+        let magics = (greeting.get_u64(), greeting.get_u64());
+        ensure!(magics == (magic::GREETING, magic::OPTION), "the server does not speak NBD");
+        Ok(self.0.write_all(&u32::from(handshake_flag::FIXED_NEWSTYLE).to_be_bytes())?)
+    }
+
+    fn start_tls(mut self, credential: &Credential) -> anyhow::Result<Handshake> {
+        let (kind, _) = self.ask(option::STARTTLS, &[])?;
+        ensure!(kind == option_reply::ACK, "the server does not offer TLS");
+        let mut tls = ClientConnection::new(credential.client(), server_name())?;
+        tls.complete_io(&mut self.0).context("the TLS handshake failed")?;
+        let role = Identity::of_peer(&tls)?.role();
+        ensure!(matches!(role, Role::Gateway(..)), "the server's certificate is not a gateway's");
+        Ok(Handshake(Box::new(StreamOwned::new(tls, self.0))))
+    }
+
+    /// Sends an option, and returns the kind and the data of its first reply.
+    fn ask(&mut self, code: u32, data: &[u8]) -> anyhow::Result<(u32, Vec<u8>)> {
+        let mut bytes = Vec::new();
+        bytes.put_u64(magic::OPTION);
+        bytes.put_u32(code);
+        bytes.put_u32(data.len() as u32);
+        bytes.put_slice(data);
+        self.0.write_all(&bytes)?;
+
+        let mut head = &self.take(20)?[..];
+        let start = (head.get_u64(), head.get_u32());
+        let (kind, len) = (head.get_u32(), head.get_u32() as usize);
+        ensure!(
+            start == (magic::OPTION_REPLY, code) && len <= REPLY_MAX,
+            "the server's reply is malformed"
+        );
+        Ok((kind, self.take(len)?))
+    }
+
+    fn take(&mut self, len: usize) -> anyhow::Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        match self.0.read_exact(&mut bytes) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                bail!("the gateway does not answer")
+            }
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                bail!("the gateway has hung up")
+            }
+            read => Ok(read.map(|()| bytes)?),
+        }
+    }
+}
