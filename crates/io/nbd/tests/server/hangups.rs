@@ -56,7 +56,7 @@ impl Backend for Recorder {
         self.was_closed.set(true);
     }
 
-    async fn permit(&self, _: &(), _: RequestInfo) {
+    async fn permit(&self, _: &Rc<()>, _: RequestInfo) {
         self.has_given_permit.set(true);
     }
 

@@ -68,7 +68,10 @@ async fn serve(
     let has_run_before = settings.dir.read_dir().is_ok_and(|mut files| files.next().is_some());
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
     let listener = listen::listen(&settings).await?;
-    let records = settings.socket().map(|socket| Records::open(socket, &settings.dir, has_run_before)).transpose()?;
+    let records = settings
+        .socket()
+        .map(|socket| Records::open(socket, &settings.dir, has_run_before))
+        .transpose()?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
@@ -104,17 +107,17 @@ async fn serve(
     backend.keep_points(points_file);
     backend.follow_groups_of(&points);
     if let Some(records) = records.map(Rc::new) {
-backend.keep_records(records.clone());
-spawn_local(records.keep_swept());
-}
+        backend.keep_records(records.clone());
+        spawn_local(records.keep_swept());
+    }
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
     // systemd then starts the guests.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
-tracing::warn!(%error, "cannot tell systemd that the gateway is up");
-}
+        tracing::warn!(%error, "cannot tell systemd that the gateway is up");
+    }
     match drive(backend.machine(), network, &*backend).await? {}
 }
 

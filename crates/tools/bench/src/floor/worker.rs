@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use twinsite_nbd::{
-    Answer, Backend, Command, Caller, Refusal, Export, Failure, Limits, Reply, RequestInfo,
+    Answer, Backend, Caller, Command, Export, Failure, Limits, Refusal, Reply, RequestInfo,
     serve_connection,
 };
 
@@ -87,5 +87,4 @@ impl Backend for Worker {
         self.waiting.borrow_mut().push((data, reply));
         self.arrived.notify_one();
     }
-
-    /// The writes are committed with the rest, and their replies go nowhere.}
+}

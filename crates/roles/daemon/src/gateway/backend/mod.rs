@@ -20,7 +20,9 @@ use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use twinsite_busy_poll::BusyPoll;
-use twinsite_nbd::{self as nbd, Backend, Caller, ClientProbe, Export, Refusal, Reply, RequestInfo};
+use twinsite_nbd::{
+    self as nbd, Backend, Caller, ClientProbe, Export, Refusal, Reply, RequestInfo,
+};
 use twinsite_net::{Environment, Network, clock};
 use twinsite_protocol::gateway::{
     Cuts, Demand, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent, PointChanges, Tag,
@@ -103,7 +105,7 @@ impl NbdBackend {
             machine: Rc::new(SharedMachine::new(gateway)),
             volumes,
             acl,
-records: OnceCell::new(),
+            records: OnceCell::new(),
             connections: Connections::default(),
             placements: RefCell::default(),
             inherited_groups: RefCell::default(),
@@ -181,7 +183,12 @@ impl Backend for NbdBackend {
         self.open_export(name, caller).await
     }
 
-    async fn claim(&self, name: &str, caller: Caller<'_>, is_handover: bool) -> Result<String, Refusal> {
+    async fn claim(
+        &self,
+        name: &str,
+        caller: Caller<'_>,
+        is_handover: bool,
+    ) -> Result<String, Refusal> {
         self.claim_export(name, caller, is_handover).await
     }
 
@@ -190,8 +197,8 @@ impl Backend for NbdBackend {
     }
 
     fn closed(&self, handle: &ExportHandle) {
-handle.connection.was_answered.set(true);
-}
+        handle.connection.was_answered.set(true);
+    }
 
     async fn permit(&self, handle: &ExportHandle, info: RequestInfo) -> Permit {
         let (connection, now) = (&handle.connection, clock::now());
@@ -225,8 +232,7 @@ handle.connection.was_answered.set(true);
         let sent = HostEvent::Sent(tag, translate::request(command), waited);
         self.machine.tell_of_host(now, connection.id, sent);
     }
-
-    /// The connection's handle is dropped next, which says the same.}
+}
 
 impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
     type Error = Infallible;

@@ -72,7 +72,9 @@ pub(super) fn read(path: &Path) -> io::Result<Option<(Header, Vec<Line>)>> {
     if let Ok(Version { format }) = serde_json::from_slice(header)
         && format != FORMAT
     {
-        return Err(io::Error::other(format!("it has format {format}, and this release knows only {FORMAT}")));
+        return Err(io::Error::other(format!(
+            "it has format {format}, and this release knows only {FORMAT}"
+        )));
     }
     let lines = lines.map(|line| serde_json::from_slice(line).ok()).collect();
     Ok(serde_json::from_slice(header).ok().zip(lines))

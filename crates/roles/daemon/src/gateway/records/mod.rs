@@ -8,12 +8,12 @@ mod file;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use std::fs;
 
 use anyhow::Context;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -51,7 +51,9 @@ pub(super) type Key = (Process, String);
 pub(super) enum Standing {
     Recorded(ProcessRecord),
     /// It has had no grant. One that `is_inherited` may have used a gateway that gave none.
-    New { is_inherited: bool },
+    New {
+        is_inherited: bool,
+    },
     /// It may have had a record, which has been lost.
     Forgotten,
 }
@@ -83,7 +85,9 @@ impl Table {
 
     fn lines(&self) -> impl Iterator<Item = Line> {
         self.processes.iter().flat_map(|(&process, exports)| {
-            exports.iter().map(move |(export, &record)| Line::new((process, export.clone()), record))
+            exports
+                .iter()
+                .map(move |(export, &record)| Line::new((process, export.clone()), record))
         })
     }
 }
@@ -166,7 +170,11 @@ impl Records {
     }
 
     /// Once this has succeeded, the record outlives the gateway.
-    pub(super) async fn save(self: Rc<Self>, key: Key, mut record: ProcessRecord) -> io::Result<()> {
+    pub(super) async fn save(
+        self: Rc<Self>,
+        key: Key,
+        mut record: ProcessRecord,
+    ) -> io::Result<()> {
         let mut is_whole = self.is_file_whole.lock().await;
         let known = self.table.borrow().get(&key);
         match known {

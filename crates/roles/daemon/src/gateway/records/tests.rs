@@ -75,7 +75,8 @@ fn the_format_is_pinned_and_an_unknown_one_is_left_alone() {
 {"pid":2,"started":3,"export":"v","record":{"grant":{"volume":7,"id":{"era":0,"number":3}},"first_use":4,"is_inherited":false}}
 "#;
     fs::write(machine.file(), text).unwrap();
-    let standing = machine.restart_gateway().standing(&(Process { pid: 2, started: 3 }, "v".into()));
+    let standing =
+        machine.restart_gateway().standing(&(Process { pid: 2, started: 3 }, "v".into()));
     assert_eq!(standing, Standing::Recorded(record(3, Some(4))));
     assert_eq!(fs::read_to_string(machine.file()).unwrap(), text);
 
