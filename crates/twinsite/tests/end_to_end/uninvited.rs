@@ -144,6 +144,11 @@ fn with_tls_required_only_the_attached_host_gets_in() {
     qemu_io(&lab, "lab/credentials/vm", "write -P 7 0 32M").succeeds();
     qemu_io(&lab, without_chacha, "read 0 4k").fails_saying("TLS handshake failed");
 
+    let claim =
+        |host| lab.claim("a", &format!("v --handover --certificates lab/credentials/{host}"));
+    assert!(claim("vm").succeeds().starts_with("v~"));
+    claim("neighbour").fails_saying("not attached");
+    lab.claim("a", "v").fails_saying("--certificates");
     qemu_io(&lab, "lab/credentials/neighbour", "write 0 4k").fails_saying("not attached");
     qemu_io(&lab, "anonymous", "write 0 4k").fails_saying("can't open");
     lab.run("qemu-img", &format!("info nbd://{gateway}/v")).fails_saying("requires TLS");

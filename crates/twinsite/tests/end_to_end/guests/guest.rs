@@ -6,12 +6,13 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Child, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;
 
 use super::image;
 use super::monitor::Monitor;
-use crate::harness::{Lab, PATIENCE, eventually};
+use crate::harness::{Expect, Lab, PATIENCE, Way, eventually};
 
 /// Volumes are attached by the very options that this page recommends.
 const PAGE: &str = include_str!("../../../../../docs/attaching.md");
@@ -20,13 +21,19 @@ pub(super) struct Guest {
     pub(super) monitor: Monitor,
     shell: BufReader<UnixStream>,
     volumes: Vec<String>,
+    way: Way,
     qemu: Qemu,
 }
 
 impl Guest {
     /// The volumes appear as /dev/vdb and onwards.
     pub(super) fn boot(lab: &Lab, site: &str, volumes: &[&str]) -> Guest {
-        let mut guest = Guest::start(lab, site, volumes.iter().map(|&it| it.into()).collect(), "");
+        Guest::boot_by(Way::Process, lab, site, volumes)
+    }
+
+    pub(super) fn boot_by(way: Way, lab: &Lab, site: &str, volumes: &[&str]) -> Guest {
+        let volumes = volumes.iter().map(|&it| it.into()).collect();
+        let mut guest = Guest::start(way, lab, site, volumes, false);
         guest.answer("booting");
         guest
     }
@@ -36,27 +43,36 @@ impl Guest {
         let disk = format!("file={},format=raw,if=none,id=file,readonly=on", file.display());
         // It stands for three sites. Emulated, their five processes fill one CPU while idle.
         let more = ["-smp", "4", "-drive", &disk, "-device", "virtio-blk-pci,drive=file"];
-        let mut guest = Guest::new(Qemu::start(SYSTEMD, more), Vec::new());
+        let mut guest = Guest::new(Qemu::start(SYSTEMD, more), Vec::new(), Way::Process);
         guest.answer("booting");
         guest
     }
 
-    fn start(lab: &Lab, site: &str, volumes: Vec<String>, more: &str) -> Guest {
-        let disks = volumes.iter().map(|volume| disk_options(&lab.gateway(site), volume));
-        let options = format!("{} {more}", disks.collect::<String>());
-        Guest::new(Qemu::start(BARE, options.split_whitespace()), volumes)
+    fn start(way: Way, lab: &Lab, site: &str, volumes: Vec<String>, is_incoming: bool) -> Guest {
+        let disks = volumes.iter().map(|volume| disk_options(way, lab, site, volume, is_incoming));
+        let options = disks.collect::<String>() + if is_incoming { " -incoming defer" } else { "" };
+        Guest::new(Qemu::start(BARE, options.split_whitespace()), volumes, way)
     }
 
-    fn new(mut qemu: Qemu, volumes: Vec<String>) -> Guest {
+    fn new(mut qemu: Qemu, volumes: Vec<String>, way: Way) -> Guest {
         let shell = BufReader::new(qemu.connect("shell"));
-        Guest { monitor: Monitor::new(qemu.connect("monitor")), shell, volumes, qemu }
+        Guest { monitor: Monitor::new(qemu.connect("monitor")), shell, volumes, way, qemu }
     }
 
     /// Runs a line of shell, all of which has to succeed, and returns its output.
     #[track_caller]
     pub(super) fn run(&mut self, line: &str) -> String {
-        writeln!(self.shell.get_mut(), "{}", line.replace('\n', " ")).unwrap();
+        self.begin(line);
         self.answer(line)
+    }
+
+    /// For a line that will not end.
+    pub(super) fn begin(&mut self, line: &str) {
+        writeln!(self.shell.get_mut(), "{}", line.replace('\n', " ")).unwrap();
+    }
+
+    pub(super) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.qemu.process), signal).unwrap();
     }
 
     #[track_caller]
@@ -76,7 +92,7 @@ impl Guest {
 
     /// Moves the guest, live, to a new QEMU at a site. `meanwhile` runs with the copying under way.
     pub(super) fn migrate(&mut self, lab: &Lab, site: &str, meanwhile: impl FnOnce(&mut Guest)) {
-        let mut next = Guest::start(lab, site, self.volumes.clone(), "-incoming defer");
+        let mut next = Guest::start(self.way, lab, site, self.volumes.clone(), true);
         let uri = json!({"uri": format!("unix:{}/migration", next.qemu.folder.path().display())});
         next.monitor.call("migrate-incoming", uri.clone());
 
@@ -102,14 +118,25 @@ impl Guest {
     }
 }
 
-fn disk_options(gateway: &str, volume: &str) -> String {
+fn disk_options(way: Way, lab: &Lab, site: &str, volume: &str, is_incoming: bool) -> String {
+    let gateway = lab.gateway(site);
     let (host, port) = gateway.rsplit_once(':').unwrap();
+    let server = match way {
+        Way::Process => format!("server.type=unix,server.path={}", lab.socket(site)),
+        _ => format!("server.type=inet,server.host={host},server.port={port}"),
+    };
+    let export = match way {
+        Way::Grant => lab.claim(site, volume).args(is_incoming.then_some("--handover")).succeeds(),
+        _ => volume.into(),
+    };
     let (_, rest) = PAGE.split_once("qemu-system-x86_64 ...").unwrap();
     let (options, _) = rest.split_once("```").unwrap();
-    options.replace('\\', "").replace("=data", &format!("={volume}")).replace(
-        "server.type=unix,server.path=/run/twinsite/nbd",
-        &format!("server.type=inet,server.host={host},server.port={port}"),
-    )
+    options
+        .replace('\\', "")
+        .replace("export=data", "export=NAME")
+        .replace("=data", &format!("={volume}"))
+        .replace("NAME", export.trim())
+        .replace("server.type=unix,server.path=/run/twinsite/nbd", &server)
 }
 
 /// How the guest's own system is run.

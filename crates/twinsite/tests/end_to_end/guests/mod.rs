@@ -3,6 +3,7 @@
 mod database;
 mod file_system;
 mod guest;
+mod holders;
 mod image;
 mod monitor;
 mod package;

@@ -10,6 +10,8 @@ const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/package
 const DEPLOYING: &str = include_str!("../../../../../docs/deploying.md");
 const ATTACHING: &str = include_str!("../../../../../docs/attaching.md");
 
+const HOOK: &str = "/etc/libvirt/hooks/qemu.d/twinsite";
+
 const UNITS: [&str; 5] = ["node@1", "node@2", "gateway", "witness", "manager"];
 const ROLES: [&str; 4] = ["node", "gateway", "witness", "manager"];
 
@@ -125,5 +127,20 @@ fn write_and_read_through_a_crash(guest: &mut Guest) {
     let waited = admin(guest, "wait in-sync --timeout 120s --json");
     assert!(waited.contains("\"in_sync\""), "{waited}");
     guest.run("dd if=/dev/nbd0 bs=64k count=4 iflag=direct | cmp - /tmp/data");
+
+    // The client is root's, so this shows that the confined gateway has told it from others.
+    let (disk, _) = ATTACHING.split_once("```xml").unwrap().1.split_once("```").unwrap();
+    guest.run(&format!(
+        "echo \"<domain><devices>{disk}</devices></domain>\" | {HOOK} db prepare begin -"
+    ));
+    guest.run("if dd if=/dev/zero of=/dev/nbd0 bs=64k count=1 oflag=direct; then false; fi");
+    guest.run("dd if=/dev/nbd0 bs=64k count=4 iflag=direct | cmp - /tmp/data");
     follow(guest, ATTACHING, "nbd-client -disconnect");
+
+    let since = "head -n 1 /run/twinsite/nbd.grants";
+    assert_eq!(
+        guest.run(since),
+        guest.run(&format!("systemctl restart twinsite-gateway; {since}"))
+    );
+    follow(guest, ATTACHING, "twinsite claim data");
 }

@@ -2,6 +2,7 @@
 
 mod behind;
 mod browser;
+mod host;
 mod lab;
 mod load;
 pub(crate) mod nbd;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use behind::{CRAWL, copied};
 pub(crate) use browser::Browser;
+pub(crate) use host::{Host, Way};
 pub(crate) use lab::{Lab, SMALL_JOURNAL, TWINSITE};
 pub(crate) use load::Load;
 pub(crate) use shell::{Expect, command};

@@ -2,6 +2,9 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
+use std::os::fd::AsFd;
+
+use socket2::SockRef;
 
 use super::PATIENCE;
 
@@ -33,8 +36,8 @@ impl From<io::Error> for Failure {
 }
 
 #[derive(Debug)]
-pub(crate) struct Connection {
-    pub(crate) socket: TcpStream,
+pub(crate) struct Connection<S = TcpStream> {
+    pub(crate) socket: S,
     pub(crate) size: u64,
     cookie: u64,
 }
@@ -42,16 +45,9 @@ pub(crate) struct Connection {
 impl Connection {
     /// Stops just after the server's greeting.
     pub(crate) fn greeted(address: &str) -> Result<Connection, Failure> {
-        Connection::greeted_on(TcpStream::connect(address)?)
-    }
-
-    fn greeted_on(socket: TcpStream) -> Result<Connection, Failure> {
+        let socket = TcpStream::connect(address)?;
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(PATIENCE))?;
-        socket.set_write_timeout(Some(PATIENCE))?;
-        let mut connection = Connection { socket, size: 0, cookie: 0 };
-        assert!(connection.take(18)?.starts_with(b"NBDMAGICIHAVEOPT"));
-        Ok(connection)
+        Connection::greeted_on(socket)
     }
 
     pub(crate) fn open(address: &str, export: &str) -> Result<Connection, Failure> {
@@ -59,6 +55,32 @@ impl Connection {
     }
 
     pub(crate) fn open_on(socket: TcpStream, export: &str) -> Result<Connection, Failure> {
+        socket.set_nodelay(true)?;
+        Connection::negotiate(socket, export).map_err(|(failure, _)| failure)
+    }
+
+    /// For another thread to take the replies.
+    pub(crate) fn duplicate(&self) -> Connection {
+        Connection { socket: self.socket.try_clone().unwrap(), ..*self }
+    }
+}
+
+impl<S: Read + Write + AsFd> Connection<S> {
+    fn greeted_on(socket: S) -> Result<Self, Failure> {
+        SockRef::from(&socket).set_read_timeout(Some(PATIENCE))?;
+        SockRef::from(&socket).set_write_timeout(Some(PATIENCE))?;
+        let mut connection = Connection { socket, size: 0, cookie: 0 };
+        assert!(connection.take(18)?.starts_with(b"NBDMAGICIHAVEOPT"));
+        Ok(connection)
+    }
+
+    /// A refusal comes with the server's text.
+    pub(crate) fn negotiate(socket: S, export: &str) -> Result<Self, (Failure, String)> {
+        let mut text = String::new();
+        Connection::go(socket, export, &mut text).map_err(|failure| (failure, text))
+    }
+
+    fn go(socket: S, export: &str, refusal: &mut String) -> Result<Self, Failure> {
         let mut connection = Connection::greeted_on(socket)?;
         let len = export.len() as u32;
         let (flags, option) = (3u32.to_be_bytes(), [OPT_GO, len + 6, len].map(u32::to_be_bytes));
@@ -71,7 +93,10 @@ impl Connection {
                 REP_ACK => return Ok(connection),
                 REP_INFO if number(&body[..2]) == 0 => connection.size = number(&body[2..10]),
                 REP_INFO => {}
-                error => return Err(Failure::Refused(error)),
+                error => {
+                    *refusal = String::from_utf8_lossy(&body).into();
+                    return Err(Failure::Refused(error));
+                }
             }
         }
     }
@@ -103,11 +128,6 @@ impl Connection {
         let reply = self.take(16)?;
         assert_eq!(number(&reply[..4]), 0x6744_6698);
         Ok((number(&reply[8..]), number(&reply[4..8]) as u32))
-    }
-
-    /// For another thread to take the replies.
-    pub(crate) fn duplicate(&self) -> Connection {
-        Connection { socket: self.socket.try_clone().unwrap(), ..*self }
     }
 
     pub(crate) fn send(&mut self, kind: u16, at: u64, len: u64, data: &[u8]) -> io::Result<()> {

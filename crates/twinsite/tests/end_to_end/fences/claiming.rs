@@ -1,0 +1,80 @@
+//! `twinsite claim`, and the export names that it prints.
+
+use std::net::SocketAddr;
+
+use socket2::{Domain, Type};
+
+use super::*;
+use crate::harness::{MIB, TWINSITE};
+
+fn claimant(lab: &Lab, site: &str) -> Host {
+    Host::start(lab, Way::Anonymous, site, lab.claim(site, "v").succeeds().trim())
+}
+
+#[test]
+fn a_claim_fences_at_once_and_needs_no_manager() {
+    let lab = Lab::up("--catalog embedded");
+    lab.add_volume("v", "g", "a", "8MiB");
+    let (process, mut first) = writer(&lab, Way::Process, "a", 0);
+    let (_idle, mut never_wrote) = reader(&lab, Way::Process, "b");
+    lab.control("kill manager-0").succeeds();
+
+    let claimed = claimant(&lab, "b");
+    assert_eq!([write(&mut first, 1), write(&mut never_wrote, 1)], [REFUSED; 2]);
+    let mut second = claimed.connect();
+    write(&mut second, 2).unwrap();
+
+    let by_socket = format!("claim v --json --gateway {}", lab.socket("a"));
+    let printed: Value = serde_json::from_str(&lab.run(TWINSITE, &by_socket).succeeds()).unwrap();
+    assert_eq!(write(&mut second, 3), REFUSED);
+    [process, claimed].iter().for_each(expect_fenced);
+    std::fs::write(lab.path("image"), noise(4, 8 * MIB)).unwrap();
+    let uri = lab.uri("a", printed["export"].as_str().unwrap());
+    lab.run("nbdcopy", &format!("--connections 4 --threads 4 image {uri}")).succeeds();
+    lab.run("qemu-img", &format!("compare -f raw -F raw image {uri}")).succeeds();
+}
+
+#[test]
+fn a_grant_has_one_path_and_stays_with_the_first_host_and_gateway_that_show_it() {
+    let lab = Lab::with_volume("8MiB");
+    let (host, mut first) = writer(&lab, Way::Grant, "a", 0);
+    let mut second = host.connect();
+    assert_eq!(
+        [write(&mut first, 1), write(&mut second, 2), write(&mut first, 3)],
+        [REFUSED, Ok(()), REFUSED]
+    );
+
+    let elsewhere = Host::start(&lab, Way::Anonymous, "b", &host.export);
+    assert!(elsewhere.try_connect().unwrap_err().contains("twinsite claim"));
+    let neighbour = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    neighbour.bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
+    neighbour.connect(&lab.gateway("a").parse::<SocketAddr>().unwrap().into()).unwrap();
+    assert!(
+        Connection::negotiate(neighbour, &host.export).unwrap_err().1.contains("twinsite claim")
+    );
+    expect_block(&mut second, 2);
+    write(&mut second, 4).unwrap();
+}
+
+#[test]
+fn a_mistaken_claim_or_name_says_what_to_do_and_fences_nobody() {
+    let lab = Lab::with_volume("8MiB");
+    lab.admin("volume create journal --group g --size 8MiB --access shared").succeeds();
+    let (holder, mut connection) = writer(&lab, Way::Grant, "a", 0);
+    lab.claim("a", "journal").fails_saying("VOLUME/SEAT");
+    lab.claim("a", "v/seat").fails_saying("only a shared volume has seats");
+    lab.claim("a", "w").fails_saying("no volume is called");
+    lab.claim("a", "v/").fails_saying("the name of a seat");
+    lab.admin("claim v").fails_saying("--gateway");
+    lab.run(TWINSITE, "claim v --gateway ./absent").fails_saying("no gateway can be reached");
+
+    let (start, _) = holder.export.rsplit_once('-').unwrap();
+    for (name, words) in [
+        ("v~1", "twinsite claim"),
+        (&format!("{start}-ffffff"), "twinsite claim"),
+        (&holder.export.replace("v~", "journal~"), "twinsite claim"),
+    ] {
+        lab.run("qemu-img", &format!("info {}", lab.uri("a", name))).fails_saying(words);
+    }
+    write(&mut connection, 1).unwrap();
+}

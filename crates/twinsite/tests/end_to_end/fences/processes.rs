@@ -1,0 +1,100 @@
+//! On the Unix socket, each process has one grant for as long as it lives.
+
+use std::fs;
+
+use super::*;
+use crate::harness::MIB;
+
+for_each_way! {
+    a_client_of_a_deleted_volume_does_not_get_the_next_of_that_name: process grant;
+}
+
+fn records(lab: &Lab) -> String {
+    lab.socket("a") + ".grants"
+}
+
+#[test]
+fn the_connections_that_one_process_makes_at_once_all_write() {
+    let lab = lab_with("exclusive");
+    drop(reader(&lab, Way::Process, "a"));
+    let host = Host::start(&lab, Way::Process, "a", "v");
+    let sockets = [(); 4].map(|()| host.dial().unwrap());
+    let opening = sockets.map(|socket| std::thread::spawn(|| Connection::negotiate(socket, "v")));
+    let mut connections = opening.map(|thread| thread.join().unwrap().unwrap());
+    for seed in 0..8 {
+        write(&mut connections[seed % 4], seed as u64).unwrap();
+    }
+
+    fs::write(lab.path("image"), noise(8, 8 * MIB)).unwrap();
+    let copy = format!("--connections 4 --threads 4 image {}", lab.socket_uri("b", "v"));
+    lab.run("nbdcopy", &copy).succeeds();
+    assert_eq!(connections.each_mut().map(|it| write(it, 9)), [REFUSED; 4]);
+    assert!(connections[0].read(0, 8 * MIB).unwrap() == noise(8, 8 * MIB));
+    await_writer(&lab, "b");
+}
+
+#[test]
+fn a_newcomer_that_has_read_what_the_holder_then_changed_cannot_write_even_by_reconnecting() {
+    let lab = Lab::with_volume("8MiB");
+    let (_holder, mut old) = writer(&lab, Way::Process, "b", 0);
+    let (newcomer, mut new) = reader(&lab, Way::Process, "a");
+    expect_block(&mut new, 0);
+    write(&mut old, 1).unwrap();
+    assert_eq!(write(&mut new, 2), REFUSED);
+    restart_gateway(&lab, "a");
+    expect_fenced(&newcomer);
+    expect_block(&mut old, 1);
+    write(&mut old, 3).unwrap();
+}
+
+fn a_client_of_a_deleted_volume_does_not_get_the_next_of_that_name(way: Way) {
+    let lab = Lab::with_volume("8MiB");
+    let (old, _connection) = writer(&lab, way, "a", 0);
+    lab.admin("volume delete v --yes --force").succeeds();
+    lab.admin("volume create v --group g --size 4MiB").succeeds();
+    restart_gateway(&lab, "a");
+    let probe = Host::start(&lab, Way::Anonymous, "a", "v");
+    eventually("the gateway serves the new volume", || {
+        probe.try_connect().is_ok_and(|it| it.size == 4 * MIB)
+    });
+    assert!(old.try_connect().unwrap_err().contains("has been deleted"));
+    writer(&lab, way, "a", 1);
+}
+
+#[test]
+fn a_gateway_with_an_empty_disk_still_knows_its_processes() {
+    let lab = Lab::with_volume("8MiB");
+    let [(replaced, _), (holder, _)] = [0, 1].map(|seed| writer(&lab, Way::Process, "a", seed));
+    control(&lab, &["kill a-gateway-0", "wipe a-gateway-0", "start a-gateway-0"]);
+    eventually("the gateway knows the volume", || holder.try_connect().is_ok());
+    expect_fenced(&replaced);
+    write(&mut holder.connect(), 2).unwrap();
+}
+
+#[test]
+fn a_gateway_that_has_lost_its_records_refuses_the_processes_that_are_older() {
+    let lab = Lab::with_volume("8MiB");
+    let (replaced, _connection) = writer(&lab, Way::Process, "a", 0);
+    let _holder = writer(&lab, Way::Process, "b", 1);
+    lab.control("kill a-gateway-0").succeeds();
+    fs::remove_dir_all(lab.path("lab/run/a-gateway-0")).unwrap();
+    lab.control("start a-gateway-0").succeeds();
+    assert!(replaced.try_connect().unwrap_err().contains("restart the program"));
+    writer(&lab, Way::Process, "a", 2);
+}
+
+#[test]
+fn a_process_is_recorded_before_it_is_served_and_forgotten_once_it_has_ended() {
+    let lab = Lab::with_volume("8MiB");
+    let is_recorded = || fs::read_to_string(records(&lab)).unwrap().contains("\"v\"");
+    let reader = reader(&lab, Way::Process, "a");
+    assert!(is_recorded());
+    drop(reader);
+    eventually("the record has gone", || !is_recorded());
+
+    fs::remove_file(records(&lab)).and_then(|()| fs::create_dir(records(&lab))).unwrap();
+    let host = Host::start(&lab, Way::Process, "a", "v");
+    assert!(host.try_connect().unwrap_err().contains("cannot record"));
+    fs::remove_dir(records(&lab)).unwrap();
+    write(&mut host.connect(), 0).unwrap();
+}
