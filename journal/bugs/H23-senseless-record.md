@@ -13,7 +13,7 @@ checked, and applied with the 40 records after them. That found two sums that co
 
 **Cost.** A configuration, a layout, a seal and a part of a dirty map are validated once more.
 
-**What remains.** Faulty memory can also turn a record into another that makes sense, or change a host's data, and nothing in the folder can show that. An entry of the log is not checked.
+**What remains.** Faulty memory can also turn a record into another that makes sense, and nothing in the folder can show that. Of an entry of the log, only a host's data [is checked](../checksums-from-the-gateway.md).
 
 **Review.** An independent review followed each checked record back to its sources, and found none that a sound node or a peer can make the check refuse. It also ran 600 fresh seeds of hostile messages and 8,300 of the simulator.
 A later record, for sectors that can be read again, had no check. It has one now, and both tests fail without it.

@@ -47,7 +47,7 @@ fn part_of_write(request: u64, first: bool) -> Step {
         origin,
         volume: VOLUME,
         token: Default::default(),
-        piece,
+        piece: piece.into(),
         first,
         place: None,
     }))

@@ -33,7 +33,7 @@ impl Fold for Writes {
     fn apply(&mut self, (zone, data): &(u64, Bytes), changes: &mut Vec<Change>) {
         changes.push(Change::Write {
             volume: ImageId { group: GroupId(0), volume: VolumeId(1) },
-            piece: piece(*zone, data),
+            piece: piece(*zone, data).into(),
         });
     }
 }

@@ -30,6 +30,11 @@ pub(crate) fn of_block(block: &[u8; BLOCK as usize]) -> u64 {
     block_sum(block)
 }
 
+/// The same for a block that has come with its [`block_sum`].
+pub(crate) fn carried(block: &[u8; BLOCK as usize], sum: u64) -> u64 {
+    if mutants::active(Mutant::LinearChecksum) { of_block(block) } else { sum }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -100,7 +100,7 @@ mod tests {
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
         let (volume, token) = Default::default();
         let piece = Piece { offset: 0, content: Content::Zero(4 << 30) };
-        let trim = Write { origin, volume, token, piece, first: true, place: None };
+        let trim = Write { origin, volume, token, piece: piece.into(), first: true, place: None };
         let counted = Exposure { writes: (1 << 30) - 1, bytes: (1 << 62) - (4 << 30) };
         let mut at_risk = AtRisk { counted, ..AtRisk::after(Some(View::default())) };
         at_risk.count(&trim);

@@ -21,6 +21,7 @@ use crate::types::ids::{
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Fingerprint, Index, Origin, RequestId};
+use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::PART_MAX;
 use crate::util::tables::SmallMap;
@@ -114,6 +115,8 @@ impl WindowWait {
 /// A part of a request, from its arrival until it succeeds or fails.
 struct Pending {
     part: Part,
+    /// The checksums of a write's data, as it arrived.
+    sums: Sums,
     volume: VolumeId,
     arrived: Instant,
     /// The replica that the part was sent to and the time of sending, until that replica answers.
@@ -157,12 +160,16 @@ fn needs_first_check(now: Instant, part: &Part, jobs: &Jobs) -> bool {
         && jobs.first_wait(part.tag, now).is_some_and(|wait| wait > UNCHECKED_WAIT_MAX)
 }
 
+fn sums_of(part: &Part) -> Sums {
+    if let Command::Write(piece, _) = &part.command { Sums::of(piece) } else { Sums::default() }
+}
+
 /// The node's `clock` goes on when the gateway's memory goes back. The contents count too, because
 /// the gateway may send a request before it has had a new reading.
-fn fingerprint(volume: VolumeId, command: &Command, clock: Instant) -> Fingerprint {
+fn fingerprint(volume: VolumeId, command: &Command, sums: &Sums, clock: Instant) -> Fingerprint {
     let (at, contents) = match command {
         Command::Write(piece, _) => match &piece.content {
-            Content::Data(data) => (piece.offset, XxHash3_64::oneshot(data)),
+            Content::Data(_) => (piece.offset, XxHash3_64::oneshot(sums.all().as_flattened())),
             Content::Zero(len) | Content::Lost(len) => (piece.offset, *len),
         },
         Command::Session(number, _) => (u64::MAX, number.0),
@@ -414,6 +421,7 @@ impl Shard {
         self.last_id.0 += 1;
         let (in_flight, failure, fingerprint, live_until) = (None, None, None, arrived);
         let pending = Pending {
+            sums: sums_of(&part),
             part,
             volume,
             arrived,
@@ -572,7 +580,7 @@ impl Shard {
         let volume = pending.volume;
         let fingerprint = *pending.fingerprint.get_or_insert_with(|| {
             let clock = context.connections.peer_clock(Peer::Node(to));
-            fingerprint(volume, &pending.part.command, clock)
+            fingerprint(volume, &pending.part.command, &pending.sums, clock)
         });
         let (gateway, incarnation) = (context.id, context.incarnation);
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
@@ -595,7 +603,14 @@ impl Shard {
                 Request::Reserve { reservation, expires: expiry() }
             }
             Command::Write(piece, token) => Request::Write {
-                write: Write { origin, volume, token, piece, first: pending.part.first, place },
+                write: Write {
+                    origin,
+                    volume,
+                    token,
+                    piece: Summed::new(piece, pending.sums.clone()),
+                    first: pending.part.first,
+                    place,
+                },
                 expires: expiry(),
                 mark,
             },
@@ -710,6 +725,9 @@ impl Shard {
                 self.unsent[pending.class()].insert(id);
             }
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
+            Reply::Retry if sums_of(&pending.part) != pending.sums => {
+                self.fail(now, jobs, id, Failure::Lost)
+            }
             Reply::Retry => _ = self.unsent[pending.class()].insert(id),
             Reply::Overtaken(mark) => {
                 self.mark = Some((from, mark));

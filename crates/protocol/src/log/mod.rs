@@ -18,6 +18,7 @@ use crate::types::ids::{GatewayId, Incarnation, NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Fingerprint, Index, Origin, Position, RequestId, View};
 use crate::types::scrub::ScrubState;
+use crate::types::summed::Summed;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 
 /// Far more entries than the members' windows let a tail have.
@@ -68,8 +69,7 @@ pub struct Write {
     pub origin: Origin,
     pub volume: VolumeId,
     pub token: FencingToken,
-    #[serde(deserialize_with = "crate::types::slab::piece")]
-    pub piece: Piece,
+    pub piece: Summed,
     /// Whether it is the first part of what the host sent, so that the host's write counts once.
     pub first: bool,
     /// The index of its [`Entry::Reserve`], if it has one.
@@ -116,7 +116,7 @@ pub(crate) enum Applied {
     Created(VolumeId),
     /// A volume has grown over the rest of its last block. Rot takes whole blocks, so the store may
     /// have lost these sectors, and they are written as zeros.
-    Grown(VolumeId, Piece),
+    Grown(VolumeId, Summed),
     Deleted(VolumeId),
     /// The gateway that sent it is to be given this error.
     Refused(Failure),
@@ -126,7 +126,7 @@ pub(crate) enum Applied {
 
 impl Applied {
     /// What it writes to the store.
-    pub(crate) fn pieces(&self) -> impl Iterator<Item = (VolumeId, Piece)> {
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = (VolumeId, Summed)> {
         let (written, parts) = match self {
             Applied::Write(_, write, parts) => (Some((write.volume, &write.piece)), parts.as_ref()),
             Applied::Grown(volume, piece) => (Some((*volume, piece)), None),
@@ -134,7 +134,7 @@ impl Applied {
         };
         written.into_iter().flat_map(move |(volume, piece)| {
             let whole = parts.is_none().then(|| piece.clone());
-            let parts = parts.into_iter().flatten().filter_map(|part| piece.clip(*part));
+            let parts = parts.into_iter().flatten().filter_map(|part| piece.part(*part));
             whole.into_iter().chain(parts).map(move |piece| (volume, piece))
         })
     }
@@ -436,7 +436,7 @@ impl Log {
                 let Some(offset) = before else { return Some(Applied::Created(volume)) };
                 let len = offset.next_multiple_of(BLOCK) - offset;
                 let zeros = Piece { offset, content: Content::Zero(len) };
-                (size > offset && len > 0).then_some(Applied::Grown(volume, zeros))
+                (size > offset && len > 0).then_some(Applied::Grown(volume, zeros.into()))
             }
             Entry::Delete { volume } => {
                 self.deleted.insert(volume);

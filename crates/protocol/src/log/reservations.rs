@@ -135,7 +135,7 @@ mod tests {
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
         let content = Content::Zero((sectors.end - sectors.start) * SECTOR);
         let piece = Piece { offset: sectors.start * SECTOR, content };
-        Write { origin, volume, token, piece, first: true, place: None }
+        Write { origin, volume, token, piece: piece.into(), first: true, place: None }
     }
 
     impl Shard {

@@ -31,6 +31,7 @@ use crate::types::position::{Index, Position, View};
 use crate::types::resync::Basis;
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
+use crate::types::summed::Summed;
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::QuorumState;
 
@@ -414,7 +415,7 @@ impl DurableReplica {
                     .for_each(|dirty_log| dirty_log.note_repaired(*volume, pieces));
                 pieces.iter().for_each(|it| self.lacking.note_readable(*volume, it.extent()));
                 let write = |piece| Change::Write { volume: self.image(*volume), piece };
-                changes.extend(pieces.iter().cloned().map(write));
+                changes.extend(pieces.iter().cloned().map(Summed::from).map(write));
             }
             Step::Lacks(volume, extents) => {
                 for extent in extents.iter().filter(|_| self.log.volumes().contains_key(volume)) {

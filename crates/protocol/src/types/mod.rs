@@ -15,5 +15,6 @@ pub mod scrub;
 pub(crate) mod slab;
 pub mod status;
 pub mod store;
+pub mod summed;
 pub mod time;
 pub mod validate;

@@ -12,8 +12,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::types::extent::{BLOCK, Extent, Piece, Run};
+use crate::types::extent::{Extent, Piece, Run};
 use crate::types::ids::{GroupId, Lsn, VolumeId, newtype};
+use crate::types::summed::Summed;
 
 newtype! {
     /// Pairs a [`Query`] with its [`Answer`].
@@ -104,7 +105,7 @@ impl std::fmt::Debug for Unencoded {
 #[derive(Clone, Debug)]
 pub enum Change {
     /// Writes whole sectors of the image. Zeros may cover terabytes.
-    Write { volume: ImageId, piece: Piece },
+    Write { volume: ImageId, piece: Summed },
     /// Frees a volume's image and whatever is staged for it.
     DropVolume { volume: ImageId },
     /// Writes whole sectors to the staged layer. The rest of a block keeps what the layer has, or
@@ -209,8 +210,8 @@ pub struct LostSum {
 /// The width of a block's checksum in bits, which is all that fits in an entry of the store's index.
 pub const BLOCK_SUM_BITS: u32 = 56;
 
-/// The checksum that the store keeps of each block.
-pub fn block_sum(block: &[u8; BLOCK as usize]) -> u64 {
+/// The checksum that the store keeps of each block, or of what a write has of a block.
+pub fn block_sum(block: &[u8]) -> u64 {
     XxHash3_64::oneshot(block) >> (u64::BITS - BLOCK_SUM_BITS)
 }
 

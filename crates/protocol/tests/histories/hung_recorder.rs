@@ -49,7 +49,7 @@ fn flood(cluster: &mut Cluster, group: u64) {
             fingerprint: Default::default(),
         };
         let (volume, token, piece) = (VolumeId(group), Default::default(), piece.clone());
-        let write = Write { origin, volume, token, piece, first: true, place: None };
+        let write = Write { origin, volume, token, piece: piece.into(), first: true, place: None };
         Request::Write { write, expires: Instant(1 << 50), mark: None }
     };
     cluster.request(A0, GroupId(group.into()), (0..300).map(request).collect());

@@ -22,8 +22,14 @@ fn write_to(volume: VolumeId) -> Request {
         fingerprint: Default::default(),
     };
     let piece = Piece { offset: 0, content: Content::Data(vec![1; 512].into()) };
-    let write =
-        Write { origin, volume, token: Default::default(), piece, first: true, place: None };
+    let write = Write {
+        origin,
+        volume,
+        token: Default::default(),
+        piece: piece.into(),
+        first: true,
+        place: None,
+    };
     Request::Write { write, expires: Instant(1 << 50), mark: None }
 }
 

@@ -177,7 +177,7 @@ fn log_a_write_at(cluster: &mut Cluster, clock: Instant) {
         origin,
         volume: VolumeId(1),
         token: <_>::default(),
-        piece,
+        piece: piece.into(),
         first: true,
         place: None,
     };

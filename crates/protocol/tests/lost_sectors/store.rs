@@ -68,7 +68,7 @@ impl Store {
 
     /// Loses a sound block, but not its checksum. `spoilt` has a bit for each sector that changes.
     pub(crate) fn rot_data(&mut self, block: u64, spoilt: u8) {
-        let (all, mut bytes) = (sectors(Extent::of_blocks(block..block + 1)), [0; _]);
+        let (all, mut bytes) = (sectors(Extent::of_blocks(block..block + 1)), [0; BLOCK as usize]);
         for (sector, bytes) in all.clone().zip(bytes.chunks_mut(SECTOR as usize)) {
             bytes.fill(self.image.insert(sector, None).map_or(0, Option::unwrap));
         }

@@ -143,7 +143,7 @@ mod tests {
         let piece = |byte| Piece { offset: 0, content: Content::Data(vec![byte; 8 << 10].into()) };
         let begin = |byte| {
             let mut store = lock(&store);
-            store.apply(Change::Write { volume, piece: piece(byte) });
+            store.apply(Change::Write { volume, piece: piece(byte).into() });
             to_points.send(ReplayPoint::first(Geometry::TINY, NodeId(0), 0)).unwrap();
             to_saver.send((store.begin_checkpoint(), Unencoded::new(Default::default))).unwrap();
         };

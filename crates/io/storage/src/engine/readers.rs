@@ -118,8 +118,9 @@ mod tests {
         let volume = ImageId { group: GroupId(0), volume: VolumeId(0) };
         let data = |block| Content::Data(vec![1 + block as u8; BLOCK as usize].into());
         let piece = |block, content| Piece { offset: block * BLOCK, content };
-        (0..blocks)
-            .for_each(|at| store.apply(Change::Write { volume, piece: piece(at, data(at)) }));
+        (0..blocks).for_each(|at| {
+            store.apply(Change::Write { volume, piece: piece(at, data(at)).into() })
+        });
         let mut checkpoint = Checkpoint::begin(&mut journal, &mut store, Lsn(0), Vec::new().into());
         checkpoint.save(disk).unwrap();
         checkpoint.finish(&mut journal, &mut store, disk).unwrap();

@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use twinsite_protocol::types::extent::{BLOCK, Content};
+use twinsite_protocol::types::extent::{BLOCK, Content, Extent};
 use twinsite_protocol::types::ids::GroupId;
 use twinsite_protocol::types::store::ImageId;
+use twinsite_protocol::types::summed::SummedBlock;
 
 use super::FrozenStore;
 use super::heap::{Address, BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
@@ -16,7 +17,7 @@ use super::leaf::{Block, Entry, Leaf};
 use super::leak_search::Leaks;
 use super::lookup::Lookup;
 use super::overlay::{Overlays, Room};
-use super::patches::Patches;
+use super::patches::{Patch, Patches};
 use super::root::{Layers, Root};
 use super::stacks::LayerId;
 use crate::checksum;
@@ -181,8 +182,8 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let mut ahead = partial.chunks(READS_AT_ONCE).peekable();
         // The first block that has not been dealt with.
         let mut next = 0;
-        for (start, content) in patches.iter() {
-            let end = start + content.len();
+        for Patch { extent, write } in patches.iter() {
+            let (start, end) = (extent.offset, extent.end());
             let whole = start.div_ceil(BLOCK)..end / BLOCK;
             while let Some(blocks) = ahead.next_if(|blocks| blocks[0] <= end / BLOCK) {
                 lookup.prefetch(self.disk, blocks)?;
@@ -190,14 +191,13 @@ impl<D: Disk> CheckpointContext<'_, D> {
             if !start.is_multiple_of(BLOCK) && start / BLOCK >= next {
                 self.complete(start / BLOCK, patches, lookup, overlays, &mut edits)?;
             }
-            match content {
+            match write.content {
                 _ if whole.is_empty() => {}
                 Content::Zero(_) => edits.zeros.insert(whole.clone()),
                 Content::Lost(_) => edits.lost.insert(whole.clone()),
-                Content::Data(data) => {
-                    let blocks = data[(whole.start * BLOCK - start) as usize..].as_chunks().0;
-                    for (bytes, block) in blocks.iter().zip(whole.clone()) {
-                        edits.entries.push(self.put(block, bytes, 0)?);
+                Content::Data(_) => {
+                    for block in write.blocks(Extent::of_blocks(whole.clone())) {
+                        edits.entries.push(self.put_whole(&block)?);
                     }
                 }
             }
@@ -234,6 +234,15 @@ impl<D: Disk> CheckpointContext<'_, D> {
             None => edits.zeros.insert(block..block + 1),
         }
         Ok(())
+    }
+
+    /// A block that has changed in memory keeps the checksum that it should have, as if it had rotted.
+    fn put_whole(&mut self, whole: &SummedBlock) -> Result<Entry, DiskError> {
+        let bytes = whole.bytes.try_into().expect("the block is whole");
+        let (address, sum) =
+            (self.data.put(self.disk, whole.bytes)?, checksum::carried(bytes, whole.sum));
+        self.found_loss |= !whole.is_intact();
+        Ok(Entry { block: whole.block, address, sum, lost: 0 })
     }
 
     fn put(&mut self, block: u64, bytes: &Block, lost: u8) -> Result<Entry, DiskError> {

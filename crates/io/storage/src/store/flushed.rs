@@ -22,7 +22,7 @@ impl FlushedGeneration {
         let mut freed = 0;
         while let Some(mut layer) = generation.last_entry().filter(|_| freed < bytes.max(1)) {
             match layer.get_mut().pop() {
-                Some(piece) => freed += piece.payload().max(1),
+                Some(patch) => freed += patch.write.payload().clamp(1, patch.extent.len),
                 None => drop(layer.remove()),
             }
         }

@@ -11,7 +11,7 @@ use super::kept::{Place, Source};
 use super::layer::Layer;
 use super::leaf::{Block, Entry, Leaf};
 use super::overlay::Overlay;
-use super::patches::Patches;
+use super::patches::{Patch, Patches};
 use super::root::Root;
 use super::stacks::LayerId;
 use crate::checksum;
@@ -80,6 +80,8 @@ pub(super) struct Span {
 
 enum Found {
     Content(Content),
+    /// Data in memory, which has yet to be verified.
+    Patch(Patch),
     DamagedPage(Leaf, Damage),
     /// Blocks that are adjacent both in the volume and on disk.
     Blocks(Vec<Entry>),
@@ -169,6 +171,11 @@ impl<'a> Lookup<'a> {
                     continue;
                 }
                 Some(Found::Blocks(entries)) => last = Some(Source::Entries(entries)),
+                Some(Found::Patch(patch)) => {
+                    let first = patch.verified().swap_remove(0);
+                    bytes.end = first.extent().end();
+                    last = Some(Source::Content(first.content));
+                }
                 Some(Found::Content(content)) => last = Some(Source::Content(content)),
             }
             break;
@@ -191,6 +198,13 @@ impl<'a> Lookup<'a> {
             Found::Blocks(entries) => entries,
             Found::Content(content) => {
                 pieces.push(Piece { offset: start, content: content.slice(0..end - start) });
+                return Ok(());
+            }
+            Found::Patch(patch) => {
+                let verified = patch.clip(start..end).verified();
+                let damage = verified.iter().any(Piece::is_lost).then_some(Damage::Corrupt);
+                self.damage = self.damage.max(damage);
+                pieces.extend(verified);
                 return Ok(());
             }
             Found::DamagedPage(..) => {
@@ -414,13 +428,16 @@ impl OpenLeaf {
 }
 
 fn probe_patches(patches: &Patches, bytes: &mut Range<u64>) -> Option<Found> {
-    let piece = patches.within(bytes.clone()).next()?;
-    if piece.offset > bytes.start {
-        bytes.end = piece.offset;
+    let patch = patches.within(bytes.clone()).next()?;
+    if patch.extent.offset > bytes.start {
+        bytes.end = patch.extent.offset;
         return None;
     }
-    bytes.end = piece.extent().end();
-    Some(Found::Content(piece.content))
+    bytes.end = patch.extent.end();
+    Some(match &patch.write.content {
+        Content::Data(_) => Found::Patch(patch),
+        uniform => Found::Content(uniform.slice(0..patch.extent.len)),
+    })
 }
 
 /// Returns whether `blocks` contains the start of `bytes`. It shortens `bytes` to the end of

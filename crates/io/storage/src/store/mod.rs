@@ -40,6 +40,7 @@ use std::sync::{Arc, Weak};
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::store::{Change, Query};
+use twinsite_protocol::types::summed::Summed;
 
 pub(crate) use self::edit::NewRoot;
 use self::flushed::FlushedGeneration;
@@ -220,11 +221,11 @@ impl Store {
         Arc::make_mut(&mut self.stacks)
     }
 
-    fn patch(&mut self, layer: LayerId, pieces: impl IntoIterator<Item = Piece>) {
+    fn patch(&mut self, layer: LayerId, pieces: impl IntoIterator<Item: Into<Summed>>) {
         let patches = self.active.entry(layer).or_default();
-        for piece in pieces {
+        for piece in pieces.into_iter().map(Into::into) {
             self.flushed.release(piece.payload());
-            patches.insert(piece);
+            patches.insert(piece.into());
         }
     }
 }

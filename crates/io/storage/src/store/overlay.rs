@@ -9,7 +9,7 @@
 //! An overlay is never merged back. It goes when all its blocks have been written or repaired.
 
 use serde::{Deserialize, Serialize};
-use twinsite_protocol::types::extent::{BLOCK, Piece};
+use twinsite_protocol::types::extent::BLOCK;
 
 use super::layer::{self, Edits};
 use super::leaf::Leaf;
@@ -97,8 +97,7 @@ impl Overlays {
         });
         let Overlay::Sectors { patches, .. } = &mut self.0[top] else { unreachable!() };
         // A slice would keep the whole buffer of its write in memory.
-        let pieces = written.within(block * BLOCK..(block + 1) * BLOCK);
-        pieces.for_each(|Piece { offset, content }| patches.insert_copy(offset, content));
+        written.within(block * BLOCK..(block + 1) * BLOCK).for_each(|it| patches.insert_copy(&it));
     }
 
     /// Whether [`keep_sectors`](Overlays::keep_sectors) needs no new overlay for `block`.

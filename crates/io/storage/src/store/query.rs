@@ -145,13 +145,13 @@ impl PendingRead {
 fn copy_patches(patches: &Patches, extents: &mut Vec<Extent>) -> Patches {
     let (mut copy, mut count) = (Patches::default(), 0);
     for (index, extent) in extents.iter_mut().enumerate() {
-        for piece in patches.within(extent.offset..extent.end()) {
+        for patch in patches.within(extent.offset..extent.end()) {
             if count == PATCHES_MAX {
-                extent.len = (piece.offset - piece.offset % BLOCK).saturating_sub(extent.offset);
+                extent.len = (patch.extent.blocks().start * BLOCK).saturating_sub(extent.offset);
                 extents.truncate(index + 1);
                 return copy;
             }
-            copy.insert(piece);
+            copy.insert(patch);
             count += 1;
         }
     }

@@ -223,7 +223,7 @@ fn a_stale_block_is_lost_even_if_both_versions_end_in_their_own_crc() {
         let mut block = vec![version; BLOCK as usize - 4];
         block.extend(crc_fast::crc32_iscsi(&block).to_le_bytes());
         let piece = Piece { offset: 0, content: Content::Data(block.into()) };
-        rig.store.apply(Change::Write { volume: image_id(0), piece });
+        rig.store.apply(Change::Write { volume: image_id(0), piece: piece.into() });
         rig.checkpoint();
         rig.disk.clone()
     };

@@ -1,5 +1,6 @@
 //! The storage crate, from the outside.
 
+mod bad_memory;
 mod crashes;
 mod dirty_maps;
 mod engine;

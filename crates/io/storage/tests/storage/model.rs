@@ -79,9 +79,10 @@ pub(crate) fn image_id(volume: u64) -> ImageId {
 impl Op {
     pub(crate) fn change(&self) -> Option<Change> {
         Some(match *self {
-            Op::Write { volume, ref sectors, value } => {
-                Change::Write { volume: image_id(volume), piece: piece(sectors.clone(), value) }
-            }
+            Op::Write { volume, ref sectors, value } => Change::Write {
+                volume: image_id(volume),
+                piece: piece(sectors.clone(), value).into(),
+            },
             Op::Stage { volume, ref sectors, cut, values } => Change::Stage {
                 volume: image_id(volume),
                 pieces: [sectors.start..cut, cut..sectors.end]

@@ -264,7 +264,7 @@ fn an_unreadable_block_of_zeros_reads_the_same_whatever_else_fails_in_passing() 
     at_every_read(|reads| {
         let (mut rig, extent) = (Rig::new(GEOMETRY), Extent::of_blocks(0..1));
         let piece = Piece { offset: 0, content: Content::Data(vec![0; 4096].into()) };
-        rig.store.apply(Change::Write { volume: image_id(0), piece });
+        rig.store.apply(Change::Write { volume: image_id(0), piece: piece.into() });
         rig.run([write(64..72, 1)]);
         rig.checkpoint();
         fail_blocks(&mut rig, |file| file.kind() == FileKind::Data);

@@ -118,7 +118,7 @@ impl Rig {
             Some(Change::Write { piece, .. }) => Some(piece),
             _ => None,
         };
-        self.journal.append_any(Lsn(self.ops.len() as u64 + 1), &op, write.as_ref(), lazy);
+        self.journal.append_any(Lsn(self.ops.len() as u64 + 1), &op, write.as_deref(), lazy);
         self.ops.push(op);
     }
 

@@ -147,7 +147,7 @@ impl Scene {
             origin,
             volume: VOLUME,
             token: host.token,
-            piece,
+            piece: piece.into(),
             first: true,
             place: None,
         })

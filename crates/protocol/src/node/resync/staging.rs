@@ -164,8 +164,11 @@ impl DurableReplica {
                 staging.volumes.insert(*volume);
                 let (volume, pieces) = (image(volume), pieces.clone());
                 if mutants::active(Mutant::ResyncInPlace) {
-                    return changes
-                        .extend(pieces.into_iter().map(|piece| Change::Write { volume, piece }));
+                    return changes.extend(
+                        pieces
+                            .into_iter()
+                            .map(|piece| Change::Write { volume, piece: piece.into() }),
+                    );
                 }
                 changes.push(Change::Stage { volume, pieces });
             }

@@ -158,7 +158,7 @@ mod tests {
         let id = queries.begin(volume.group, Purpose::Survey(Attempt(0)));
         for block in (0..1000).step_by(2) {
             let piece = Piece { offset: block * BLOCK, content: Content::Zero(BLOCK) };
-            queries.note_changes(&[Change::Write { volume, piece }]);
+            queries.note_changes(&[Change::Write { volume, piece: piece.into() }]);
         }
         let lost = |block| Piece { offset: block * BLOCK, content: Content::Lost(BLOCK) };
         let span = Answer::Read(vec![lost(10), lost(12)]).lost_span().unwrap();

@@ -172,7 +172,7 @@ mod tests {
             origin,
             volume: VolumeId(0),
             token: Default::default(),
-            piece,
+            piece: piece.into(),
             first: true,
             place: None,
         }

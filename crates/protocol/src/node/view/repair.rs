@@ -331,8 +331,14 @@ mod tests {
             fingerprint: Default::default(),
         };
         let piece = Piece { offset: SECTOR, content: Content::Zero(SECTOR) };
-        let write =
-            Write { origin, volume, token: Default::default(), piece, first: true, place: None };
+        let write = Write {
+            origin,
+            volume,
+            token: Default::default(),
+            piece: piece.into(),
+            first: true,
+            place: None,
+        };
         repairer.exclude_written(&Entry::Write(write));
 
         let before = Extent { offset: 0, len: SECTOR };

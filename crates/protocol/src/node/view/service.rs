@@ -481,6 +481,9 @@ impl OpenView {
             } else if self.is_overtaken(&entry, mark.map(Mark::Time)) {
                 let mark = cx.shared.writes.new_mark(cx.now);
                 cx.reply(caller, Reply::Overtaken(mark));
+            } else if matches!(&entry, Entry::Write(write) if !write.piece.is_intact()) {
+                // Every member would get this copy. From here on, bad memory spoils only some.
+                cx.reply(caller, Reply::Retry);
             } else {
                 let cost = crate::window::cost(entry.payload());
                 admitted_bytes += cost;

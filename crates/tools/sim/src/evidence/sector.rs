@@ -113,7 +113,7 @@ fn batch_and_page() -> (Sector, Sector) {
         recover(disk, Geometry::TINY, NodeId(0), 0).expect("an empty disk can be formatted");
     store.apply(Change::Write {
         volume: ImageId { group: GroupId(0), volume: VolumeId(0) },
-        piece: fill(Tag(0), Extent::of_blocks(0..3), Pattern::Plain),
+        piece: fill(Tag(0), Extent::of_blocks(0..3), Pattern::Plain).into(),
     });
     let saved = Checkpoint::begin(&mut journal, &mut store, Lsn(0), Vec::new().into()).save(disk);
     journal.append(Lsn(1), &Record::Flush);

@@ -41,8 +41,8 @@ fn zeros(block: u64) -> Piece {
 fn changes() -> [Change; 5] {
     let (group, volume) = (GROUP, VOLUME);
     [
-        Change::Write { volume, piece: data(0) },
-        Change::Write { volume, piece: data(5) },
+        Change::Write { volume, piece: data(0).into() },
+        Change::Write { volume, piece: data(5).into() },
         Change::Stage { volume, pieces: vec![data(1), zeros(4)] },
         Change::AdmitStaged { group },
         Change::Stage { volume, pieces: vec![data(2), zeros(8)] },
