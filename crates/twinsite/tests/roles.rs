@@ -1,5 +1,6 @@
 //! The node, the gateway and the witness as processes, each alone with nothing in reach.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
@@ -177,6 +178,26 @@ fn each_refuses_a_folder_of_another_owner_or_format() {
             std::fs::write(setup.dir().join("FORMAT"), marker).unwrap();
             setup.expect_refusal(marker.rsplit(' ').next().unwrap());
         }
+    }
+}
+
+#[test]
+fn each_stops_at_a_file_of_an_unknown_format_and_touches_nothing() {
+    // The CRC-32C of this text is well known.
+    let intact = [&b"123456789"[..], &0xe306_9283_u32.to_le_bytes()].concat();
+    let of_all = ROLES.map(|role| (role, "removed-nodes"));
+    let of_gateways = ["directory-6", "sessions-2", "cuts-1"].map(|file| ("gateway", file));
+    for (role, file) in [of_all, of_gateways].concat() {
+        let setup = Setup::new(role);
+        drop(setup.start().unwrap());
+        std::fs::write(setup.dir().join(file), &intact).unwrap();
+        let files = || {
+            let paths = std::fs::read_dir(setup.dir()).unwrap().map(|it| it.unwrap().path());
+            BTreeSet::from_iter(paths.map(|path| (std::fs::read(&path).ok(), path)))
+        };
+        let before = files();
+        setup.expect_refusal(&format!("{file}: it is intact but of an unknown format"));
+        assert!(files() == before, "the {role} has changed its folder");
     }
 }
 

@@ -11,7 +11,7 @@ use twinsite_protocol::types::extent::BLOCK;
 
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, STEP, read_in_steps, write_in_steps};
-use crate::recovery::OpenError;
+use crate::error::OpenError;
 use crate::store::Root;
 
 /// A chain may grow by half of its initial length plus this many bytes.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use twinsite_formats::decode_exactly;
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::EncodedState;
@@ -20,10 +21,11 @@ use twinsite_protocol::types::store::EncodedState;
 use crate::chain::Chain;
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, read_in_steps, write_in_steps};
+use crate::error::OpenError;
+use crate::format::Format;
+use crate::format_12;
 use crate::journal::{Journal, ReplayPoint, Superblock};
-use crate::marker::FORMAT;
 use crate::parts::{FiledParts, PartTable};
-use crate::recovery::OpenError;
 use crate::store::{FrozenStore, NewRoot, Root, Store};
 
 /// A checkpoint in progress. It is taken in three steps, `begin`, `save` and `finish`, between
@@ -52,6 +54,9 @@ pub(crate) struct Saved<S = Root> {
     /// checkpoint is due, so that one's state does know.
     pub(crate) losses: BTreeSet<GroupId>,
     pub(crate) parts: PartTable,
+    /// That of `state`, and of the journal's records after `point`. It seeds the file's checksum.
+    #[serde(skip)]
+    pub(crate) format: Format,
 }
 
 impl Checkpoint {
@@ -103,7 +108,8 @@ impl Checkpoint {
         let (point, state, chain) = (self.point, self.state.rest.clone(), self.chain);
         let bare = chain.map(|_| root.without_map());
         let (root, losses) = (bare.as_ref().unwrap_or(root), self.losses.clone());
-        let encoded = Saved { point, root, state, chain, losses, parts: table.clone() }.encode();
+        let (parts, format) = (table.clone(), Format::CURRENT);
+        let encoded = Saved { point, root, state, chain, losses, parts, format }.encode();
         Superblock::record_begun(disk, &point)?;
         write_copy(disk, 0, &encoded)?;
         write_copy(disk, 1, &encoded)?;
@@ -140,13 +146,13 @@ impl Checkpoint {
 impl Saved<&Root> {
     fn encode(&self) -> Vec<u8> {
         let mut encoded = postcard::to_stdvec(self).expect("a checkpoint can be encoded");
-        encoded.extend(checksum::of_bytes(FORMAT, &encoded).to_le_bytes());
+        encoded.extend(checksum::of_bytes(self.format.0.into(), &encoded).to_le_bytes());
         encoded
     }
 }
 
 impl Saved {
-    /// Whether the folder holds a checkpoint that `node` wrote in this format.
+    /// Whether the folder holds a checkpoint that `node` wrote in a known format.
     pub(crate) fn exists_for(disk: &mut impl Disk, node: NodeId) -> Result<bool, DiskError> {
         let copies = [read_copy(disk, 0)?, read_copy(disk, 1)?];
         Ok(copies
@@ -196,7 +202,13 @@ impl Saved {
             }
         }
         let copies = copies.map(Option::unwrap_or_default);
-        if copies.iter().all(|copy| intact(copy).is_none()) {
+        let formats = copies.each_ref().map(|copy| Some(intact(copy)?.0));
+        if let Some(Format(later)) = formats.into_iter().flatten().find(|it| !it.is_known()) {
+            return Err(OpenError::UnknownFormat {
+                found: format!("a checkpoint of format {later}"),
+            });
+        }
+        if formats == [None, None] {
             return Err(OpenError::CorruptCheckpoints);
         }
         let differ = copies[0] != copies[1];
@@ -218,15 +230,18 @@ impl Saved {
     }
 
     fn decode(encoded: &[u8]) -> Option<Saved> {
-        let checkpoint: Saved = postcard::from_bytes(intact(encoded)?).ok()?;
+        let (format, body) = intact(encoded).filter(|(format, _)| format.is_known())?;
+        let body = format.upgraded(body, &format_12::CHECKPOINT).ok()?;
+        let checkpoint: Saved = Saved { format, ..decode_exactly(&body).ok()? };
         (checkpoint.point.is_valid() && checkpoint.root.is_valid()).then_some(checkpoint)
     }
 }
 
-/// The body of a copy that passes its checksum, which a copy in another format does not.
-fn intact(encoded: &[u8]) -> Option<&[u8]> {
+/// The format and the body of a copy that passes its checksum.
+fn intact(encoded: &[u8]) -> Option<(Format, &[u8])> {
     let (body, sum) = encoded.split_last_chunk()?;
-    (checksum::of_bytes(FORMAT, body) == u64::from_le_bytes(*sum)).then_some(body)
+    let passes = |Format(seed)| checksum::of_bytes(seed.into(), body) == u64::from_le_bytes(*sum);
+    Some((Format::find(passes)?, body))
 }
 
 fn write_copy(disk: &mut impl Disk, copy: u8, encoded: &[u8]) -> Result<(), DiskError> {

@@ -5,8 +5,10 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use crate::disk::{DiskError, FileDisk};
-use crate::marker::{self, Owner};
-use crate::recovery::OpenError;
+use crate::error::OpenError;
+use crate::format::Format;
+use crate::marker;
+use crate::owner::Owner;
 
 /// An exclusive lock on a folder, held until it is dropped or the process ends.
 #[derive(Debug)]
@@ -26,17 +28,20 @@ pub struct ClaimError {
 
 impl Folder {
     /// Creates the folder if need be, locks it, and checks that it is `owner`'s or marks it so.
+    /// From then on an older release refuses it.
+    ///
     /// A node's folder is claimed by [`crate::Engine::open`] instead.
     pub fn claim(path: &Path, owner: Owner) -> Result<Folder, ClaimError> {
         let claim = || {
             let folder = Folder::lock(path)?;
             let disk = &mut FileDisk::new(path);
-            let has_copy = marker::has_copy(disk, owner)?;
-            if has_copy && marker::is_lost(disk, owner)? {
-                marker::restore(disk, owner)?;
+            let copy = marker::read_copy(disk, owner)?;
+            if copy.is_some() && marker::is_lost(disk, owner)?
+                || marker::check_or_format(disk, owner, |_| Ok(()))? != Format::CURRENT
+            {
+                marker::write(disk, owner)?;
             }
-            marker::check_or_format(disk, owner, |_| Ok(()))?;
-            if !has_copy {
+            if copy != Some(Format::CURRENT) {
                 marker::write_copy(disk, owner)?;
             }
             Ok(folder)

@@ -19,10 +19,14 @@ mod checkpoint;
 mod checksum;
 pub mod disk;
 mod engine;
+mod error;
 mod folder;
+mod format;
+pub mod format_12;
 mod geometry;
 mod journal;
 mod marker;
+mod owner;
 mod parts;
 mod quarantine;
 mod ranges;
@@ -34,9 +38,11 @@ pub use disk::{
     Disk, DiskError, FileDisk, FileFault, FileId, FileKind, ReadDisk, ReadFault, SimDisk,
 };
 pub use engine::{Engine, EngineOptions};
+pub use error::{OpenError, Senseless};
 pub use folder::{ClaimError, Folder};
+pub use format::Format;
 pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};
-pub use marker::Owner;
-pub use recovery::{Fold, OpenError, Recovered, Senseless, recover, recover_as};
+pub use owner::Owner;
+pub use recovery::{Fold, Recovered, recover, recover_as};
 pub use store::{Hole, PendingRead, Store};

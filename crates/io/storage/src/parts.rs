@@ -16,11 +16,13 @@ use twinsite_protocol::types::store::Part;
 
 use crate::checksum;
 use crate::disk::{Disk, DiskError, FileId, Patience, STEP, salvage, try_read};
+use crate::error::OpenError;
 use crate::geometry::Shape;
-use crate::marker::FORMAT;
-use crate::recovery::OpenError;
 
 const FILES: [FileId; 2] = [FileId::Parts(0), FileId::Parts(1)];
+
+/// Seeds the checksums. It is the same in every format, since a part outlasts an upgrade.
+const SEED: u64 = 12;
 
 /// What a checkpoint file says of its state's parts.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -88,7 +90,7 @@ impl FiledParts {
                         table.entries.push(Entry::Inline(encoded.into()));
                         continue;
                     }
-                    let (len, sum) = (encoded.len() as u64, checksum::of_bytes(FORMAT, &encoded));
+                    let (len, sum) = (encoded.len() as u64, checksum::of_bytes(SEED, &encoded));
                     encoded.resize(encoded.len().next_multiple_of(BLOCK as usize), 0);
                     let offset = free.take(encoded.len() as u64);
                     FILES.into_iter().try_for_each(|file| disk.write_at(file, offset, &encoded))?;
@@ -190,7 +192,7 @@ impl Place {
             Some(it) => salvage(disk, file, self.offset, &mut encoded, STEP, it)?.is_empty(),
         };
         Ok(match is_read {
-            true if checksum::of_bytes(FORMAT, &encoded) == self.sum => Found::Good(encoded),
+            true if checksum::of_bytes(SEED, &encoded) == self.sum => Found::Good(encoded),
             true => Found::Corrupt,
             false => Found::Unreadable,
         })

@@ -19,11 +19,10 @@
 //! next start tries again. The same holds for a record that passes its checksum and
 //! [makes no sense](Senseless), unless every shard has another member.
 //!
-//! Recovery cannot report a journal that has lost only its last batches, if a power loss has also taken
-//! the file that says where it ends back to before them. That file is synced whenever the journal
-//! is idle. The folder is then exactly as it was at an earlier moment, so only the witness or
-//! another replica can detect the loss.
+//! The same step upgrades a folder of [format 12](format_12). Its checkpoint and records are converted
+//! as they are read. Once all have been, the marker is raised, and the new checkpoint is saved.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -34,14 +33,17 @@ use twinsite_protocol::node::{DurableState, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::{Change, EncodedState, Part};
-use twinsite_protocol::types::validate::{Invalid, Validity};
+use twinsite_protocol::types::validate::Validity;
 
 use crate::checkpoint::{Checkpoint, Saved};
 use crate::disk::{Disk, DiskError, FileId};
+use crate::error::{OpenError, Senseless};
+use crate::format::Format;
 use crate::geometry::Geometry;
 use crate::journal::{Journal, Replay, ReplayPoint, Superblock};
-use crate::marker::{self, Owner};
+use crate::owner::Owner;
 use crate::store::{Root, Store};
+use crate::{format_12, marker};
 
 /// The result of recovery. Everything in it is durable.
 pub struct Recovered<L = DurableState> {
@@ -123,54 +125,6 @@ impl Fold for DurableState {
     }
 }
 
-/// Why a folder cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    #[error("another process is using it")]
-    InUse,
-    #[error("it is not empty (it holds {name:?}) and twinsite did not format it")]
-    Foreign { name: String },
-    #[error("it has an unknown format ({found:?})")]
-    UnknownFormat { found: String },
-    #[error("it belongs to {found}, not to {expected}")]
-    WrongOwner { found: String, expected: Owner },
-    #[error("both copies of its checkpoint fail their checksums or belong to another node")]
-    CorruptCheckpoints,
-    #[error(
-        "its checkpoint cannot be read, and nothing has been changed; if the disk cannot be mended, empty the folder"
-    )]
-    UnreadableCheckpoint,
-    #[error(
-        "its journal cannot be read after record {}, and may hold writes that no other node has; start the node again once the disk has been mended, or create the file {} in the folder to give those writes up",
-        after.0,
-        FileId::GiveUpJournal
-    )]
-    UnreadableJournal { after: Lsn },
-    #[error("its checkpoint passes its checksum but makes no sense")]
-    NoCheckpoint,
-    #[error("the checkpoint of record {} is intact, but this version cannot decode it: {reason}", lsn.0)]
-    Undecodable { lsn: Lsn, reason: postcard::Error },
-    #[error(
-        "its journal makes no sense after record {} ({reason}), and may hold writes that no other node has; create the file {} in the folder to give those writes up",
-        after.0,
-        FileId::GiveUpJournal
-    )]
-    SenselessJournal { after: Lsn, reason: Senseless },
-    #[error(transparent)]
-    Disk(#[from] DiskError),
-}
-
-/// What is wrong with a part of the journal that passes its checksum.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum Senseless {
-    #[error("a batch does not hold the records that come next")]
-    Batch,
-    #[error("a record cannot be decoded: {0}")]
-    Encoding(#[from] postcard::Error),
-    #[error(transparent)]
-    Record(#[from] Invalid),
-}
-
 /// Formats an empty folder, or recovers a used one. `seed` must be drawn at random for each call,
 /// so that neither a host's data nor an old batch can be mistaken for a batch of the new
 /// incarnation.
@@ -192,35 +146,57 @@ pub fn recover_as<L: Fold>(
 ) -> Result<Recovered<L>, OpenError> {
     assert!(geometry.is_valid(), "{geometry:?} is not valid");
     if marker::is_lost(disk, Owner::Node(node))? && Saved::exists_for(disk, node)? {
-        marker::restore(disk, Owner::Node(node))?;
+        marker::write(disk, Owner::Node(node))?;
     }
-    marker::check_or_format(disk, Owner::Node(node), |disk| {
+    let marked = marker::check_or_format(disk, Owner::Node(node), |disk| {
         Journal::reserve(disk, geometry)?;
         let mut store = Store::restore(Root::empty(geometry.store), None);
         let point = ReplayPoint::first(geometry, node, seed);
         open_incarnation(disk, point, &mut store, &L::default(), BTreeSet::new()).map(drop)
     })?;
+    recover_marked(disk, geometry, node, seed, marked).map_err(|error| match error {
+        // The caller would start with an empty disk, and an upgrade does this to every copy at once.
+        OpenError::CorruptCheckpoints if marked != Format::CURRENT => {
+            OpenError::NotUpgraded(error.into())
+        }
+        _ => error,
+    })
+}
+
+/// Recovers a folder whose marker is `node`'s, and has the format `marked`.
+fn recover_marked<L: Fold>(
+    disk: &mut impl Disk,
+    geometry: Geometry,
+    node: NodeId,
+    seed: u64,
+    marked: Format,
+) -> Result<Recovered<L>, OpenError> {
     // A process that was killed may have left writes that are readable but not yet durable.
     disk.sync_folder()?;
     disk.sync(FileId::Ring)?;
     disk.sync(FileId::Spill)?;
 
     let superblock = Superblock::read(disk)?;
-    let Saved { point, root, state, chain, losses, parts } = Saved::load(disk, &superblock, node)?;
+    let Saved { point, root, mut state, chain, losses, parts, format } =
+        Saved::load(disk, &superblock, node)?;
     let (parts, filed_parts) = parts.load(disk, L::decode_part)?;
-    let mut durable_state = L::decode(EncodedState { rest: state, parts })
-        .map_err(|reason| OpenError::Undecodable { lsn: point.lsn, reason })?;
+    let undecodable = |reason| OpenError::Undecodable { lsn: point.lsn, reason };
+    if let Cow::Owned(upgraded) = format.upgraded(&state, &format_12::STATE).map_err(undecodable)? {
+        state = upgraded.into();
+    }
+    let mut durable_state = L::decode(EncodedState { rest: state, parts }).map_err(undecodable)?;
     let short_files = root.short_files(disk)?;
     let mut store = Store::restore(root, chain);
     store.filed_parts = Arc::new(filed_parts);
     let mut replay = Replay::new(point);
-    while let Some(record) = replay.next_record(disk, |it| decode(it, &durable_state))? {
+    while let Some(record) = replay.next_record(disk, |it| decode(it, format, &durable_state))? {
         apply(&record, &mut durable_state, &mut store);
     }
     let may_give_up = disk.size(FileId::GiveUpJournal)?.is_some();
     if let Some(obstacle) = replay.obstacle()
         && !may_give_up
         && (matches!(obstacle, OpenError::UnreadableJournal { .. })
+            || format != Format::CURRENT
             || durable_state.has_lone_copy()
             || replay.rest_may_leave_alone(disk)?)
     {
@@ -235,6 +211,9 @@ pub fn recover_as<L: Fold>(
     }
     let last = Lsn(replay.last().0 + u64::from(damaged));
 
+    if marked != Format::CURRENT {
+        marker::write(disk, Owner::Node(node))?;
+    }
     // The files are about to be given their full lengths, so that the damage is reported only once.
     // If a crash interrupts that, the next recovery must still come to the same verdict.
     match damaged {
@@ -256,8 +235,12 @@ pub fn recover_as<L: Fold>(
     Ok(Recovered { durable_state, last, damaged, losses, journal, store })
 }
 
-fn decode<L: Fold>(encoded: &[u8], durable_state: &L) -> Result<L::Record, Senseless> {
-    let record = postcard::from_bytes(encoded)?;
+fn decode<L: Fold>(
+    encoded: &[u8],
+    format: Format,
+    durable_state: &L,
+) -> Result<L::Record, Senseless> {
+    let record = postcard::from_bytes(&format.upgraded(encoded, &format_12::RECORD)?)?;
     durable_state.check(&record)?;
     Ok(record)
 }
@@ -281,4 +264,11 @@ fn open_incarnation(
     checkpoint.save(disk)?;
     checkpoint.finish_store(store);
     Ok(checkpoint.losses())
+}
+
+#[test]
+fn the_format_is_pinned() {
+    format_12::CHECKPOINT.pin::<Saved>();
+    format_12::STATE.pin::<DurableState>();
+    format_12::RECORD.pin::<Record>();
 }

@@ -8,6 +8,7 @@
 //! way from there to the disk.
 
 mod checksummed;
+mod format_12;
 pub mod gateway;
 mod mailbox;
 mod monitor;

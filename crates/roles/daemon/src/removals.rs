@@ -8,7 +8,7 @@ use twinsite_identity::Credential;
 use twinsite_net::Revocations;
 use twinsite_protocol::types::ids::Peer;
 
-use crate::checksummed;
+use crate::{checksummed, format_12};
 
 const FILE: &str = "removed-nodes";
 
@@ -16,8 +16,11 @@ const FILE: &str = "removed-nodes";
 type Save = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 /// Returns the list for the exchange with the manager, and the set for the network, which follows
-/// it. The folder must have been claimed.
-pub(crate) fn load(dir: &Path, credential: &Credential) -> (KnownRemovals, Revocations) {
+/// it. The folder must be claimed before that exchange begins.
+pub(crate) fn load(
+    dir: &Path,
+    credential: &Credential,
+) -> io::Result<(KnownRemovals, Revocations)> {
     load_with(dir, credential, |save| save())
 }
 
@@ -26,9 +29,10 @@ pub(crate) fn load_with(
     dir: &Path,
     credential: &Credential,
     run: impl Fn(Save) -> io::Result<()> + Send + Sync + 'static,
-) -> (KnownRemovals, Revocations) {
+) -> io::Result<(KnownRemovals, Revocations)> {
     let (path, revocations) = (dir.join(FILE), Revocations::default());
-    let (authorities, mut durable): (Vec<Vec<u8>>, SavedRemovals) = checksummed::load(&path);
+    let (authorities, mut durable): (Vec<Vec<u8>>, SavedRemovals) =
+        checksummed::load(&path, &format_12::REMOVALS)?;
     // The list names the nodes of the authorities that were trusted when it was saved. The folder
     // may be left from another cluster, whose nodes had the same ids.
     let is_ours = credential.authorities().iter().any(|ours| authorities.contains(ours));
@@ -42,7 +46,7 @@ pub(crate) fn load_with(
         let (path, credential, removals) = (path.clone(), credential.clone(), removals.clone());
         run(Box::new(move || checksummed::save(&path, &(credential.authorities(), removals))))
     });
-    (known, revocations)
+    Ok((known, revocations))
 }
 
 #[cfg(test)]
@@ -60,8 +64,9 @@ mod tests {
         let (dir, trial, live) = (tempfile::tempdir().unwrap(), issue(), issue());
         let mut removals = Removals::default();
         removals.insert(NodeId(1), Removal { revision: 1, removed: true });
-        load(dir.path(), &trial).0.learn(SignedRemovals::new(removals, &trial));
-        let refuses = |credential| load(dir.path(), credential).1.contains(Peer::Node(NodeId(1)));
+        load(dir.path(), &trial).unwrap().0.learn(SignedRemovals::new(removals, &trial));
+        let refuses =
+            |credential| load(dir.path(), credential).unwrap().1.contains(Peer::Node(NodeId(1)));
         assert_eq!([&trial, &live].map(refuses), [true, false]);
     }
 
@@ -74,12 +79,15 @@ mod tests {
             Authority::generate().unwrap().issue(&identity, &Terms::default()).unwrap();
         let (dir, mut removals) = (tempfile::tempdir().unwrap(), Removals::default());
         removals.insert(NodeId(2), Removal { revision: 1, removed: true });
-        load(dir.path(), &credential).0.learn(SignedRemovals::new(removals.clone(), &credential));
+        load(dir.path(), &credential)
+            .unwrap()
+            .0
+            .learn(SignedRemovals::new(removals.clone(), &credential));
         let old = std::fs::read(dir.path().join(FILE)).unwrap();
         removals.insert(NodeId(1), Removal { revision: 2, removed: true });
-        load(dir.path(), &credential).0.learn(SignedRemovals::new(removals, &credential));
+        load(dir.path(), &credential).unwrap().0.learn(SignedRemovals::new(removals, &credential));
         std::fs::write(dir.path().join(FILE), old).unwrap();
-        let refuses = load(dir.path(), &credential).1.contains(Peer::Node(NodeId(1)));
+        let refuses = load(dir.path(), &credential).unwrap().1.contains(Peer::Node(NodeId(1)));
         assert!(refuses, "a removed node is accepted");
     }
 }

@@ -35,6 +35,7 @@ mod splits;
 mod stolen_credentials;
 mod try_script;
 mod uninvited;
+mod upgrade;
 mod volumes;
 mod waiting;
 mod witness;

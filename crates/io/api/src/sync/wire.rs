@@ -173,3 +173,15 @@ pub enum WitnessOrder {
     /// an unavailable group of which the witness has missed a change.
     Recall(Vec<Recollection>),
 }
+
+#[test]
+fn the_format_is_pinned() {
+    use twinsite_formats::pin_message;
+    use twinsite_protocol::types::ids::{GatewayId, NodeId, WitnessId};
+
+    type Exchange<Id, Body, Order> = (Call<Id, Body>, Reply<Order>);
+    pin_message::<Exchange<NodeId, NodeReport, NodeOrder>>("sync-node", NODE_PATH);
+    pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway", GATEWAY_PATH);
+    pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness", WITNESS_PATH);
+    pin_message::<super::Upload>("sync-excerpt", EXPORT_CHUNK_PATH);
+}

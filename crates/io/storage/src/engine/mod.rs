@@ -40,10 +40,11 @@ use self::readers::Readers;
 use self::threads::Threads;
 use self::warm_up::WarmUp;
 use crate::disk::DiskError;
+use crate::error::OpenError;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
 use crate::quarantine;
-use crate::recovery::{OpenError, Recovered, recover};
+use crate::recovery::{Recovered, recover};
 use crate::store::{FrozenStore, Store};
 
 /// How long a lazy record, which needs no prompt sync, may wait for an urgent record to share a

@@ -13,7 +13,7 @@ use super::end;
 use super::format::{Cursor, HEADER_LEN, Header, Incarnation, JournalFile, ReplayPoint};
 use super::superblock::{SUPERBLOCK_LEN, Superblock};
 use crate::disk::{Disk, DiskError, FileId, Patience, salvage};
-use crate::recovery::{OpenError, Senseless};
+use crate::error::{OpenError, Senseless};
 
 /// The bytes read at a time when searching for headers.
 const SCAN_STEP: u64 = 4 << 20;

@@ -157,3 +157,8 @@ fn keep_latest(leaves: &mut Vec<Leaf>) {
     leaves.retain(|leaf| leaf.entries > 0);
     leaves.shrink_to_fit();
 }
+
+#[test]
+fn the_format_is_pinned() {
+    twinsite_formats::pin_stored::<Step>("node-map-step");
+}

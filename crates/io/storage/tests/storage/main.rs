@@ -15,3 +15,4 @@ mod parts;
 mod read_faults;
 mod rig;
 mod store;
+mod upgrade;

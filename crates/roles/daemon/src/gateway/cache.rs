@@ -5,15 +5,13 @@ use std::path::Path;
 
 use twinsite_api::sync::Directory;
 
-use crate::checksummed;
+use crate::{checksummed, format_12};
 
-/// The cache's file name. It ends in the format's version, so a cache in another format is not
-/// found and counts as empty.
 const FILE: &str = "directory-6";
 
 /// A cache that is missing or damaged counts as empty. The manager fills it again.
-pub(super) fn load(dir: &Path) -> Directory {
-    checksummed::load(&dir.join(FILE))
+pub(super) fn load(dir: &Path) -> io::Result<Directory> {
+    checksummed::load(&dir.join(FILE), &format_12::DIRECTORY)
 }
 
 /// Replaces the cache atomically.
@@ -29,10 +27,10 @@ mod tests {
     #[test]
     fn a_cache_comes_back_whole_or_not_at_all() {
         let dir = tempfile::tempdir().unwrap();
-        assert_eq!(load(dir.path()), Directory::default());
+        assert_eq!(load(dir.path()).unwrap(), Directory::default());
         let directory = directory_of(&[("v", 1, 4096)]);
         save(dir.path(), &directory).unwrap();
-        assert_eq!(load(dir.path()), directory);
+        assert_eq!(load(dir.path()).unwrap(), directory);
 
         let good = std::fs::read(dir.path().join(FILE)).unwrap();
         for at in 0..good.len() {
@@ -40,7 +38,7 @@ mod tests {
             flipped[at] ^= 1;
             for damaged in [&flipped, &good[..at]] {
                 std::fs::write(dir.path().join(FILE), damaged).unwrap();
-                assert_eq!(load(dir.path()), Directory::default());
+                assert_eq!(load(dir.path()).unwrap(), Directory::default());
             }
         }
     }

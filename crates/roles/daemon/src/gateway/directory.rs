@@ -36,7 +36,7 @@ impl Volumes {
         manager: &Contact,
     ) -> io::Result<(Volumes, SyncThread)> {
         let (dir, saver) = (settings.dir.clone(), Saver::start("save-directory")?);
-        let cached = cache::load(&dir);
+        let cached = cache::load(&dir)?;
         let (publisher, directory) = watch::channel(cached.clone());
         let (confirmer, current_at) = watch::channel(None);
         let confirm =

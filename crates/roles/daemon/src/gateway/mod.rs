@@ -47,7 +47,7 @@ use self::listen::ExportAcl;
 use self::points::PointsFile;
 use self::saver::Saver;
 use crate::monitor::Monitor;
-use crate::{Args, process, removals};
+use crate::{Args, checksummed, format_12, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let backend = Rc::new(OnceCell::new());
@@ -68,15 +68,19 @@ async fn serve(
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
-    let listener = listen::listen(&settings).await?;
+    // Every file is read before any is written, in case one has an unknown format.
+    let unclosed = checksummed::load(&settings.dir.join(saved::SESSIONS), &format_12::SESSIONS)?;
+    let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
+    let (points_file, points) = PointsFile::open(&settings.dir)?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let saver = Saver::start("save-removals")?;
     let (removals, revocations) =
-        removals::load_with(&settings.dir, &credential, move |save| saver.run(save));
+        removals::load_with(&settings.dir, &credential, move |save| saver.run(save))?;
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
     let (volumes, _manager) = Volumes::follow(&settings, &manager)?;
+    let listener = listen::listen(&settings).await?;
     let revoked = revocations.subscribe();
     let network = Network::start(Options {
         credential,
@@ -95,20 +99,16 @@ async fn serve(
         Rc::new(NbdBackend::new(volumes, acl, monitor, process::busy_poll(settings.poll)));
     started.get_or_init(|| backend.clone());
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now());
-    let unclosed = saved::keep(&settings.dir, saved::SESSIONS, backend.unclosed_sessions());
+    saved::keep(&settings.dir, saved::SESSIONS, backend.unclosed_sessions());
     backend.recall(gateway.incarnation(), unclosed);
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
-    let (points_file, points) = PointsFile::open(&settings.dir)?;
     backend.keep_points(points_file);
     backend.follow_groups_of(&points);
-    let gateway = gateway.with_host_checks().with_acknowledged(points).with_cuts(saved::keep(
-        &settings.dir,
-        saved::CUTS,
-        backend.cuts(),
-    ));
+    saved::keep(&settings.dir, saved::CUTS, backend.cuts());
+    let gateway = gateway.with_host_checks().with_acknowledged(points).with_cuts(cuts);
     match drive(gateway, network, &*backend).await? {}
 }
 

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::sleep;
@@ -17,13 +16,12 @@ pub(super) const SESSIONS: &str = "sessions-2";
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// Returns what the last run saved, and from now on saves the latest value of `changes`.
-pub(super) fn keep<T>(dir: &Path, file: &'static str, mut changes: watch::Receiver<T>) -> T
+/// From now on, saves the latest value of `changes`.
+pub(super) fn keep<T>(dir: &Path, file: &'static str, mut changes: watch::Receiver<T>)
 where
-    T: Clone + Default + Send + Serialize + DeserializeOwned + 'static,
+    T: Clone + Send + Serialize + 'static,
 {
     let path = dir.join(file);
-    let saved = checksummed::load(&path);
     spawn_local(async move {
         let mut is_failing = false;
         while is_failing || changes.changed().await.is_ok() {
@@ -40,5 +38,4 @@ where
             }
         }
     });
-    saved
 }

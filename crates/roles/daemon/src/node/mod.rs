@@ -67,13 +67,13 @@ async fn serve(
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
     // The channel is unbounded because the engine must not block. The node's outstanding requests
     // limit its length.
+    let (removals, revocations) = removals::load(&settings.dir, &credential)?;
     let (deliver, completions) = mpsc::unbounded_channel();
     let options = engine_options(&settings);
     let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
     let (engine, durable_state, last) = tokio::task::spawn_blocking(recover).await??;
     let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
-    let (removals, revocations) = removals::load(&settings.dir, &credential);
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
 
     let (sender, mailbox) = mailbox();

@@ -6,12 +6,14 @@ use std::io::ErrorKind;
 use std::marker::PhantomData;
 use std::path::Path;
 
-use redb::{Database, ReadableTable, TableDefinition};
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableTable, StorageBackend, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinsite_protocol::types::ids::GroupId;
 
 use crate::checksummed::{create_private, decode, encode};
+use crate::format_12::GROUP_RECORD;
 
 const FILE: &str = "group-records.redb";
 const DRAFT: &str = "group-records.draft";
@@ -29,7 +31,8 @@ pub(super) struct GroupRecords<D> {
 impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
     /// Opens the database and returns its records. A damaged record is skipped and a damaged file
     /// is moved aside. That is safe because a witness treats what its disk says only as a lower
-    /// bound. Any other error says nothing about the records, so they are left for the next start.
+    /// bound. After any other error, such as a record of an unknown format, the records are left
+    /// for the next start.
     pub(super) fn open(dir: &Path) -> Result<(Self, Vec<(GroupId, D)>), redb::Error> {
         Self::load(dir).or_else(|error| {
             if !is_damage(&error) || std::fs::rename(dir.join(FILE), dir.join(SET_ASIDE)).is_err() {
@@ -45,18 +48,21 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
             create(dir)?;
         }
         // Without the check, redb may trust the file, and panic in a damaged page.
-        let database =
-            Database::builder().set_check_integrity_on_open(true).open(dir.join(FILE))?;
+        let mut builder = Database::builder();
+        builder.set_check_integrity_on_open(true);
+        // redb writes to what it opens, and a file of an unknown format must stay as it is.
+        let copy = builder.create_with_backend(in_memory(&dir.join(FILE))?)?;
         let mut known = Vec::new();
-        for entry in database.begin_write()?.open_table(TABLE)?.iter()? {
+        for entry in copy.begin_write()?.open_table(TABLE)?.iter()? {
             let (key, value) = entry?;
-            match decode(value.value()) {
-                Ok(entry) => known.push(entry),
-                Err(damage) => {
-                    tracing::warn!(group = %GroupId(key.value()), %damage, "ignored a group record")
+            match decode(value.value(), &GROUP_RECORD).map_err(|it| it.at(&dir.join(FILE)))? {
+                Some(entry) => known.push(entry),
+                None => {
+                    tracing::warn!(group = %GroupId(key.value()), "ignored a damaged group record")
                 }
             }
         }
+        let database = builder.open(dir.join(FILE))?;
         Ok((GroupRecords { database, group_record: PhantomData }, known))
     }
 
@@ -77,11 +83,18 @@ impl<D: Serialize + DeserializeOwned> GroupRecords<D> {
     }
 }
 
+fn in_memory(file: &Path) -> std::io::Result<InMemoryBackend> {
+    let (bytes, copy) = (std::fs::read(file)?, InMemoryBackend::new());
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, &bytes)?;
+    Ok(copy)
+}
+
 /// Whether the file was read, and what it holds is wrong.
 fn is_damage(error: &redb::Error) -> bool {
-    use redb::Error::{Corrupted, Io, TableIsMultimap, TableTypeMismatch, UpgradeRequired};
+    use redb::Error::{Corrupted, Io, TableIsMultimap, TableTypeMismatch};
     match error {
-        Corrupted(_) | UpgradeRequired(_) | TableIsMultimap(_) | TableTypeMismatch { .. } => true,
+        Corrupted(_) | TableIsMultimap(_) | TableTypeMismatch { .. } => true,
         Io(error) => matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof),
         _ => false,
     }
@@ -98,7 +111,10 @@ fn create(dir: &Path) -> Result<(), redb::Error> {
 
 #[cfg(test)]
 mod tests {
+    use twinsite_storage::Format;
+
     use super::*;
+    use crate::checksummed::encode_as;
 
     fn open(dir: &Path) -> (GroupRecords<String>, Vec<(GroupId, String)>) {
         GroupRecords::open(dir).unwrap()
@@ -166,6 +182,24 @@ mod tests {
         assert!(file.is_symlink() && !dir.path().join(SET_ASIDE).exists());
         std::fs::rename(&elsewhere, &file).unwrap();
         assert_eq!(open(dir.path()).1, [(GroupId(1), "kept".to_owned())]);
+    }
+
+    #[test]
+    fn a_record_of_an_unknown_format_stops_every_start() {
+        let later = encode_as(Format(14), &(GroupId(1), "a record"));
+        for unknown in [later, encode(&(GroupId(1), "a record", "with a further field"))] {
+            let dir = tempfile::tempdir().unwrap();
+            let (group_records, _) = open(dir.path());
+            let transaction = group_records.database.begin_write().unwrap();
+            transaction.open_table(TABLE).unwrap().insert(1, &*unknown).unwrap();
+            transaction.commit().unwrap();
+            let left_open = std::fs::read(dir.path().join(FILE)).unwrap();
+            drop(group_records);
+            std::fs::write(dir.path().join(FILE), &left_open).unwrap();
+            let error = GroupRecords::<String>::open(dir.path()).err().unwrap();
+            assert!(error.to_string().contains("unknown format"), "{error}");
+            assert!(std::fs::read(dir.path().join(FILE)).unwrap() == left_open);
+        }
     }
 
     #[test]

@@ -35,7 +35,7 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let _folder = Folder::claim(&settings.dir, Owner::Witness(settings.id))?;
     let monitor = Monitor::start(Role::Witness(settings.id), &[], settings.metrics)?;
     let (address, metrics_cell) = (settings.manager, monitor.metrics_cell());
-    let (removals, revocations) = removals::load(&settings.dir, &credential);
+    let (removals, revocations) = removals::load(&settings.dir, &credential)?;
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
     let (group_records, known) = GroupRecords::open(&settings.dir)
         .with_context(|| format!("cannot read the group records in {}", settings.dir.display()))?;

@@ -9,7 +9,7 @@ use twinsite_storage::{
 
 const GEOMETRY: Geometry = Geometry { journal_bytes: 4096, ..Geometry::TINY };
 /// The version of the disk format, which seeds the checksum.
-const FORMAT: u64 = 12;
+const FORMAT: u64 = 13;
 /// A checkpoint begins with the salts of earlier runs. Any bytes will do for those, so none is edited.
 const SALTS_LEN: usize = 32 * 8;
 const GROUP: GroupId = GroupId(1);

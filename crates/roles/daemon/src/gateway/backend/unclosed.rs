@@ -177,3 +177,8 @@ mod tests {
         }
     }
 }
+
+#[test]
+fn the_format_is_pinned() {
+    crate::format_12::SESSIONS.pin::<UnclosedSessions>();
+}

@@ -79,7 +79,7 @@ impl PointsFile {
             }
             Vec::new()
         });
-        let (table, points) = Table::decode(bytes);
+        let (table, points) = Table::decode(bytes).map_err(|unknown| unknown.at(&path))?;
         if table.damaged_slots > 0 {
             let slots = table.damaged_slots;
             tracing::warn!(slots, "ignored the damaged slots of {}", path.display());

@@ -1,15 +1,17 @@
 //! The bytes of the file of points, which is changed in place.
 //!
 //! Each shard has a slot with two copies of its point, each under a checksum. A write that is torn
-//! leaves one of them whole, and changes no byte of another slot. A slot with neither is free.
+//! leaves one of them whole, and changes no byte of another slot. A free slot has checksums too,
+//! so one that has been zeroed counts as damaged.
 
 use std::collections::{BTreeSet, HashMap};
 
 use twinsite_protocol::gateway::{Acknowledged, PointChanges};
 use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
+use twinsite_storage::Format;
 
-use crate::checksummed;
+use crate::checksummed::{self, Unknown};
 
 const COPY_LEN: usize = 64;
 const SLOT_LEN: usize = 2 * COPY_LEN;
@@ -27,24 +29,29 @@ pub(super) struct Table {
     free: BTreeSet<usize>,
     /// The offsets of the pages that have yet to be written.
     dirty: BTreeSet<usize>,
-    /// How many slots were neither empty nor valid when the file was read.
+    /// How many slots were damaged when the file was read.
     pub(super) damaged_slots: usize,
 }
 
 impl Table {
     /// Returns the points in `bytes` too. Whatever is damaged is left out.
-    pub(super) fn decode(mut bytes: Vec<u8>) -> (Table, Acknowledged) {
-        if let Some(points) = decode_first_layout(&bytes) {
-            let mut table = Table::default();
-            table.apply(points.iter().map(|(id, point)| (*id, Some(*point))).collect());
-            return (table, points);
-        }
+    pub(super) fn decode(mut bytes: Vec<u8>) -> Result<(Table, Acknowledged), Unknown> {
         bytes.resize(bytes.len().next_multiple_of(PAGE_LEN), 0);
         let (mut table, mut points) = (Table { bytes, ..Table::default() }, Acknowledged::new());
+        // The free slots of 0.3 are zeros.
+        let (mut zeroed, mut is_of_0_3) = (0, false);
         for at in (0..table.bytes.len()).step_by(SLOT_LEN) {
             let slot = &table.bytes[at..][..SLOT_LEN];
-            let entry = slot.chunks(COPY_LEN).find_map(decode_copy);
-            table.damaged_slots += usize::from(entry.is_none() && *slot != [0; SLOT_LEN]);
+            let copy = slot.chunks(COPY_LEN).find_map(|it| checksummed::intact(it).transpose());
+            let mut entry = None;
+            match copy.transpose()? {
+                Some((format, body)) => {
+                    is_of_0_3 |= format == Format::OF_0_3;
+                    entry = decode_body(format, body).map_err(Unknown::Encoding)?;
+                }
+                None if *slot == [0; SLOT_LEN] => zeroed += 1,
+                None => table.damaged_slots += 1,
+            }
             // A shard has two slots if the write that freed one was lost.
             match entry.filter(|(id, point)| points.get(id) < Some(point)) {
                 Some((id, point)) => {
@@ -54,7 +61,10 @@ impl Table {
                 None => table.clear(at),
             }
         }
-        (table, points)
+        if !is_of_0_3 {
+            table.damaged_slots += zeroed;
+        }
+        Ok((table, points))
     }
 
     pub(super) fn apply(&mut self, changes: PointChanges) {
@@ -62,7 +72,7 @@ impl Table {
             match point {
                 Some(point) => {
                     let at = self.slots.get(&id).copied().unwrap_or_else(|| self.allocate(id));
-                    self.set(at, &encode_copy((id, point)));
+                    self.set(at, &encode_copy(Some((id, point))));
                 }
                 None => self.slots.remove(&id).into_iter().for_each(|at| self.clear(at)),
             }
@@ -83,7 +93,7 @@ impl Table {
         if self.free.is_empty() {
             let end = self.bytes.len();
             self.bytes.resize(end + PAGE_LEN, 0);
-            self.free.extend((end..end + PAGE_LEN).step_by(SLOT_LEN));
+            (end..end + PAGE_LEN).step_by(SLOT_LEN).for_each(|at| self.clear(at));
         }
         let at = self.free.pop_first().expect("a page has been added");
         self.slots.insert(id, at);
@@ -91,7 +101,7 @@ impl Table {
     }
 
     fn clear(&mut self, at: usize) {
-        self.set(at, &[0; COPY_LEN]);
+        self.set(at, &encode_copy(None));
         self.free.insert(at);
     }
 
@@ -101,21 +111,23 @@ impl Table {
     }
 }
 
-/// The file once held all the points under one checksum. A file that has been cut off after its first
-/// copy passes that checksum too, so the points must also encode to the same bytes.
-fn decode_first_layout(bytes: &[u8]) -> Option<Acknowledged> {
-    checksummed::decode(bytes).ok().filter(|points| checksummed::encode(points) == bytes)
-}
-
 /// The entry is padded with zeros, so that the checksum comes last.
-fn encode_copy(entry: Entry) -> [u8; COPY_LEN] {
+fn encode_copy(entry: Option<Entry>) -> [u8; COPY_LEN] {
     let mut copy = [0; COPY_LEN];
     let (body, checksum) = copy.split_last_chunk_mut().expect("a copy has room for a checksum");
     postcard::to_slice(&entry, body).expect("the largest entry fits");
-    *checksum = crc_fast::crc32_iscsi(body).to_le_bytes();
+    *checksum = checksummed::checksum(Format::CURRENT, body);
     copy
 }
 
-fn decode_copy(copy: &[u8]) -> Option<Entry> {
-    checksummed::decode(copy).ok()
+fn decode_body(format: Format, body: &[u8]) -> postcard::Result<Option<Entry>> {
+    match format {
+        Format::OF_0_3 => postcard::from_bytes(body).map(Some),
+        _ => postcard::from_bytes(body),
+    }
+}
+
+#[test]
+fn the_format_is_pinned() {
+    twinsite_formats::pin_stored::<Entry>("gateway-points");
 }

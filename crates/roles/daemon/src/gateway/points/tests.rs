@@ -9,6 +9,7 @@ use twinsite_protocol::types::config::{LogPoint, Term, Timeline};
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, WitnessId};
 use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::time::LEASE;
+use twinsite_storage::Format;
 
 use super::patience::{CREDIT_MAX, FREE_WAIT};
 use super::*;
@@ -57,11 +58,11 @@ impl FakeDisk {
     }
 
     fn after_a_crash(&self) -> Acknowledged {
-        Table::decode(lock(&self.0.0).cached.clone()).1
+        decode(lock(&self.0.0).cached.clone()).1
     }
 
     fn after_a_loss_of_power(&self) -> Acknowledged {
-        Table::decode(lock(&self.0.0).durable.clone()).1
+        decode(lock(&self.0.0).durable.clone()).1
     }
 }
 
@@ -222,6 +223,10 @@ async fn a_rare_stall_is_waited_for_and_no_slow_disk_costs_much_more_than_the_fr
     }
 }
 
+fn decode(file: Vec<u8>) -> (Table, Acknowledged) {
+    Table::decode(file).unwrap()
+}
+
 fn table_of(points: &Acknowledged) -> (Table, Vec<u8>) {
     let (mut table, mut file) = (Table::default(), Vec::new());
     table.apply(changes(points));
@@ -235,7 +240,7 @@ fn a_torn_write_leaves_each_point_old_or_new() {
     let (before, after) = (table_of(&old).1, table_of(&new).1);
     for at in 0..before.len() {
         for torn in [[&after[..at], &before[at..]], [&before[..at], &after[at..]]] {
-            let (_, found) = Table::decode(torn.concat());
+            let (_, found) = decode(torn.concat());
             assert!(found.keys().eq(old.keys()), "torn at {at}");
             assert!(found.iter().all(|(id, point)| [old[id], new[id]].contains(point)));
         }
@@ -249,9 +254,9 @@ fn damage_invents_no_point_and_one_flipped_bit_loses_none() {
     for at in 0..good.len() {
         let mut flipped = good.clone();
         flipped[at] ^= 1 << (at % 8);
-        assert_eq!(Table::decode(flipped).1, all);
+        assert_eq!(decode(flipped).1, all);
         for damaged in [good[..at].to_vec(), [&vec![0xa5; at], &good[at..]].concat()] {
-            assert!(Table::decode(damaged).1.iter().all(|(id, point)| all[id] == *point));
+            assert!(decode(damaged).1.iter().all(|(id, point)| all[id] == *point));
         }
     }
 }
@@ -266,14 +271,14 @@ fn the_largest_point_fits_and_a_dropped_one_frees_its_slot() {
     table.apply(vec![(all.pop_first().unwrap().0, None), (largest.0, Some(largest.1))]);
     all.extend([largest]);
     table.take_dirty().iter().for_each(|(offset, page)| put(&mut file, *offset, page));
-    assert_eq!((file.len(), Table::decode(file).1), (4096, all));
+    assert_eq!((file.len(), decode(file).1), (4096, all));
 }
 
 #[test]
 fn of_two_slots_of_one_shard_the_further_counts() {
     let [near, far] = [1, 2].map(|index| table_of(&points([0], index)).1);
     for pages in [[&near[..], &far[..]], [&far[..], &near[..]]] {
-        assert_eq!(Table::decode(pages.concat()).1, points([0], 2));
+        assert_eq!(decode(pages.concat()).1, points([0], 2));
     }
 }
 
@@ -291,25 +296,50 @@ async fn a_real_file_keeps_the_points_of_earlier_runs_and_is_made_again_if_it_is
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_file_in_the_first_layout_keeps_its_points() {
-    let _clock = stop_clock();
-    for groups in [0, 1, 1000] {
-        let dir = tempfile::tempdir().unwrap();
-        checksummed::save(&dir.path().join(FILE), &points(0..groups, 1)).unwrap();
-        let (mut file, found) = PointsFile::open(dir.path()).unwrap();
-        assert_eq!(found, points(0..groups, 1));
-        file.save(changes(&points([groups], 1))).await;
-        let (table, found) = Table::decode(fs::read(dir.path().join(FILE)).unwrap());
-        assert_eq!((table.damaged_slots, found), (0, points(0..=groups, 1)));
+#[test]
+fn a_slot_that_has_been_zeroed_counts_as_damaged() {
+    let (_, mut file) = table_of(&points(0..2, 1));
+    assert_eq!(decode(file.clone()).0.damaged_slots, 0);
+    file[..128].fill(0);
+    assert_eq!(decode(file).0.damaged_slots, 1);
+    assert_eq!(decode(vec![0; 4096]).0.damaged_slots, 32);
+}
+
+/// One page, whose slots are laid out as in 0.3.
+fn page_in(format: Format, points: &Acknowledged) -> Vec<u8> {
+    let mut page = vec![0; 4096];
+    for (copy, entry) in page.chunks_mut(64).zip(points.iter().flat_map(|it| [it, it])) {
+        let (body, checksum) = copy.split_last_chunk_mut().unwrap();
+        postcard::to_slice(&entry, body).unwrap();
+        *checksum = checksummed::checksum(format, body);
     }
+    page
+}
+
+#[test]
+fn a_file_of_0_3_keeps_its_points_wherever_its_first_save_is_torn() {
+    let all = points(0..20, 1);
+    let before = page_in(Format::OF_0_3, &all);
+    let (mut table, _) = decode(before.clone());
+    assert_eq!(table.damaged_slots, 0);
+    let (_, after) = table.take_dirty().remove(0);
+    for at in 0..before.len() {
+        for torn in [[&after[..at], &before[at..]], [&before[..at], &after[at..]]] {
+            assert_eq!(decode(torn.concat()).1, all, "torn at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_file_of_a_later_format_is_refused() {
+    assert!(Table::decode(page_in(Format(14), &points([0], 1))).is_err());
 }
 
 #[test]
 fn a_slot_that_is_neither_empty_nor_valid_counts_as_damaged() {
     let (_, mut file) = table_of(&points(0..2, 1));
     file[0] ^= 1;
-    assert_eq!(Table::decode(file.clone()).0.damaged_slots, 0);
+    assert_eq!(decode(file.clone()).0.damaged_slots, 0);
     file[64] ^= 1;
-    assert_eq!(Table::decode(file).0.damaged_slots, 1);
+    assert_eq!(decode(file).0.damaged_slots, 1);
 }

@@ -18,6 +18,7 @@ use twinsite_protocol::types::ids::{GroupId, GroupKey, VolumeId, WitnessId};
 use twinsite_protocol::types::position::Index;
 
 use crate::checksummed::{self, decode};
+use crate::format_12::DIVERGED_KEY;
 
 const KEY_FILES: [&str; 2] = ["key", "key.copy"];
 
@@ -78,8 +79,9 @@ impl DivergedStore {
     fn load_key(&mut self, group: GroupId) -> io::Result<()> {
         let folder = group_folder(&self.root, group);
         let copies = KEY_FILES.map(|name| fs::read(folder.join(name)));
-        if let Some(key) = copies.iter().flatten().find_map(|bytes| decode(bytes).ok()) {
-            self.keys.insert(group, key);
+        let decode = |bytes: &Vec<u8>| decode(bytes, &DIVERGED_KEY).transpose();
+        if let Some(key) = copies.iter().flatten().find_map(decode) {
+            self.keys.insert(group, key.map_err(|unknown| unknown.at(&folder))?);
             return Ok(());
         }
         tracing::error!(folder = %folder.display(), "the key of these diverged extents is lost");

@@ -1,0 +1,152 @@
+//! For tests: compares a type's schema with the recorded one, and with the last release's.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use serde::de::DeserializeOwned;
+
+use crate::schema::{Members, Schema, Shape};
+use crate::trace::trace;
+use crate::upgrade::{Conversion, Edit, Upgrade, edits, is_dropped};
+
+const RELEASE: &str = "0.3";
+const SWITCH: &str = "UPDATE_FORMATS";
+
+/// Pins a type that is stored in postcard. Whatever the release stored under `name` must mean the
+/// same to it.
+pub fn pin_stored<T: DeserializeOwned>(name: &str) {
+    pin_converted::<T>(name, &[]);
+}
+
+impl Upgrade {
+    /// Like [`pin_stored`], for the type that is decoded from what this rewrites.
+    pub fn pin<T: DeserializeOwned>(&self) {
+        pin_converted::<T>(self.released.name, self.conversions);
+    }
+}
+
+fn pin_converted<T: DeserializeOwned>(name: &str, conversions: &[Conversion]) {
+    let current = trace::<T>();
+    if let Some(Err(change)) = read(RELEASE, name).map(|old| reads(&old, &current, conversions)) {
+        panic!(
+            "what {RELEASE} stored as {name} would be misread: {change}.\nUndo the change, or list \
+             a `Conversion` for it. See docs/formats.md."
+        );
+    }
+    pin(name, &current);
+}
+
+/// Pins a message. `version` is what makes a peer refuse another format.
+pub fn pin_message<T: DeserializeOwned>(name: &str, version: impl ToString) {
+    let current = Schema { version: version.to_string(), ..trace::<T>() };
+    if let Some(old) = read(RELEASE, name).filter(|old| old.version == current.version)
+        && let Err(change) = reads(&old, &current, &[]).and(reads(&current, &old, &[]))
+    {
+        panic!("{name} differs from {RELEASE}'s: {change}.\nRaise its version, {}.", old.version);
+    }
+    pin(name, &current);
+}
+
+fn pin(name: &str, current: &Schema) {
+    if env::var_os(SWITCH).is_some() {
+        fs::write(path("current", name), current.text()).expect("the schemas can be written");
+    }
+    let recorded = read("current", name);
+    if recorded.as_ref() != Some(current) {
+        let (old, new) = (recorded.map(|it| it.types).unwrap_or_default(), &current.types);
+        let changed = old.keys().chain(new.keys()).filter(|it| old.get(*it) != new.get(*it));
+        panic!(
+            "the format of {name} has changed, in {:?}.\nIf that is meant, follow docs/formats.md, \
+             and record it with\n    scripts/pin-formats",
+            BTreeSet::from_iter(changed),
+        );
+    }
+}
+
+fn path(folder: &str, name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("schemas/{folder}/{name}.json"))
+}
+
+fn read(folder: &str, name: &str) -> Option<Schema> {
+    let path = Some(path(folder, name)).filter(|it| it.exists())?;
+    Some(Schema::parse(&fs::read_to_string(path).expect("the schemas can be read")))
+}
+
+/// Whether every value of `old`, once converted, has the same bytes in `new`. If not, says where.
+pub(crate) fn reads(old: &Schema, new: &Schema, conversions: &[Conversion]) -> Result<(), String> {
+    Comparison { old, new, conversions }.shapes(&old.root, &new.root)
+}
+
+struct Comparison<'a> {
+    old: &'a Schema,
+    new: &'a Schema,
+    conversions: &'a [Conversion],
+}
+
+impl Comparison<'_> {
+    fn shapes(&self, old: &Shape, new: &Shape) -> Result<(), String> {
+        use Shape::{Enum, List, Named, Option, Struct, Tuple};
+        match (old, new) {
+            (Named(name), _) => self.named(name, new).map_err(|it| format!("{name} > {it}")),
+            (_, Named(name)) => self.shapes(old, &self.new.types[name]),
+            (Option(old), Option(new)) | (List(old), List(new)) => self.shapes(old, new),
+            (Tuple(old), Tuple(new)) if old.len() == new.len() => {
+                old.iter().zip(new).try_for_each(|(old, new)| self.shapes(old, new))
+            }
+            (Struct(old), Struct(new)) if old.len() == new.len() => self.members(old, new),
+            (Enum(old), Enum(new)) if old.len() <= new.len() => self.members(old, new),
+            _ if old == new => Ok(()),
+            _ => Err("has changed".into()),
+        }
+    }
+
+    /// A member may be renamed, but not moved.
+    fn members(&self, old: &Members, new: &Members) -> Result<(), String> {
+        old.iter().zip(new).try_for_each(|((name, old), (new_name, shape))| {
+            if name != new_name && new.iter().any(|(other, _)| other == name) {
+                return Err(format!("{name} > has moved"));
+            }
+            self.shapes(old, shape).map_err(|change| format!("{name} > {change}"))
+        })
+    }
+
+    fn named(&self, name: &str, new: &Shape) -> Result<(), String> {
+        let Some(Edit::Replaced { schemas, .. }) = edits(self.conversions, name).last() else {
+            return self.edited(name, new);
+        };
+        let [frozen, result] = &schemas();
+        let before = Comparison { new: frozen, ..*self };
+        before.edited(name, &frozen.root).map_err(|it| format!("(the frozen copy) {it}"))?;
+        self.produced(result, new).map_err(|it| format!("(the conversion's result) {it}"))
+    }
+
+    /// Compares the type `name` once it has lost its dropped fields and gained its new ones.
+    fn edited(&self, name: &str, new: &Shape) -> Result<(), String> {
+        match (&self.old.types[name], new) {
+            (Shape::Struct(_), Shape::Named(new)) => self.edited(name, &self.new.types[new]),
+            (Shape::Struct(old), Shape::Struct(new)) => {
+                let mut kept = old.clone();
+                kept.retain(|(field, _)| !is_dropped(self.conversions, name, field));
+                let added = edits(self.conversions, name).filter_map(|edit| match edit {
+                    Edit::NewField { schema, .. } => Some(schema()),
+                    _ => None,
+                });
+                let added = Vec::from_iter(added);
+                if kept.len() + added.len() != new.len() {
+                    return Err("has changed".into());
+                }
+                self.members(&kept, new)?;
+                added.iter().zip(&new[kept.len()..]).try_for_each(|(added, (field, shape))| {
+                    self.produced(added, shape).map_err(|it| format!("{field} > {it}"))
+                })
+            }
+            (old, _) => self.shapes(old, new),
+        }
+    }
+
+    /// Compares what a conversion writes.
+    fn produced(&self, result: &Schema, new: &Shape) -> Result<(), String> {
+        Comparison { old: result, new: self.new, conversions: &[] }.shapes(&result.root, new)
+    }
+}

@@ -1,0 +1,162 @@
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::schema::Schema;
+use crate::trace::trace;
+use crate::{Conversion, Released, Upgrade, decode_exactly, pin};
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Outer<T> {
+    Nothing,
+    Plain { flag: bool, byte: u8, signed: i64, ratio: f64, text: String },
+    Nested(Option<Box<Inner<T>>>, u32),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Inner<T> {
+    First,
+    Second(BTreeMap<u16, T>),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Old {
+    start: u64,
+    len: u64,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Swapped {
+    len: u64,
+    start: u64,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Renamed {
+    offset: u64,
+    len: u64,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Longer {
+    start: u64,
+    len: u64,
+    end: u64,
+}
+
+impl From<Old> for Longer {
+    fn from(Old { start, len }: Old) -> Longer {
+        Longer { start, len, end: start + len }
+    }
+}
+
+const CONVERSIONS: &[Conversion] = &[Conversion::of::<Old, Longer>("Old")];
+
+fn values<T: From<Old>>() -> Vec<Outer<T>> {
+    let map = (300..303).map(|key| (key, Old { start: key.into(), len: 1 << 40 }.into()));
+    vec![
+        Outer::Nested(Some(Inner::Second(map.collect()).into()), 7),
+        Outer::Plain { flag: true, byte: 200, signed: -1 << 50, ratio: 0.1, text: "é".into() },
+        Outer::Nested(None, u32::MAX),
+        Outer::Nothing,
+    ]
+}
+
+fn upgrade<T: DeserializeOwned>(conversions: &'static [Conversion]) -> Upgrade {
+    Upgrade::new(Released { name: "", text: trace::<T>().text().leak() }, conversions)
+}
+
+fn reads<A: DeserializeOwned, B: DeserializeOwned>(with: &[Conversion]) -> Result<(), String> {
+    pin::reads(&trace::<Outer<A>>(), &trace::<Outer<B>>(), with)
+}
+
+#[test]
+fn a_schema_comes_back_from_its_text() {
+    let schema = trace::<Vec<Outer<Old>>>();
+    assert_eq!(Schema::parse(&schema.text()), schema);
+}
+
+#[test]
+fn a_type_is_converted_inside_containers_that_nobody_has_frozen() {
+    let upgrade = upgrade::<Vec<Outer<Old>>>(CONVERSIONS);
+    let old = postcard::to_stdvec(&values::<Old>()).unwrap();
+    assert_eq!(decode_exactly(&upgrade.rewrite(&old).unwrap()), Ok(values::<Longer>()));
+    assert!((0..old.len()).all(|len| upgrade.rewrite(&old[..len]).is_err()));
+    assert!(upgrade.rewrite(&[old, vec![0]].concat()).is_err());
+}
+
+#[test]
+fn a_change_of_bytes_is_found_in_the_last_variant_of_an_inner_enum() {
+    let place = "Outer > Nested > Inner > Second > Old";
+    assert_eq!(reads::<Old, Longer>(&[]), Err(format!("{place} > has changed")));
+    assert_eq!(reads::<Old, Swapped>(&[]), Err(format!("{place} > start > has moved")));
+    assert!(reads::<u8, u16>(&[]).is_err());
+}
+
+#[test]
+fn a_new_name_or_a_new_last_variant_needs_no_conversion() {
+    #[derive(Deserialize)]
+    enum Shorter {
+        First,
+    }
+    assert_eq!(reads::<Old, Renamed>(&[]), Ok(()));
+    assert_eq!(reads::<Shorter, Inner<u8>>(&[]), Ok(()));
+    assert!(reads::<Inner<u8>, Shorter>(&[]).is_err());
+}
+
+#[test]
+fn a_conversion_must_fit_at_both_ends() {
+    assert_eq!(reads::<Old, Longer>(CONVERSIONS), Ok(()));
+    assert!(reads::<Old, Renamed>(CONVERSIONS).unwrap_err().contains("the conversion's result"));
+    let thawed = [Conversion::of::<Longer, Longer>("Old")];
+    assert!(reads::<Old, Longer>(&thawed).unwrap_err().contains("the frozen copy"));
+}
+
+#[test]
+#[should_panic(expected = "what 0.3 stored as node-record would be misread")]
+fn a_stored_type_is_held_to_the_release() {
+    crate::pin_stored::<Old>("node-record");
+}
+
+#[test]
+#[should_panic(expected = "Raise its version, 16")]
+fn a_message_that_has_changed_cannot_keep_the_version_of_the_release() {
+    crate::pin_message::<Old>("wire", 16);
+}
+
+#[test]
+fn fields_are_dropped_and_added_before_the_type_around_them_is_converted() {
+    #[derive(Deserialize)]
+    struct Edited {
+        len: u64,
+        flag: bool,
+    }
+    #[derive(Deserialize)]
+    struct Around<T>(T);
+    impl From<Around<Edited>> for String {
+        fn from(Around(Edited { len, flag }): Around<Edited>) -> String {
+            format!("{len} {flag}")
+        }
+    }
+    const EDITS: &[Conversion] = &[
+        Conversion::dropped_field("Old", "start"),
+        Conversion::new_field::<bool>("Old"),
+        Conversion::of::<Around<Edited>, String>("Around"),
+    ];
+    assert_eq!(upgrade::<Around<Old>>(EDITS).rewrite(&[5, 7]).unwrap(), b"\x077 false");
+    assert_eq!(reads::<Around<Old>, String>(EDITS), Ok(()));
+    assert!(reads::<Around<Old>, String>(&EDITS[1..]).is_err());
+    assert!(reads::<Old, Edited>(&[EDITS[0], Conversion::new_field::<u64>("Old")]).is_err());
+}
+
+/// With this, a schema pins bytes.
+#[test]
+fn the_bytes_of_each_shape_never_change() {
+    let plain = (true, 200u8, 300u16, 300u32, 300u64, -2i32, -2i64, 1f32, 1f64, "a");
+    let bytes = b"\x01\xc8\xac\x02\xac\x02\xac\x02\x03\x03\0\0\x80\x3f\0\0\0\0\0\0\xf0\x3f\x01a";
+    assert_eq!(postcard::to_stdvec(&plain).unwrap(), bytes);
+    let map = Inner::Second([(9, Old { start: 8, len: 7 })].into());
+    let nested = vec![Outer::Nested(Some(map.into()), 6), Outer::Nested(None, 5)];
+    assert_eq!(postcard::to_stdvec(&nested).unwrap(), [2, 2, 1, 1, 1, 9, 8, 7, 6, 2, 0, 5]);
+}

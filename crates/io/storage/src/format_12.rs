@@ -1,0 +1,14 @@
+//! Reads the durable state and the records of format 12, which release 0.3 wrote.
+//!
+//! Today's code replays those records, and commits the entries that are still in a log's tail. Other
+//! members may have applied the same entries under 0.3. So a converted entry must get the verdict
+//! that 0.3 gave it, and a conversion may depend on nothing but the value.
+
+use twinsite_formats::{Conversion, Upgrade, v0_3};
+
+/// Every change since to a type that a node or a witness stores.
+pub const CONVERSIONS: &[Conversion] = &[];
+
+pub(crate) static CHECKPOINT: Upgrade = Upgrade::new(v0_3::NODE_CHECKPOINT, &[]);
+pub(crate) static STATE: Upgrade = Upgrade::new(v0_3::NODE_STATE, CONVERSIONS);
+pub(crate) static RECORD: Upgrade = Upgrade::new(v0_3::NODE_RECORD, CONVERSIONS);

@@ -1,0 +1,31 @@
+//! Reads what release 0.3 stored outside a node's journal and store. A value is converted whenever
+//! it is read, and gets today's format when it is next saved.
+
+use twinsite_formats::{Upgrade, v0_3};
+use twinsite_storage::format_12::CONVERSIONS;
+
+pub(crate) static GROUP_RECORD: Upgrade = Upgrade::new(v0_3::WITNESS_RECORD, CONVERSIONS);
+pub(crate) static REMOVALS: Upgrade = Upgrade::new(v0_3::REMOVED_NODES, &[]);
+pub(crate) static DIVERGED_KEY: Upgrade = Upgrade::new(v0_3::DIVERGED_KEY, &[]);
+pub(crate) static DIRECTORY: Upgrade = Upgrade::new(v0_3::GATEWAY_DIRECTORY, &[]);
+pub(crate) static CUTS: Upgrade = Upgrade::new(v0_3::GATEWAY_CUTS, &[]);
+pub(crate) static SESSIONS: Upgrade = Upgrade::new(v0_3::GATEWAY_SESSIONS, &[]);
+
+#[cfg(test)]
+mod tests {
+    use twinsite_api::sync::{Directory, SavedRemovals};
+    use twinsite_protocol::gateway::Cuts;
+    use twinsite_protocol::types::ids::{GroupId, GroupKey};
+    use twinsite_protocol::witness::GroupRecord;
+
+    use super::*;
+
+    #[test]
+    fn the_format_is_pinned() {
+        GROUP_RECORD.pin::<(GroupId, GroupRecord)>();
+        REMOVALS.pin::<(Vec<Vec<u8>>, SavedRemovals)>();
+        DIVERGED_KEY.pin::<GroupKey>();
+        DIRECTORY.pin::<Directory>();
+        CUTS.pin::<Cuts>();
+    }
+}

@@ -1,0 +1,101 @@
+//! P12: the labs that release 0.3 left in `fixtures/` resume with all that they held.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::nbd::Connection;
+use crate::harness::{Expect, Lab, MIB, SITES, eventually};
+
+/// The lab is in `lab/`, and what 0.3 had acknowledged in `expected/`.
+pub(crate) fn unpacked(fixture: &str) -> Lab {
+    let lab = Lab::unstarted();
+    let archive = format!("{}/../../fixtures/0.3/{fixture}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    lab.run("tar", "xf").arg(archive).succeeds();
+    lab
+}
+
+fn resume(lab: &Lab) {
+    lab.control("up --detach").env_remove("TWINSITE_LAB_CATALOG").succeeds();
+}
+
+fn expected_image(lab: &Lab, volume: &str) -> Vec<u8> {
+    fs::read(lab.path(&format!("expected/{volume}.raw"))).unwrap()
+}
+
+fn volumes(list: &Value) -> Vec<[Value; 5]> {
+    let fields = ["name", "group", "size_bytes", "access", "hosts"];
+    list["volumes"].as_array().unwrap().iter().map(|it| fields.map(|key| it[key].clone())).collect()
+}
+
+fn expect_whole(lab: &Lab) {
+    lab.wait_in_sync();
+    let listed = fs::read(lab.path("expected/volumes.json")).unwrap();
+    let listed = volumes(&serde_json::from_slice(&listed).unwrap());
+    assert_eq!(volumes(&lab.report("volume list")), listed);
+    for name in listed.iter().map(|[name, ..]| name.as_str().unwrap()) {
+        lab.expect_contents("b", name, &expected_image(lab, name));
+    }
+    for group in ["main", "promoted"] {
+        let found = lab.report(&format!("group verify {group}"));
+        assert_eq!(found["blocks_repaired"], 0, "{found}");
+    }
+    let detached = Connection::open(&lab.gateway("a"), "detached");
+    assert!(detached.and_then(|mut host| host.write(0, &[1; 4096])).is_err());
+
+    eventually("the diverged data is known", || lab.group("promoted")["diverged_bytes"] != 0);
+    lab.admin("group diverged promoted --export diverged").succeeds();
+    lab.run("diff", "-r diverged expected/diverged").succeeds();
+    fs::remove_dir_all(lab.path("diverged")).unwrap();
+
+    // A process that had dropped a file would have been mended by the others.
+    let log = |process| fs::read_to_string(lab.path(&format!("lab/logs/{process}.log"))).unwrap();
+    for process in ["a-node-0", "b-node-0", "a-gateway-0", "b-gateway-0", "witness-0"] {
+        let log = log(process);
+        assert!(!["ignored ", "damaged", "empty"].iter().any(|it| log.contains(it)), "{log}");
+    }
+    assert!(log("witness-0").split_once("group_records=").unwrap().1.starts_with('2'));
+}
+
+/// The second start reads what the first has written.
+fn expect_whole_and_working(lab: &Lab) {
+    expect_whole(lab);
+    lab.control("down").succeeds();
+    resume(lab);
+    expect_whole(lab);
+    for site in SITES {
+        lab.expect_mirrored("main", "plain", &lab.fill(site, "plain", 0, 16 * MIB));
+    }
+}
+
+#[test]
+fn a_stopped_lab_resumes_with_its_catalog_in_etcd() {
+    let lab = unpacked("stopped");
+    resume(&lab);
+    expect_whole_and_working(&lab);
+}
+
+#[test]
+fn a_lab_that_lost_power_resumes() {
+    let lab = unpacked("power-loss");
+    resume(&lab);
+    expect_whole_and_working(&lab);
+}
+
+#[test]
+fn a_lab_in_mid_resync_finishes_it() {
+    let lab = unpacked("mid-resync");
+    resume(&lab);
+    lab.admin("resync cap none").succeeds();
+    expect_whole_and_working(&lab);
+}
+
+#[test]
+fn a_backup_replaces_the_catalog() {
+    let lab = unpacked("power-loss");
+    fs::remove_dir_all(lab.path("lab/manager-0")).unwrap();
+    resume(&lab);
+    assert_eq!(lab.report("catalog restore backup.json"), json!({"groups": 2, "volumes": 6}));
+    lab.wait_in_sync();
+    lab.expect_mirrored("main", "grown", &expected_image(&lab, "grown"));
+}
