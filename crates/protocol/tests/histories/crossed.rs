@@ -39,7 +39,7 @@ impl Scene {
         scene.cluster.run_for(1000);
         scene.layout = Layout { revision: 2, founded: true, ..scene.layout };
         for node in scene.cluster.all_nodes() {
-            scene.cluster.tell_node(node, NodeInput::Layout(scene.layout.clone()));
+            scene.cluster.tell(node, NodeInput::Layout(scene.layout.clone()));
         }
         scene.heal();
         scene
@@ -71,7 +71,7 @@ impl Scene {
     fn start_one(&mut self) {
         let Some((node @ Peer::Node(id), is_wiped)) = self.down.pop() else { return };
         let empty = vec![Record::Layout(id, self.layout.clone().into())];
-        self.cluster.restart(node, if is_wiped { empty } else { self.cluster.disk(node) });
+        self.cluster.restart_on(node, if is_wiped { empty } else { self.cluster.disk(node) });
     }
 
     fn strike(&mut self, may_wipe: bool) {
@@ -82,7 +82,7 @@ impl Scene {
             0 | 1 => self.stop(node, false),
             2 => self.stop(node, may_wipe),
             3 => {
-                self.cluster.tell_node(node, NodeInput::Shutdown);
+                self.cluster.tell(node, NodeInput::Shutdown);
                 self.run_for(200);
                 self.stop(node, false);
             }
@@ -105,7 +105,7 @@ impl Scene {
         for _ in 0..100 {
             self.run_for(200);
             let config = self.cluster.newest_config();
-            let mut statuses = nodes.iter().map(|node| self.cluster.status(*node).unwrap());
+            let mut statuses = nodes.iter().map(|node| self.cluster.live_status(*node).unwrap());
             let is_whole = config.members.len() == nodes.len() && !config.holds_writes();
             if is_whole && statuses.all(|it| it.state == ReplicaState::Serving) {
                 return;

@@ -17,16 +17,16 @@ fn a_witness_with_an_old_disk_does_not_go_back_to_a_replaced_configuration() {
         let (placements, vacating) = (placements.to_vec(), vacating.to_vec());
         let layout = Layout { revision, placements, vacating, founded: true, ..layout() };
         for node in [moved, target] {
-            cluster.tell_node(peer(node), NodeInput::Layout(layout.clone()));
+            cluster.tell(peer(node), NodeInput::Layout(layout.clone()));
         }
     };
 
     let mut cluster =
         Cluster::new(&Layout { placements: vec![moved, stale, target], ..layout() }, 1);
     for node in [moved, stale] {
-        cluster.restart(peer(node), vec![Record::Layout(node.node, layout().into())]);
+        cluster.restart_on(peer(node), vec![Record::Layout(node.node, layout().into())]);
     }
-    cluster.restart(peer(target), Vec::new());
+    cluster.restart_on(peer(target), Vec::new());
     cluster.run_for(2000);
     let old_witness_disk = cluster.witness_disk(WITNESS);
 
@@ -47,7 +47,7 @@ fn a_witness_with_an_old_disk_does_not_go_back_to_a_replaced_configuration() {
     order(&mut cluster, 4, &[moved, stale], &[target]);
     cluster.run_for(100);
     for node in [moved, stale] {
-        cluster.restart(peer(node), cluster.disk(peer(node)));
+        cluster.restart_on(peer(node), cluster.disk(peer(node)));
     }
     cluster.run_for(1000);
     cluster.restart_witness(WITNESS, old_witness_disk);

@@ -24,7 +24,7 @@ fn stuck_survivor(groups: u64) -> Cluster {
         let (group, volumes) = (GroupId(group.into()), vec![volume]);
         let layout = Layout { group, revision: 2, volumes, ..Layout::clone(first) };
         for node in NODES {
-            cluster.tell_node(node, NodeInput::Layout(layout.clone()));
+            cluster.tell(node, NodeInput::Layout(layout.clone()));
         }
     }
     cluster.run_for(1000);
@@ -52,7 +52,7 @@ fn flood(cluster: &mut Cluster, group: u64) {
         let write = Write { origin, volume, token, piece: piece.into(), first: true, place: None };
         Request::Write { write, expires: Instant(1 << 50), mark: None }
     };
-    cluster.request(A0, GroupId(group.into()), (0..300).map(request).collect());
+    cluster.send_requests(A0, GroupId(group.into()), (0..300).map(request).collect());
     cluster.run_for(100);
 }
 
@@ -86,10 +86,10 @@ fn reads_that_have_been_given_up_do_not_keep_others_out() {
     let mut cluster = stuck_survivor(2);
     flood(&mut cluster, 1);
     let read = Request::Read(VolumeId(1), Extent::of_blocks(0..1));
-    cluster.request(A0, GroupId(1), vec![read; 1 << 16]);
+    cluster.send_requests(A0, GroupId(1), vec![read; 1 << 16]);
     (0..3).for_each(|_| cluster.run_for(10_000));
     cluster.replies.clear();
-    cluster.request(A0, GroupId(1), vec![Request::Describe(VolumeId(1))]);
+    cluster.send_requests(A0, GroupId(1), vec![Request::Describe(VolumeId(1))]);
     cluster.run_for(200);
     assert!(matches!(cluster.replies[..], [Reply::Done(_)]), "{:?}", cluster.replies.first());
 }

@@ -1,14 +1,34 @@
-//! Exact histories of membership and trust, on real nodes and witnesses.
+//! Exact histories on a scripted cluster: those that need a fault at a particular moment, or damage
+//! to particular sectors, which the simulator cannot arrange.
 
-#[path = "../omission/cluster.rs"]
+mod bad_memory;
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod crossed;
+mod distant_witness;
 mod dropped_replica;
+mod gateways_remember;
+mod given_up;
+mod growth;
 mod hung_recorder;
+mod last_count;
+mod maintenance;
+mod many_scrubs;
+mod moves;
 mod old_lease;
+mod old_placements;
+mod omission;
+mod pacing;
+mod passed_over;
+mod paused_gateway;
+mod refill;
+mod repairs;
+mod resync;
 mod set_aside;
+mod slowness;
 mod staged_faults;
 mod standby;
+mod stopped_clock;
 mod survivor;
+mod trust;

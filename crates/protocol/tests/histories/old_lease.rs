@@ -41,7 +41,7 @@ fn a_write_is_called_out_of_range_only_after_a_lease_check() {
         if is_cut_off {
             cluster.cut(&[A0], &[A1, B0, B1, WITNESS, STANDBY]);
         }
-        cluster.request(A0, layout().group, vec![write_to(VolumeId(77))]);
+        cluster.send_requests(A0, layout().group, vec![write_to(VolumeId(77))]);
         cluster.run_for(300);
         let is_refusal = |reply: &Reply| matches!(reply, Reply::Failed(Failure::OutOfRange));
         assert_eq!(cluster.replies.iter().any(is_refusal), !is_cut_off);
@@ -55,14 +55,14 @@ fn a_write_is_refused_for_lack_of_space_only_after_a_lease_check() {
         let volume = VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 };
         let mut cluster = Cluster::new(&Layout { volumes: vec![volume], ..layout() }, 1);
         cluster.run_until("the volume exists", |it| {
-            it.status(A0).is_some_and(|status| !status.volumes.is_empty())
+            it.live_status(A0).is_some_and(|status| !status.volumes.is_empty())
         });
-        cluster.tell_node(A0, NodeInput::NearlyFull(true));
+        cluster.tell(A0, NodeInput::NearlyFull(true));
         cluster.run_for(1000);
         if is_cut_off {
             cluster.cut(&[A0], &[Peer::Node(NodeId(1)), WITNESS]);
         }
-        cluster.request(A0, layout().group, vec![write_to(VolumeId(0))]);
+        cluster.send_requests(A0, layout().group, vec![write_to(VolumeId(0))]);
         cluster.run_for(50);
         let is_refusal = |reply: &Reply| matches!(reply, Reply::Failed(Failure::NoSpace));
         assert_eq!(cluster.replies.iter().any(is_refusal), !is_cut_off);

@@ -26,19 +26,19 @@ fn with(placements: &[Placement]) -> Layout {
 
 fn tell_all(cluster: &mut Cluster, layout: &Layout) {
     for placement in layout.placements.iter().chain(&layout.vacating) {
-        cluster.tell_node(Peer::Node(placement.node), NodeInput::Layout(layout.clone()));
+        cluster.tell(Peer::Node(placement.node), NodeInput::Layout(layout.clone()));
     }
 }
 
 fn all_serve(cluster: &Cluster, placements: &[Placement]) -> bool {
-    let state = |it: &Placement| cluster.status(Peer::Node(it.node)).map(|it| it.state);
+    let state = |it: &Placement| cluster.live_status(Peer::Node(it.node)).map(|it| it.state);
     placements.iter().all(|it| state(it) == Some(ReplicaState::Serving))
 }
 
 /// Founds a group on `first`, beside empty nodes up to `nodes`.
 fn founded(first: &Layout, nodes: u32) -> Cluster {
     let mut cluster = Cluster::new(&with(&Vec::from_iter((0..nodes).map(|it| place(0, it)))), 1);
-    (0..nodes).for_each(|node| cluster.restart(peer(node), Vec::new()));
+    (0..nodes).for_each(|node| cluster.restart_on(peer(node), Vec::new()));
     tell_all(&mut cluster, first);
     cluster.run_until("the group serves", |it| all_serve(it, &first.placements));
     cluster.run_for(1000);
@@ -71,7 +71,8 @@ fn goes_on(first: Layout, next: Layout, nodes: u32, proposed: usize) {
         let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
         let next = Layout { revision: 3, volumes, ..next };
         tell_all(&mut cluster, &next);
-        let has_it = |it: &Cluster, node| it.status(node).is_some_and(|it| it.volumes.len() == 1);
+        let has_it =
+            |it: &Cluster, node| it.live_status(node).is_some_and(|it| it.volumes.len() == 1);
         cluster.run_until("an entry commits", |it| has_it(it, peer(0)) && has_it(it, peer(1)));
 
         // These nodes have no store, so they could not compare a volume.
@@ -133,7 +134,7 @@ fn a_removed_member_stops_serving_before_the_others_go_on() {
         cluster.cut(&[peer(1)], &[peer(0), peer(3), WITNESS]);
         cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
         let is_under_it =
-            |it: &Cluster| it.status(peer(0)).unwrap().config == Some(it.newest_config());
+            |it: &Cluster| it.live_status(peer(0)).unwrap().config == Some(it.newest_config());
         cluster.run_until("they go on", |it| is_under_it(it) && all_serve(it, &next.placements));
         all_serve(&cluster, &next.vacating)
     };
@@ -166,12 +167,12 @@ fn a_removed_member_discards_nothing_that_committed_while_its_removal_was_set_as
     cluster.all_nodes().into_iter().for_each(|node| cluster.hold_notes(WITNESS, node));
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
     tell_all(&mut cluster, &Layout { revision: 2, founded: true, volumes, ..first });
-    let has_it = |it: &Cluster| it.status(peer(0)).is_some_and(|it| it.volumes.len() == 1);
+    let has_it = |it: &Cluster| it.live_status(peer(0)).is_some_and(|it| it.volumes.len() == 1);
     cluster.run_until("an entry commits", has_it);
 
     let mut disk = cluster.disk(peer(1));
     while disk.pop_if(|record| record.is_lazy()).is_some() {}
-    cluster.restart(peer(1), disk);
+    cluster.restart_on(peer(1), disk);
     cluster.all_nodes().into_iter().for_each(|node| cluster.release_notes(WITNESS, node));
     cluster.run_for(3000);
     let discards = |record: &Record| matches!(record, Record::Step(_, Step::Truncate(_)));
@@ -186,7 +187,7 @@ fn a_joiner_that_has_given_up_its_seal_is_promoted_only_as_an_older_image() {
         let mut cluster = founded(&first, 4);
         cluster.stop(peer(3));
         cluster.run_for(3000);
-        cluster.restart(peer(3), cluster.disk(peer(3)));
+        cluster.restart_on(peer(3), cluster.disk(peer(3)));
         interrupt(&mut cluster, 3, true);
         cluster.run_for(4000);
         assert!(all_serve(&cluster, &first.placements[..2]));
@@ -225,7 +226,7 @@ fn goes_on_after_the_witness_forgets(has_joiner_lost_its_disk: bool) -> bool {
     cluster.stop(WITNESS);
     assert_eq!(cluster.newest_config(), admission);
     let disk = if has_joiner_lost_its_disk { Vec::new() } else { cluster.disk(peer(3)) };
-    cluster.restart(peer(3), disk);
+    cluster.restart_on(peer(3), disk);
     tell_all(&mut cluster, &next);
     cluster.run_for(3000);
     cluster.restart_witness(WITNESS, Default::default());
@@ -269,7 +270,7 @@ fn with_a_joiner_that_has_gone_on_alone() -> (Cluster, Vec<Record>) {
 fn a_joiner_that_has_restarted_cannot_tell_the_members_that_it_was_never_admitted() {
     let serve_old_data = || {
         let (mut cluster, old_disk) = with_a_joiner_that_has_gone_on_alone();
-        cluster.restart(peer(3), old_disk);
+        cluster.restart_on(peer(3), old_disk);
         cluster.heal(&[peer(0), peer(1)], &[peer(3)]);
         cluster.run_for(10_000);
         !cluster.serving_nodes().is_empty()
@@ -288,7 +289,7 @@ fn a_joiner_that_has_restarted_cannot_tell_the_members_that_it_was_never_admitte
 fn an_empty_witness_does_not_drop_an_admission_on_the_word_of_an_empty_joiner() {
     let serve_old_data = || {
         let (mut cluster, _) = with_a_joiner_that_has_gone_on_alone();
-        cluster.restart(peer(3), Vec::new());
+        cluster.restart_on(peer(3), Vec::new());
         tell_all(&mut cluster, &Layout { revision: 2, founded: true, ..moved().1 });
         cluster.restart_witness(WITNESS, Default::default());
         cluster.heal(&[peer(0), peer(1)], &[peer(3), WITNESS]);
@@ -328,8 +329,8 @@ fn moves_although_the_joiner_restarts_beside(members: &[u32]) {
         _ => false,
     };
     let disk = cluster.disk(peer(3)).into_iter().take_while(|it| !is_acceptance(it)).collect();
-    cluster.restart(peer(3), disk);
-    members.iter().for_each(|node| cluster.restart(peer(*node), cluster.disk(peer(*node))));
+    cluster.restart_on(peer(3), disk);
+    members.iter().for_each(|node| cluster.restart_on(peer(*node), cluster.disk(peer(*node))));
     cluster.run_for(5000);
     cluster.restart_witness(WITNESS, Default::default());
     cluster.run_until("the move ends", |it| all_serve(it, &next.placements));
@@ -372,7 +373,7 @@ fn no_limit_discards_an_entry_that_a_later_view_has_only_adopted() {
     cluster.cut(&[peer(0)], &others);
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
     let second = Layout { revision: 2, founded: true, volumes, ..first.clone() };
-    cluster.tell_node(peer(0), NodeInput::Layout(second));
+    cluster.tell(peer(0), NodeInput::Layout(second));
     let before = cluster.newest_config().id;
     let has_accepted = |it: &Cluster, node| {
         it.has_pledged(peer(node), |step| matches!(step, AcceptorStep::Accept(_)))
@@ -383,12 +384,12 @@ fn no_limit_discards_an_entry_that_a_later_view_has_only_adopted() {
     cluster.all_nodes().into_iter().for_each(|node| cluster.release_notes(WITNESS, node));
     cluster.stop(WITNESS);
     cluster.heal(&[peer(0)], &others);
-    let has_it = |it: &Cluster| it.status(peer(1)).is_some_and(|it| it.volumes.len() == 1);
+    let has_it = |it: &Cluster| it.live_status(peer(1)).is_some_and(|it| it.volumes.len() == 1);
     cluster.run_until("the entry commits", has_it);
 
     let mut disk = cluster.disk(peer(0));
     while disk.pop_if(|record| record.is_lazy()).is_some() {}
-    cluster.restart(peer(0), disk);
+    cluster.restart_on(peer(0), disk);
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     cluster.run_for(3000);
     let discards = |record: &Record| matches!(record, Record::Step(_, Step::Truncate(_)));
@@ -402,7 +403,7 @@ fn promote_a_copy_that_left_before_its_sibling(meanwhile: impl Fn(&mut Cluster))
     cluster.cut(&[peer(0)], &[peer(1), peer(2), WITNESS]);
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
     let second = Layout { revision: 2, founded: true, volumes, ..first.clone() };
-    cluster.tell_node(peer(0), NodeInput::Layout(second));
+    cluster.tell(peer(0), NodeInput::Layout(second));
     cluster.run_until("it is removed", |it| !it.newest_config().has(NodeId(0)));
     meanwhile(&mut cluster);
     [1, 2].into_iter().for_each(|node| cluster.stop(peer(node)));
@@ -412,7 +413,7 @@ fn promote_a_copy_that_left_before_its_sibling(meanwhile: impl Fn(&mut Cluster))
     let promote = |cluster: &mut Cluster, accept_older| {
         let (known, emptied) = Default::default();
         let promotion = Promotion { site: Site::A, known, accept_older, emptied };
-        cluster.tell_witness(WITNESS, WitnessInput::Promote(first.group, promotion));
+        cluster.tell_witness(WitnessInput::Promote(first.group, promotion));
         cluster.run_for(4000);
         all_serve(cluster, &first.placements[..1])
     };

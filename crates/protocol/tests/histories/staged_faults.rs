@@ -21,8 +21,8 @@ fn fail_in_stages(cut_off: &[Peer]) {
     let placements = cluster.newest_config().members.to_vec();
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
     let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
-    NODES.into_iter().for_each(|node| cluster.tell_node(node, NodeInput::Layout(layout.clone())));
-    cluster.run_until("they commit an entry", |it| !it.status(B0).unwrap().volumes.is_empty());
+    NODES.into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(layout.clone())));
+    cluster.run_until("they commit an entry", |it| !it.live_status(B0).unwrap().volumes.is_empty());
     cluster.stop(A0);
     cluster.stop(A1);
     [B0, B1].into_iter().for_each(|node| cluster.release_notes(WITNESS, node));
@@ -79,7 +79,7 @@ fn a_promotion_is_not_called_needless_if_the_witness_can_choose_nobody() {
     cluster.run_for(8000);
     let (known, emptied) = Default::default();
     let promotion = Promotion { site: Site::A, known, accept_older: false, emptied };
-    cluster.tell_witness(WITNESS, WitnessInput::Promote(GroupId(0), promotion));
+    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.run_until("site a serves", |it| it.serving_nodes() == [A0, A1]);
 }
 
@@ -90,7 +90,7 @@ fn three_members_go_on_without_one_that_has_no_witness_and_alone_suspects_a_peer
     cluster.stop(STANDBY);
     cluster.cut(&[A0], &[WITNESS]);
     cluster.run_for(3000);
-    cluster.restart(B1, cluster.disk(B1));
+    cluster.restart_on(B1, cluster.disk(B1));
     cluster.hold_notes(B1, A0);
     cluster.run_for(4000);
     for _ in 0..100 {
@@ -108,7 +108,7 @@ fn a_promotion_is_still_needless_just_after_a_failover() {
     cluster.run_until("b0 has been removed", |it| it.newest_config().members.len() == 3);
     let (known, emptied) = Default::default();
     let promotion = Promotion { site: Site::B, known, accept_older: false, emptied };
-    cluster.tell_witness(WITNESS, WitnessInput::Promote(GroupId(0), promotion));
+    cluster.tell_witness(WitnessInput::Promote(GroupId(0), promotion));
     cluster.run_for(3000);
     assert_eq!(cluster.newest_config().id.timeline.promotions, 0);
 }
@@ -117,7 +117,7 @@ fn restart_all_without_the_link(cluster: &mut Cluster) -> Vec<Peer> {
     let (at_a, at_b): (Vec<_>, Vec<_>) = (cluster.all_nodes().into_iter())
         .partition(|it| matches!(it, Peer::Node(node) if node.0 % 4 < 2));
     cluster.cut(&at_a, &at_b);
-    cluster.all_nodes().into_iter().for_each(|node| cluster.restart(node, cluster.disk(node)));
+    cluster.all_nodes().into_iter().for_each(|node| cluster.restart_on(node, cluster.disk(node)));
     cluster.run_for(8000);
     cluster.serving_nodes()
 }
@@ -140,11 +140,11 @@ fn no_log_is_chosen_after_a_restart_without_the_link_if_a_newer_one_is_offered()
         let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
         let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
         cluster.cut(&NODES, &[WITNESS, STANDBY]);
-        cluster.tell_node(A0, NodeInput::Layout(layout));
-        let has_it = |it: &Cluster, node| it.status(node).unwrap().volumes.len() == 1;
+        cluster.tell(A0, NodeInput::Layout(layout));
+        let has_it = |it: &Cluster, node| it.live_status(node).unwrap().volumes.len() == 1;
         cluster.run_until("the entry has committed", |it| has_it(it, A0));
         for (node, disk) in NODES.into_iter().zip(before).filter(|(node, _)| *node != intact) {
-            cluster.restart(node, disk);
+            cluster.restart_on(node, disk);
         }
         cluster.heal(&NODES, &[WITNESS, STANDBY]);
         let serving = restart_all_without_the_link(&mut cluster);
@@ -167,12 +167,13 @@ fn known_issue_sites_that_restart_without_the_link_wait_if_each_has_a_shorter_lo
     let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
     nodes.iter().for_each(|node| cluster.hold_notes(*node, WITNESS));
     nodes.iter().for_each(|node| cluster.hold_notes(*node, STANDBY));
-    nodes.iter().for_each(|node| cluster.tell_node(*node, NodeInput::Layout(layout.clone())));
+    nodes.iter().for_each(|node| cluster.tell(*node, NodeInput::Layout(layout.clone())));
     cluster.run_for(100);
     nodes.iter().for_each(|node| cluster.stop(*node));
     for (index, node) in nodes.iter().enumerate() {
         let is_behind = [0, 1, 6, 7].contains(&index);
-        cluster.restart(*node, if is_behind { before[index].clone() } else { cluster.disk(*node) });
+        cluster
+            .restart_on(*node, if is_behind { before[index].clone() } else { cluster.disk(*node) });
         [WITNESS, STANDBY].into_iter().for_each(|it| cluster.release_notes(*node, it));
     }
     assert!(!restart_all_without_the_link(&mut cluster).is_empty(), "a site goes on");

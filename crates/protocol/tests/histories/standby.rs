@@ -112,7 +112,7 @@ fn a_restarted_site_does_not_wait_until_the_other_reaches_its_last_witness() {
     cluster.stop(a);
     cluster.restart_witness(STANDBY, cluster.witness_disk(STANDBY));
     cluster.run_for(5000);
-    cluster.restart(a, cluster.disk(a));
+    cluster.restart_on(a, cluster.disk(a));
     cluster.run_for(10_000);
     let serving = cluster.serving_nodes();
     cluster.heal(&[b], &[WITNESS]);
@@ -133,11 +133,11 @@ fn a_change_that_the_standby_knows_nothing_of() -> Cluster {
     let is_earlier =
         |it: &Record| !matches!(it, Record::Step(_, Step::Acceptor(step)) if is_acceptance(step));
     let before_power_loss = cluster.disk(A1).into_iter().take_while(is_earlier).collect();
-    cluster.restart(A1, before_power_loss);
+    cluster.restart_on(A1, before_power_loss);
     cluster.restart_witness(STANDBY, old);
     let Record::Layout(node, first) = &cluster.disk(B0)[0] else { unreachable!() };
     let founded = Layout { founded: true, ..Layout::clone(first) };
-    cluster.restart(B0, vec![Record::Layout(*node, founded.into())]);
+    cluster.restart_on(B0, vec![Record::Layout(*node, founded.into())]);
     cluster.heal(&NODES, &[WITNESS, B0, B1]);
     cluster
 }

@@ -17,7 +17,7 @@ fn split(witnesses: u8) -> Cluster {
     let mut cluster = Cluster::new(&layout(), witnesses);
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
     let paused = ResyncLimit { paused: true, bytes_per_second: None };
-    cluster.tell_node(A, NodeInput::ResyncLimit(paused));
+    cluster.tell(A, NodeInput::ResyncLimit(paused));
     cluster.cut(&[A], &[B]);
     cluster.run_for(3000);
     assert_eq!(cluster.serving_nodes(), [A]);
@@ -27,18 +27,18 @@ fn split(witnesses: u8) -> Cluster {
 /// Has site a log the creation of one more volume, and stops as soon as that has committed.
 #[track_caller]
 fn commit(cluster: &mut Cluster) {
-    let count = |cluster: &Cluster| cluster.status(A).unwrap().volumes.len() as u64;
+    let count = |cluster: &Cluster| cluster.live_status(A).unwrap().volumes.len() as u64;
     let wanted = count(cluster) + 1;
     let volume = |id| VolumeSpec { id: VolumeId(id), shard: ShardIndex(0), size: 4096 };
     let volumes = (0..wanted).map(volume).collect();
     let layout = Layout { revision: 1 + wanted, founded: true, volumes, ..layout() };
-    cluster.tell_node(A, NodeInput::Layout(layout));
+    cluster.tell(A, NodeInput::Layout(layout));
     cluster.run_until("the entry has committed", |it| count(it) == wanted);
 }
 
 fn state_after_a_while(cluster: &mut Cluster) -> ReplicaState {
     cluster.run_for(8000);
-    cluster.status(A).unwrap().state
+    cluster.live_status(A).unwrap().state
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn the_loss_of_its_very_last_entry_is_noticed() {
     commit(&mut cluster);
     let old = cluster.disk(A);
     commit(&mut cluster);
-    cluster.restart(A, old);
+    cluster.restart_on(A, old);
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
 }
@@ -62,12 +62,12 @@ fn restart_both_without_the_link(is_a_rolled_back: bool) -> Vec<Peer> {
     let old = cluster.disk(A);
     commit(&mut cluster);
     cluster.cut(&[A], &[B]);
-    cluster.restart(A, if is_a_rolled_back { old } else { cluster.disk(A) });
-    cluster.restart(B, cluster.disk(B));
+    cluster.restart_on(A, if is_a_rolled_back { old } else { cluster.disk(A) });
+    cluster.restart_on(B, cluster.disk(B));
     cluster.heal(&[A, B], &[WITNESS]);
     cluster.run_for(5000);
     let serving = cluster.serving_nodes();
-    assert!(serving.iter().all(|node| cluster.status(*node).unwrap().volumes.len() == 1));
+    assert!(serving.iter().all(|node| cluster.live_status(*node).unwrap().volumes.len() == 1));
     serving
 }
 
@@ -89,7 +89,7 @@ fn it_restarts_on_its_own_disk_while_the_other_site_is_away() {
     commit(&mut cluster);
     cluster.stop(B);
     cluster.run_for(2000);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
 }
 
@@ -103,11 +103,11 @@ fn what_it_committed_with_the_stale_copy_alone_is_not_lost_in_silence() {
     let old = cluster.disk(A);
     commit(&mut cluster);
     cluster.stop(B);
-    cluster.restart(A, old);
+    cluster.restart_on(A, old);
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     let waits_for_b = ReplicaState::Waiting(Wait::Members(vec![NodeId(1)]));
     assert_eq!(state_after_a_while(&mut cluster), waits_for_b);
-    cluster.restart(B, cluster.disk(B));
+    cluster.restart_on(B, cluster.disk(B));
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Promotion));
 }
 
@@ -119,7 +119,7 @@ fn what_it_committed_with_the_standby_is_not_lost_in_silence() {
     cluster.run_for(3000);
     commit(&mut cluster);
     cluster.stop(STANDBY);
-    cluster.restart(A, old);
+    cluster.restart_on(A, old);
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     assert_ne!(state_after_a_while(&mut cluster), ReplicaState::Serving);
     cluster.restart_witness(STANDBY, cluster.witness_disk(STANDBY));
@@ -133,7 +133,7 @@ fn known_issue_a_restarted_survivor_needs_both_witnesses_at_once() {
     let mut cluster = split(2);
     commit(&mut cluster);
     cluster.stop(STANDBY);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     cluster.run_for(5000);
     cluster.stop(WITNESS);
     cluster.run_for(5000);
@@ -150,7 +150,7 @@ fn it_does_not_serve_on_an_answer_from_before_a_promotion() {
     let mut cluster = split(2);
     commit(&mut cluster);
     cluster.stop(STANDBY);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     cluster.run_for(5000);
     cluster.cut(&[A], &[WITNESS]);
     cluster.cut(&[B], &[STANDBY]);
@@ -174,14 +174,14 @@ fn a_split_that_only_the_standby_knows_of_is_not_forgotten() {
     commit(&mut cluster);
     cluster.stop(STANDBY);
     cluster.heal(&[A, B], &[WITNESS]);
-    cluster.restart(A, old);
-    cluster.restart(B, cluster.disk(B));
+    cluster.restart_on(A, old);
+    cluster.restart_on(B, cluster.disk(B));
     cluster.run_for(8000);
     assert_eq!(cluster.serving_nodes(), []);
     // Both have promised the first witness by now, which must not make them forget the standby.
     for _ in 0..2 {
-        cluster.restart(A, cluster.disk(A));
-        cluster.restart(B, cluster.disk(B));
+        cluster.restart_on(A, cluster.disk(A));
+        cluster.restart_on(B, cluster.disk(B));
         cluster.run_for(8000);
         assert_eq!(cluster.serving_nodes(), []);
     }
@@ -222,7 +222,7 @@ fn a_witness_that_restarts_still_refuses_a_replaced_process() {
     for restarts in 0..3 {
         let mut cluster = split(2);
         for _ in 0..restarts {
-            cluster.restart(A, cluster.disk(A));
+            cluster.restart_on(A, cluster.disk(A));
             cluster.run_until("it serves again", |it| it.serving_nodes() == [A]);
         }
         commit(&mut cluster);
@@ -256,7 +256,7 @@ fn a_replaced_process_does_not_serve_through_a_stale_copy_that_its_clone_had_los
     let sleeper = cluster.replace_by_clone(A);
     cluster.run_until("the clone serves", |it| it.serving_nodes() == [A]);
     cluster.cut(&[A], &[B]);
-    cluster.restart(B, cluster.disk(B));
+    cluster.restart_on(B, cluster.disk(B));
     commit(&mut cluster);
     cluster.cut(&[A], &[WITNESS]);
     cluster.run_for(1000);
@@ -295,7 +295,7 @@ fn no_old_disk_of_a_witness_locks_a_survivor_out() {
     let mut cluster = split(2);
     let mut disks = vec![Default::default()];
     for _ in 0..3 {
-        cluster.restart(A, cluster.disk(A));
+        cluster.restart_on(A, cluster.disk(A));
         cluster.run_until("it serves again", |it| it.serving_nodes() == [A]);
         disks.push(cluster.witness_disk(WITNESS));
     }
@@ -304,7 +304,7 @@ fn no_old_disk_of_a_witness_locks_a_survivor_out() {
         [WITNESS, STANDBY]
             .into_iter()
             .for_each(|it| cluster.restart_witness(it, Default::default()));
-        cluster.restart(A, cluster.disk(A));
+        cluster.restart_on(A, cluster.disk(A));
         cluster.run_until("it serves again", |it| it.serving_nodes() == [A]);
         cluster.restart_witness(WITNESS, disk);
         assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
@@ -325,7 +325,7 @@ fn a_claim_at_the_highest_number_locks_no_survivor_out() {
         for _ in 0..3 {
             assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Serving);
             commit(&mut cluster);
-            cluster.restart(A, cluster.disk(A));
+            cluster.restart_on(A, cluster.disk(A));
         }
     }
 }
@@ -342,10 +342,10 @@ fn two_runs_that_supersede_each_other_do_not_both_commit() {
             let volume = VolumeSpec { id: VolumeId(run as u64), shard: ShardIndex(0), size: 4096 };
             let layout = Layout { revision: 2, founded: true, volumes: vec![volume], ..layout() };
             if round >= turn as usize % 5 {
-                cluster.tell_node(A, NodeInput::Layout(layout));
+                cluster.tell(A, NodeInput::Layout(layout));
             }
             cluster.run_for(turn);
-            has_committed[run] |= !cluster.status(A).unwrap().volumes.is_empty();
+            has_committed[run] |= !cluster.live_status(A).unwrap().volumes.is_empty();
             other = cluster.wake(A, other);
         }
         assert_ne!(has_committed, [true; 2], "with {witnesses} witnesses and turns of {turn} ms");
@@ -363,7 +363,7 @@ fn a_replaced_process_does_not_serve_with_a_peer_that_its_clone_went_on_without(
         let sleeper = cluster.replace_by_clone(A);
         cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
         for node in restarts {
-            cluster.restart(*node, cluster.disk(*node));
+            cluster.restart_on(*node, cluster.disk(*node));
             cluster.run_until("both serve again", |it| it.serving_nodes() == [A, B]);
         }
         cluster.cut(&[B], &[A, WITNESS]);
@@ -390,7 +390,7 @@ fn a_replaced_process_that_wakes_beside_a_healthy_peer_is_resynced() {
         cluster.wake(A, sleeper);
         cluster.run_for(8000);
         // This cluster has no stores, so the resync does not end.
-        let peer = cluster.status(B).unwrap();
+        let peer = cluster.live_status(B).unwrap();
         assert_eq!((peer.state, peer.volumes.len()), (ReplicaState::Serving, 1));
         assert_eq!(peer.resyncs.len(), 1);
     }
@@ -432,7 +432,7 @@ fn wake_beside_a_peer_that_has_forgotten_the_clone() -> Cluster {
     cluster.cut(&[A, B], &[STANDBY]);
     cluster.run_until("the clone serves", |it| it.serving_nodes() == [A, B]);
     cluster.cut(&[B], &[A]);
-    cluster.restart(B, cluster.disk(B));
+    cluster.restart_on(B, cluster.disk(B));
     cluster.run_for(300);
     cluster.cut(&[B], &[WITNESS]);
     cluster.run_for(4000);
@@ -465,7 +465,7 @@ fn the_manager_stops_a_replaced_process_whose_witness_has_lost_its_disk() {
     let mut cluster = wake_beside_a_peer_that_has_forgotten_the_clone();
     let recall = recall(&cluster);
     cluster.restart_managed_witness(WITNESS, Default::default());
-    cluster.tell_witness(WITNESS, recall);
+    cluster.tell_witness(recall);
     cluster.heal(&[A, B], &[WITNESS]);
     assert_never_serves(&mut cluster, A);
 }
@@ -529,10 +529,10 @@ fn the_manager_shows_that_the_survivor_and_the_witness_have_both_gone_back() {
         witness_disk.retain(|_, _| !is_witness_empty);
         commit(&mut cluster);
         let recall = recall(&cluster);
-        cluster.restart(A, if is_survivor_old { old } else { cluster.disk(A) });
+        cluster.restart_on(A, if is_survivor_old { old } else { cluster.disk(A) });
         cluster.restart_managed_witness(WITNESS, witness_disk);
         cluster.run_for(1000);
-        cluster.tell_witness(WITNESS, recall);
+        cluster.tell_witness(recall);
         let wanted = match is_survivor_old {
             true => ReplicaState::Waiting(Wait::Promotion),
             false => ReplicaState::Serving,
@@ -552,12 +552,12 @@ fn the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgott
         cluster.run_for(3000);
         commit(&mut cluster);
         let recall = recall(&cluster);
-        cluster.restart(A, old);
-        cluster.restart(B, cluster.disk(B));
+        cluster.restart_on(A, old);
+        cluster.restart_on(B, cluster.disk(B));
         cluster.restart_managed_witness(WITNESS, witness_disk);
         cluster.run_for(2500);
         assert_eq!(cluster.serving_nodes(), []);
-        cluster.tell_witness(WITNESS, recall);
+        cluster.tell_witness(recall);
         cluster.run_for(8000);
         assert_eq!(cluster.serving_nodes(), []);
     }
@@ -569,7 +569,7 @@ fn a_witness_does_not_wait_long_for_a_manager_that_is_down() {
     cluster.restart_managed_witness(WITNESS, cluster.witness_disk(WITNESS));
     cluster.run_for(1000);
     assert_eq!(cluster.serving_nodes(), [A]);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     cluster.restart_managed_witness(WITNESS, cluster.witness_disk(WITNESS));
     cluster.run_for(4000);
     assert_eq!(cluster.serving_nodes(), [A]);
@@ -578,7 +578,7 @@ fn a_witness_does_not_wait_long_for_a_manager_that_is_down() {
 fn promote_b(cluster: &mut Cluster, witness: Peer) {
     let (known, emptied) = Default::default();
     let promotion = Promotion { site: Site::B, known, accept_older: false, emptied };
-    cluster.tell_witness(witness, WitnessInput::Promote(layout().group, promotion));
+    cluster.tell_witness_at(witness, WitnessInput::Promote(layout().group, promotion));
     cluster.run_for(4000);
 }
 
@@ -606,7 +606,7 @@ fn it_does_not_return_beside_a_site_that_the_standby_has_promoted() {
     promote_b(&mut cluster, STANDBY);
     cluster.cut(&[A], &[STANDBY]);
     cluster.cut(&[B], &[WITNESS]);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     cluster.run_for(8000);
     assert_eq!(cluster.serving_nodes(), [B]);
@@ -623,7 +623,7 @@ fn known_issue_a_former_survivor_returns_with_a_witness_from_before_the_promotio
     promote_b(&mut cluster, WITNESS);
     assert_eq!(cluster.serving_nodes(), [B]);
     cluster.cut(&[B], &[WITNESS]);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     cluster.restart_managed_witness(WITNESS, old);
     cluster.run_for(8000);
     assert!(!cluster.serving_nodes().contains(&A), "the former survivor serves");
@@ -632,7 +632,7 @@ fn known_issue_a_former_survivor_returns_with_a_witness_from_before_the_promotio
 fn promote(cluster: &mut Cluster, witness: Peer, site: Site) {
     let (known, emptied) = Default::default();
     let promotion = Promotion { site, known, accept_older: false, emptied };
-    cluster.tell_witness(witness, WitnessInput::Promote(layout().group, promotion));
+    cluster.tell_witness_at(witness, WitnessInput::Promote(layout().group, promotion));
     cluster.run_for(4000);
 }
 
@@ -640,7 +640,7 @@ fn promote(cluster: &mut Cluster, witness: Peer, site: Site) {
 fn a_promotion_ends_the_wait_for_a_witness() {
     let mut cluster = split(2);
     cluster.stop(STANDBY);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Witness));
     promote(&mut cluster, WITNESS, Site::A);
     commit(&mut cluster);
@@ -652,7 +652,7 @@ fn a_promotion_ends_the_wait_for_a_stale_copy() {
     cluster.heal(&[A], &[B]);
     cluster.run_for(1000);
     cluster.stop(B);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     assert_ne!(state_after_a_while(&mut cluster), ReplicaState::Serving);
     promote(&mut cluster, WITNESS, Site::A);
     commit(&mut cluster);
@@ -674,7 +674,7 @@ fn a_loser_that_kept_running_does_not_serve_beside_the_winners_old_disk() {
         cluster.run_for(3000);
         commit(&mut cluster);
         cluster.stop(STANDBY);
-        cluster.restart(A, if knows_standby { old } else { older });
+        cluster.restart_on(A, if knows_standby { old } else { older });
         cluster.heal(&[A], &[WITNESS]);
         cluster.run_for(2000);
         for healed in [if last_to_heal == A { WITNESS } else { A }, last_to_heal] {
@@ -692,7 +692,7 @@ fn a_member_that_restarts_as_the_witness_fails_waits_only_until_that_is_back() {
     let mut cluster = Cluster::new(&layout(), 2);
     cluster.run_for(2000);
     cluster.stop(WITNESS);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Witness));
     cluster.restart_witness(WITNESS, Default::default());
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
@@ -703,7 +703,7 @@ fn a_promotion_ends_the_wait_for_a_former_witness() {
     let mut cluster = Cluster::new(&layout(), 2);
     cluster.run_for(2000);
     cluster.stop(WITNESS);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     cluster.run_for(8000);
     promote(&mut cluster, STANDBY, Site::A);
     commit(&mut cluster);
@@ -716,7 +716,7 @@ fn a_member_that_restarts_after_a_takeover_does_not_wait_for_the_first_witness()
     cluster.stop(WITNESS);
     cluster.run_for(3000);
     for nodes in [&[A][..], &[B], &[A, B]] {
-        nodes.iter().for_each(|node| cluster.restart(*node, cluster.disk(*node)));
+        nodes.iter().for_each(|node| cluster.restart_on(*node, cluster.disk(*node)));
         cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
     }
 }
@@ -741,11 +741,11 @@ fn a_loser_that_has_just_restarted_does_not_vouch_for_the_winners_old_disk() {
     cluster.run_for(3000);
     commit(&mut cluster);
     cluster.stop(WITNESS);
-    cluster.restart(A, old);
+    cluster.restart_on(A, old);
     cluster.heal(&[A], &[B, STANDBY]);
     cluster.run_for(3000);
     cluster.cut(&[A], &[B]);
-    cluster.restart(B, cluster.disk(B));
+    cluster.restart_on(B, cluster.disk(B));
     assert_nobody_serves(&mut cluster);
 }
 
@@ -774,7 +774,7 @@ fn an_answer_from_before_the_split_does_not_clear_a_former_witness() {
         cluster.run_until("site a has won", |it| it.newest_config().members.len() == 1);
         commit(&mut cluster);
         cluster.cut(&[A], &[STANDBY]);
-        cluster.restart(A, old);
+        cluster.restart_on(A, old);
         cluster.heal(&[A], &[B, WITNESS]);
         assert_nobody_serves(&mut cluster);
     }
@@ -791,28 +791,26 @@ fn a_listed_recorder_that_its_old_layout_lacks_is_waited_for() {
         1,
     );
     for node in [A, B, C] {
-        cluster.restart(node, Vec::new());
+        cluster.restart_on(node, Vec::new());
     }
-    [A, B].into_iter().for_each(|node| cluster.tell_node(node, NodeInput::Layout(layout())));
+    [A, B].into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(layout())));
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
-    cluster
-        .tell_node(A, NodeInput::ResyncLimit(ResyncLimit { paused: true, bytes_per_second: None }));
+    cluster.tell(A, NodeInput::ResyncLimit(ResyncLimit { paused: true, bytes_per_second: None }));
     cluster.stop(B);
     cluster.run_for(3000);
     let old = cluster.disk(A);
 
     let replaced = Layout { revision: 2, founded: true, placements, ..layout() };
-    [A, C]
-        .into_iter()
-        .for_each(|node| cluster.tell_node(node, NodeInput::Layout(replaced.clone())));
+    [A, C].into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(replaced.clone())));
     cluster.run_for(2000);
     cluster.stop(WITNESS);
     cluster.run_for(2000);
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
-    cluster.tell_node(A, NodeInput::Layout(Layout { revision: 3, volumes, ..replaced }));
-    cluster.run_until("the entry has committed", |it| it.status(A).unwrap().volumes.len() == 1);
+    cluster.tell(A, NodeInput::Layout(Layout { revision: 3, volumes, ..replaced }));
+    cluster
+        .run_until("the entry has committed", |it| it.live_status(A).unwrap().volumes.len() == 1);
 
-    cluster.restart(A, old);
+    cluster.restart_on(A, old);
     cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
     assert_ne!(state_after_a_while(&mut cluster), ReplicaState::Serving);
 }
@@ -826,7 +824,7 @@ fn an_image_that_a_promotion_gave_up_is_promoted_only_as_an_older_one() {
     promote(&mut cluster, WITNESS, Site::B);
     cluster.run_until("site b serves", |it| it.serving_nodes() == [B]);
     cluster.stop(B);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     cluster.run_for(3000);
     let [at_a, _] = cluster.witness_status(WITNESS).promoted_images;
     assert_eq!(at_a[0].age, ImageAge::Unknown);
@@ -837,7 +835,7 @@ fn a_witness_that_may_have_missed_a_split_does_not_look_ready() {
     let mut cluster = Cluster::new(&layout(), 2);
     cluster.run_for(2000);
     cluster.stop(WITNESS);
-    cluster.restart(A, cluster.disk(A));
+    cluster.restart_on(A, cluster.disk(A));
     assert_eq!(state_after_a_while(&mut cluster), ReplicaState::Waiting(Wait::Witness));
     assert!(!cluster.witness_status(STANDBY).is_ready());
 }

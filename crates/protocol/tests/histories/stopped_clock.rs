@@ -9,7 +9,7 @@ use twinsite_protocol::types::time::{Instant, REQUEST_LIFE};
 use twinsite_protocol::wire::message::{GroupMessage, Request};
 use twinsite_protocol::witness::{Promotion, WitnessInput};
 
-use crate::cluster::{A, B, Cluster};
+use crate::cluster::{A, B, Cluster, WITNESS};
 
 /// Site a's gateway fails a write that it has just sent, and the block is rewritten before that arrives.
 fn deliver_a_failed_write_late(mut cluster: Cluster) {
@@ -211,12 +211,12 @@ fn a_promotion_leaves_out_what_a_removed_node_has_logged_on_an_old_lease() {
 fn a_removed_node_that_has_heard_the_survivor_needs_no_witness_to_leave_it_out() {
     let mut cluster = with_a_late_write();
     cluster.restart_witness_on_an_empty_disk();
-    cluster.witness_disk_hangs = true;
+    cluster.hang_disk(WITNESS);
     cluster.restart(A);
     cluster.run_for(1000);
     cluster.stop(B);
     cluster.restart_witness_on_an_empty_disk();
-    cluster.witness_disk_hangs = false;
+    cluster.mend_disk(WITNESS);
     promote_a(&mut cluster);
 }
 

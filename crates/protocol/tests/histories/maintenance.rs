@@ -6,7 +6,7 @@ use twinsite_protocol::types::extent::Extent;
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_protocol::types::layout::Resume;
 
-use crate::cluster::{A, B, Cluster, SPARE_A};
+use crate::cluster::{A, B, Cluster, SPARE_A, WITNESS};
 
 fn under_maintenance(at_a: &[NodeId]) -> Cluster {
     let (mut cluster, all) = (Cluster::in_sync(), [at_a, &[B]].concat());
@@ -178,7 +178,7 @@ fn a_restart_of_the_gateway_holds_no_site() {
 #[test]
 fn a_witness_whose_disk_has_hung_starts_no_hold() {
     let mut cluster = under_maintenance(&[A]);
-    cluster.witness_disk_hangs = true;
+    cluster.hang_disk(WITNESS);
     cluster.run_for(10_000);
     assert!(is_served(&mut cluster, Site::A));
     cluster.cut_link();

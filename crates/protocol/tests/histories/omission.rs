@@ -2,10 +2,6 @@
 //! them has forgotten accepting that configuration. These histories need particular messages
 //! to be late, which the simulator's scripts cannot arrange.
 
-mod cluster;
-#[path = "../common/mod.rs"]
-mod common;
-
 use twinsite_protocol::log::Entry;
 use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::mutants::Mutant;
@@ -52,7 +48,7 @@ fn a_replaced_witness_confirms_an_old_disk() -> bool {
     });
 
     cluster.cut(&[A0], &[A1, STANDBY]);
-    cluster.restart(A0, old);
+    cluster.restart_on(A0, old);
     cluster.heal(&[A0], &[WITNESS]);
     cluster.run_for(200);
     cluster.heal(&[A0], SITE_B);
@@ -74,7 +70,7 @@ fn a_proposal_arrives_after_a_peer_has_forgotten_it() -> bool {
     cluster.run_for(20);
 
     cluster.cut(&[A0], &[WITNESS]);
-    cluster.restart(A0, old);
+    cluster.restart_on(A0, old);
     cluster.hold_notes(A0, A1);
     cluster.heal(SITE_A, SITE_B);
     cluster.run_for(300);
@@ -93,7 +89,7 @@ fn the_only_member_of_one_shard_returns_on_an_old_disk() -> bool {
     cluster.run_for(5000);
 
     cluster.cut(&[A0], &[WITNESS]);
-    cluster.restart(A0, old);
+    cluster.restart_on(A0, old);
     cluster.heal(&[A0], &NODES);
     does_a_removed_node_serve(&mut cluster)
 }
@@ -112,7 +108,7 @@ fn an_omitted_member_still_holds_its_leases() -> bool {
     let mut cluster = Cluster::serving(1);
     cluster.cut(&NODES, &[WITNESS, STANDBY]);
     cluster.run_for(2000);
-    cluster.restart(B1, cluster.disk(B1));
+    cluster.restart_on(B1, cluster.disk(B1));
     cluster.cut(&[B1], &[B0]);
     cluster.run_for(500);
     cluster.hold_notes(B1, A1);
@@ -165,7 +161,7 @@ fn an_opening_carries_no_entry_that_its_recipient_has() {
     cluster.run_until("A0 logs the quorum", |it| has_entry(it, 0));
     [A1, B0, B1].into_iter().for_each(|node| cluster.hold_notes(node, A0));
     cluster.run_until("all log the quorum", |it| (0..4).all(|at| has_entry(it, at)));
-    cluster.restart(A0, cluster.disk(A0));
+    cluster.restart_on(A0, cluster.disk(A0));
     [A1, B0, B1].into_iter().for_each(|node| cluster.release_notes(node, A0));
 
     cluster.run_until("a view is opened", |it| !it.openings().is_empty());
@@ -188,14 +184,14 @@ fn a_damaged_log_does_not_make_a_sound_member_doubt_that_it_is_current() {
     cluster.run_for(3000);
 
     let damaged = |disk: Vec<Record>| [disk, vec![Record::Damaged]].concat();
-    cluster.restart(A0, cluster.disk(A0));
-    cluster.restart(A1, damaged(cut_back));
-    cluster.restart(B0, damaged(cluster.disk(B0)));
+    cluster.restart_on(A0, cluster.disk(A0));
+    cluster.restart_on(A1, damaged(cut_back));
+    cluster.restart_on(B0, damaged(cluster.disk(B0)));
     let mut emptied = cluster.disk(B1);
     emptied.truncate(1);
     let Record::Layout(_, layout) = &mut emptied[0] else { panic!("a disk starts with a layout") };
     layout.founded = true;
-    cluster.restart(B1, emptied);
+    cluster.restart_on(B1, emptied);
     cluster.run_until("the sound member serves", |it| it.serving_nodes().contains(&A0));
 }
 
@@ -213,7 +209,7 @@ fn view_numbers_are_promised_until_the_log_needs_every_member_again() {
     cluster.run_until("b1 is removed", |it| it.newest_config().members.len() == 3);
     cluster.run_until("a view is opened", |it| !it.openings().is_empty());
     // That view commits nothing, so the next opens with the same quorum in the log.
-    cluster.restart(A1, cluster.disk(A1));
+    cluster.restart_on(A1, cluster.disk(A1));
     cluster.run_until("the three serve", |it| it.serving_nodes() == three);
 
     for node in three {

@@ -296,7 +296,7 @@ fn a_witness_that_proposes_without_testing_its_disk_is_caught() {
 #[test]
 fn a_witness_whose_disk_hangs_just_before_a_blip_does_not_stop_the_group() {
     let mut cluster = Cluster::in_sync();
-    cluster.witness_disk_hangs = true;
+    cluster.hang_disk(WITNESS);
     cluster.cut_link();
     cluster.run_for(3000);
     cluster.heal_link();
@@ -310,7 +310,7 @@ fn a_survivor_that_cannot_commit_lets_go_of_the_writes_that_it_never_admitted() 
     let mut cluster = Cluster::in_sync();
     cluster.cut_link();
     cluster.await_members(&[A]);
-    cluster.witness_disk_hangs = true;
+    cluster.hang_disk(WITNESS);
     let buffers = [(); 30].map(|()| {
         let data = Bytes::from(vec![1; 1 << 20]);
         let piece = Piece { offset: 0, content: Content::Data(data.clone()) };

@@ -1,0 +1,201 @@
+//! The gateways, and the requests of hosts.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use twinsite_protocol::gateway::{
+    Acknowledged, Command, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
+};
+use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
+use twinsite_protocol::types::position::RequestId;
+use twinsite_protocol::types::summed::{Summed, Sums};
+use twinsite_protocol::types::time::{Instant, TICK};
+use twinsite_protocol::wire::message::{GroupMessage, Message, Request};
+use twinsite_protocol::{Effect, Event, Machine};
+
+use super::{A, Cluster, VOLUME, WITH_SPARES, placement};
+use crate::common::poll;
+
+impl Cluster {
+    pub(crate) fn restart_gateway(&mut self, site: Site) {
+        let (id, group) = (GatewayId(site.index() as u32), self.layout.group);
+        self.disconnect(Peer::Gateway(id));
+        let cuts = self.gateway_disks[site.index()].clone();
+        let mut gateway = Gateway::new(id, site, self.now.0, self.now)
+            .with_cuts(cuts)
+            .with_acknowledged(self.saved_points[site.index()].clone());
+        let input = GatewayInput::Placements(group, WITH_SPARES.map(placement).into());
+        gateway.handle(self.now, Event::Local(input));
+        self.gateways[site.index()] = gateway;
+    }
+
+    pub(crate) fn tell_gateway(&mut self, site: Site, input: GatewayInput) {
+        self.gateways[site.index()].handle(self.now, Event::Local(input));
+    }
+
+    /// Sends a write, and does not wait for its answer.
+    pub(crate) fn submit(&mut self, site: Site, sectors: Range<u64>, value: u8) -> Tag {
+        let len = (sectors.end - sectors.start) * SECTOR;
+        let content = match value {
+            0 => Content::Zero(len),
+            _ => Content::Data(vec![value; len as usize].into()),
+        };
+        let write =
+            Command::Write(Piece { offset: sectors.start * SECTOR, content }, <_>::default());
+        self.request(site, write)
+    }
+
+    pub(crate) fn request(&mut self, site: Site, command: Command) -> Tag {
+        let address =
+            VolumeAddress { group: self.layout.group, shard: VOLUME.shard, volume: VOLUME.id };
+        self.requests += 1;
+        let request = GatewayInput::Request(Tag(self.requests), address, command, Duration::ZERO);
+        self.gateways[site.index()].handle(self.now, Event::Local(request));
+        Tag(self.requests)
+    }
+
+    pub(crate) fn abandon(&mut self, site: Site, tag: Tag) {
+        self.gateways[site.index()].handle(self.now, Event::Local(GatewayInput::Abandon(tag)));
+    }
+
+    /// Holds up what site a's gateway sends to [`A`], except for heartbeats, or else delivers that.
+    pub(crate) fn stall_data_channel_of_gateway(&mut self, stalls: bool) {
+        let held = std::mem::replace(&mut self.stalled, stalls.then(VecDeque::new));
+        self.deliver_from_gateway(held.unwrap_or_default());
+    }
+
+    /// Whether a write that has reserved its place is on its way from site a's gateway to [`A`].
+    pub(crate) fn is_sending_a_reserved_write(&self) -> bool {
+        self.in_flight[&(Peer::Gateway(GatewayId(0)), Peer::Node(A))].iter().any(|it| {
+            matches!(it, Message::Group(_, GroupMessage::Request(_, Request::Write { write, .. }))
+                if write.place.is_some())
+        })
+    }
+
+    /// Runs until a write is on its way from the gateway of `site` to `node`, and changes its data.
+    pub(crate) fn change_next_write(&mut self, site: Site, node: NodeId, value: u8) {
+        let path = (Peer::Gateway(GatewayId(site.index() as u32)), Peer::Node(node));
+        let has_data = |it: &Message| matches!(it, Message::Group(_, it) if it.payload() > 0);
+        self.run_until("the write is sent", |it| it.in_flight[&path].iter().any(has_data));
+        for message in self.in_flight.get_mut(&path).unwrap() {
+            if let Message::Group(_, GroupMessage::Request(_, Request::Write { write, .. })) =
+                message
+            {
+                let content = Content::Data(vec![value; write.piece.payload() as usize].into());
+                write.piece =
+                    Summed::new(Piece { content, ..*write.piece }, Sums::of(&write.piece));
+            }
+        }
+    }
+
+    /// Stops every clock but that of site a's gateway, until that has failed the request which it has
+    /// under way. It takes no further part. Returns what it had sent to [`A`], still undelivered.
+    pub(crate) fn pause_until_gateway_gives_up(&mut self) -> VecDeque<Message> {
+        let path = (Peer::Gateway(GatewayId(0)), Peer::Node(A));
+        let sent = std::mem::take(self.in_flight.get_mut(&path).expect("they are connected"));
+        let idle = Gateway::new(GatewayId(0), Site::A, 0, self.now);
+        let mut gateway = std::mem::replace(&mut self.gateways[0], idle);
+        let is_error =
+            |effect: &_| matches!(effect, Effect::Local(GatewayOutput::Done(_, Err(_), _)));
+        let mut ticks = (1..1000).map(|tick| self.now + TICK * tick);
+        assert!(ticks.any(|now| poll(&mut gateway, now).iter().any(is_error)));
+        sent
+    }
+
+    /// Runs until a reply of `node` is on its way to the gateway of `site`. Returns that gateway and
+    /// what it has yet to read from the node. A new gateway takes its place.
+    pub(crate) fn take_gateway_with_reply(
+        &mut self,
+        site: Site,
+        node: NodeId,
+    ) -> (Gateway, VecDeque<Message>) {
+        let id = GatewayId(site.index() as u32);
+        let path = (Peer::Node(node), Peer::Gateway(id));
+        let is_reply = |it: &Message| matches!(it, Message::Group(_, GroupMessage::Reply(..)));
+        self.run_until("the node replies", |it| it.in_flight[&path].iter().any(is_reply));
+        let unread = self.in_flight[&path].clone();
+        let idle = Gateway::new(id, site, 0, self.now);
+        let gateway = std::mem::replace(&mut self.gateways[site.index()], idle);
+        self.restart_gateway(site);
+        (gateway, unread)
+    }
+
+    /// Lets [`A`], which has been stopped at `clock`, take a message of its site's gateway with that
+    /// time still on its clock.
+    pub(crate) fn deliver_at(&mut self, clock: Instant, message: GroupMessage) {
+        let now = std::mem::replace(&mut self.now, clock);
+        self.deliver_from_gateway([Message::Group(self.layout.group, message)].into());
+        self.poll_node(A);
+        self.now = now;
+    }
+
+    pub(crate) fn deliver_from_gateway(&mut self, messages: VecDeque<Message>) {
+        let path = (Peer::Gateway(GatewayId(0)), Peer::Node(A));
+        messages.into_iter().for_each(|message| self.deliver(path, Some(message)));
+    }
+
+    /// Whether a write has succeeded, once it has been answered.
+    pub(crate) fn outcome(&self, tag: Tag) -> Option<bool> {
+        self.answers.get(&tag).map(Result::is_ok)
+    }
+
+    #[track_caller]
+    pub(crate) fn write(&mut self, site: Site, sectors: Range<u64>, value: u8) {
+        let tag = self.submit(site, sectors, value);
+        self.run_until("the write is answered", |it| it.outcome(tag).is_some());
+        assert_eq!(self.outcome(tag), Some(true));
+    }
+
+    /// A gateway at site a connects to the node and sends the requests.
+    pub(crate) fn send_requests(&mut self, node: Peer, group: GroupId, requests: Vec<Request>) {
+        let path = (Peer::Gateway(GatewayId(0)), node);
+        let requests = (0..).zip(requests).map(|(id, it)| GroupMessage::Request(RequestId(id), it));
+        self.deliver(path, None);
+        for message in
+            [GroupMessage::Watch { site: Site::A, cut_off_in: None }].into_iter().chain(requests)
+        {
+            self.deliver(path, Some(Message::Group(group, message)));
+        }
+    }
+
+    pub(super) fn poll_gateways(&mut self) {
+        for id in 0..self.gateways.len() {
+            let disk = &mut self.saved_points[id];
+            for effect in poll_and_save(&mut self.gateways[id], self.now, disk) {
+                let output = self.carry_out(Peer::Gateway(GatewayId(id as u32)), effect);
+                match output {
+                    Some(GatewayOutput::Done(tag, result, _)) => {
+                        drop(self.answers.insert(tag, result))
+                    }
+                    Some(GatewayOutput::SaveCuts(cuts)) => self.gateway_disks[id] = cuts,
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+/// Polls a gateway whose saves of its points take no time.
+pub(crate) fn poll_and_save(
+    gateway: &mut Gateway,
+    now: Instant,
+    disk: &mut Acknowledged,
+) -> Vec<Effect<GatewayOutput>> {
+    let mut effects = poll(gateway, now);
+    let is_save = |it: &Effect<_>| matches!(it, Effect::Local(GatewayOutput::SavePoints(_)));
+    if let Some(Effect::Local(GatewayOutput::SavePoints(changes))) =
+        effects.iter().position(is_save).map(|at| effects.remove(at))
+    {
+        for (id, point) in changes {
+            match point {
+                Some(point) => disk.insert(id, point),
+                None => disk.remove(&id),
+            };
+        }
+        gateway.handle(now, Event::Local(GatewayInput::PointsSaved));
+        gateway.poll(now, &mut effects);
+    }
+    effects
+}
