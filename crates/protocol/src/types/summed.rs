@@ -136,10 +136,10 @@ impl Deref for Summed {
 #[derive(Serialize, Deserialize)]
 enum Encoded<'a> {
     /// Only folders of format 12 have it.
-    Unsummed(&'a [u8]),
+    Data(&'a [u8]),
     Zero(u64),
     Lost(u64),
-    Data(
+    Summed(
         #[serde(serialize_with = "as_bytes")] &'a [u8],
         #[serde(serialize_with = "as_bytes")] &'a [u8],
     ),
@@ -152,7 +152,7 @@ fn as_bytes<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
 impl Serialize for Summed {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let content = match &self.content {
-            Content::Data(data) => Encoded::Data(data, self.sums.all().as_flattened()),
+            Content::Data(data) => Encoded::Summed(data, self.sums.all().as_flattened()),
             Content::Zero(len) => Encoded::Zero(*len),
             Content::Lost(len) => Encoded::Lost(*len),
         };
@@ -166,10 +166,10 @@ impl<'de> Deserialize<'de> for Summed {
         let piece = |content| Piece { offset, content };
         let data = |data| piece(Content::Data(copy_to_slab(data)));
         match content {
-            Encoded::Unsummed(bytes) => Ok(data(bytes).into()),
+            Encoded::Data(bytes) => Ok(data(bytes).into()),
             Encoded::Zero(len) => Ok(piece(Content::Zero(len)).into()),
             Encoded::Lost(len) => Ok(piece(Content::Lost(len)).into()),
-            Encoded::Data(bytes, sums) => {
+            Encoded::Summed(bytes, sums) => {
                 Summed::if_matching(data(bytes), Sums::new(sums.as_chunks().0.iter().copied()))
                     .ok_or_else(|| D::Error::custom("there is not one checksum for each block"))
             }
@@ -220,6 +220,6 @@ mod tests {
 
     #[test]
     fn data_with_too_few_checksums_cannot_be_decoded() {
-        assert!(decoded(&(0_u64, Encoded::Data(&[1; 8192], &[0; 8]))).is_err());
+        assert!(decoded(&(0_u64, Encoded::Summed(&[1; 8192], &[0; 8]))).is_err());
     }
 }
