@@ -42,7 +42,7 @@ use self::listen::ExportAcl;
 use self::points::PointsFile;
 use self::saver::Saver;
 use crate::monitor::Monitor;
-use crate::{Args, process, removals};
+use crate::{Args, checksummed, format_12, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let backend = Rc::new(OnceCell::new());
@@ -63,15 +63,18 @@ async fn serve(
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
-    let listener = listen::listen(&settings).await?;
+    // Every file is read before any is written, in case one has an unknown format.
+    let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
+    let (points_file, points) = PointsFile::open(&settings.dir)?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let saver = Saver::start("save-removals")?;
     let (removals, revocations) =
-        removals::load_with(&settings.dir, &credential, move |save| saver.run(save));
+        removals::load_with(&settings.dir, &credential, move |save| saver.run(save))?;
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
     let (volumes, _manager) = Volumes::follow(&settings, &manager)?;
+    let listener = listen::listen(&settings).await?;
     let revoked = revocations.subscribe();
     let network = Network::start(Options {
         credential,
@@ -86,12 +89,8 @@ async fn serve(
     }));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
-    let (cuts, (points_file, points)) =
-        (watch::Sender::default(), PointsFile::open(&settings.dir)?);
-    let saved = Saved {
-        points: points.clone(),
-        cuts: saved::keep(&settings.dir, saved::CUTS, cuts.subscribe()),
-    };
+    let (saved, cuts) = (Saved { points: points.clone(), cuts }, watch::Sender::default());
+    saved::keep(&settings.dir, saved::CUTS, cuts.subscribe());
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now(), saved);
     let busy_poll = process::busy_poll(settings.poll);
     let backend = Rc::new(NbdBackend::new(gateway, cuts, volumes, acl, monitor, busy_poll));

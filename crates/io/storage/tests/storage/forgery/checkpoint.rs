@@ -9,7 +9,7 @@ use twinsite_storage::{
 
 const GEOMETRY: Geometry = Geometry { journal_bytes: 4096, ..Geometry::TINY };
 /// The version of the disk format, which seeds the checksum.
-const FORMAT: u64 = 12;
+const FORMAT: u64 = 13;
 /// A checkpoint begins with the salts of earlier runs. Any bytes will do for those, so none is edited.
 const SALTS_LEN: usize = 32 * 8;
 const GROUP: GroupId = GroupId(1);
@@ -41,8 +41,8 @@ fn zeros(block: u64) -> Piece {
 fn changes() -> [Change; 5] {
     let (group, volume) = (GROUP, VOLUME);
     [
-        Change::Write { volume, piece: data(0) },
-        Change::Write { volume, piece: data(5) },
+        Change::Write { volume, piece: data(0).into() },
+        Change::Write { volume, piece: data(5).into() },
         Change::Stage { volume, pieces: vec![data(1), zeros(4)] },
         Change::AdmitStaged { group },
         Change::Stage { volume, pieces: vec![data(2), zeros(8)] },
