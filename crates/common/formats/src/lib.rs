@@ -36,5 +36,4 @@ pub mod v0_3 {
     pub const WITNESS_RECORD: Released = released!("witness-record");
     pub const GATEWAY_DIRECTORY: Released = released!("gateway-directory");
     pub const GATEWAY_CUTS: Released = released!("gateway-cuts");
-    pub const GATEWAY_SESSIONS: Released = released!("gateway-sessions");
 }

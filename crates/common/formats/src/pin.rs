@@ -75,13 +75,15 @@ fn read(folder: &str, name: &str) -> Option<Schema> {
 
 /// Whether every value of `old`, once converted, has the same bytes in `new`. If not, says where.
 pub(crate) fn reads(old: &Schema, new: &Schema, conversions: &[Conversion]) -> Result<(), String> {
-    Comparison { old, new, conversions }.shapes(&old.root, &new.root)
+    Comparison { old, new, conversions, outer: "" }.shapes(&old.root, &new.root)
 }
 
 struct Comparison<'a> {
     old: &'a Schema,
     new: &'a Schema,
     conversions: &'a [Conversion],
+    /// The type of `old` in which the compared shapes lie.
+    outer: &'a str,
 }
 
 impl Comparison<'_> {
@@ -112,23 +114,25 @@ impl Comparison<'_> {
     }
 
     fn named(&self, name: &str, new: &Shape) -> Result<(), String> {
-        let Some(Edit::Replaced { schemas, .. }) = edits(self.conversions, name).last() else {
-            return self.edited(name, new);
+        let edits = edits(self.conversions, self.outer, name);
+        let inside = Comparison { outer: name, ..*self };
+        let Some(Edit::Replaced { schemas, .. }) = edits.last() else {
+            return inside.edited(&edits, new);
         };
         let [frozen, result] = &schemas();
-        let before = Comparison { new: frozen, ..*self };
-        before.edited(name, &frozen.root).map_err(|it| format!("(the frozen copy) {it}"))?;
+        let before = Comparison { new: frozen, ..inside };
+        before.edited(&edits, &frozen.root).map_err(|it| format!("(the frozen copy) {it}"))?;
         self.produced(result, new).map_err(|it| format!("(the conversion's result) {it}"))
     }
 
-    /// Compares the type `name` once it has lost its dropped fields and gained its new ones.
-    fn edited(&self, name: &str, new: &Shape) -> Result<(), String> {
-        match (&self.old.types[name], new) {
-            (Shape::Struct(_), Shape::Named(new)) => self.edited(name, &self.new.types[new]),
+    /// Compares the type `outer` once it has lost its dropped fields and gained its new ones.
+    fn edited(&self, edits: &[Edit], new: &Shape) -> Result<(), String> {
+        match (&self.old.types[self.outer], new) {
+            (Shape::Struct(_), Shape::Named(new)) => self.edited(edits, &self.new.types[new]),
             (Shape::Struct(old), Shape::Struct(new)) => {
                 let mut kept = old.clone();
-                kept.retain(|(field, _)| !is_dropped(self.conversions, name, field));
-                let added = edits(self.conversions, name).filter_map(|edit| match edit {
+                kept.retain(|(field, _)| !is_dropped(edits, field));
+                let added = edits.iter().filter_map(|edit| match edit {
                     Edit::NewField { schema, .. } => Some(schema()),
                     _ => None,
                 });
@@ -147,6 +151,6 @@ impl Comparison<'_> {
 
     /// Compares what a conversion writes.
     fn produced(&self, result: &Schema, new: &Shape) -> Result<(), String> {
-        Comparison { old: result, new: self.new, conversions: &[] }.shapes(&result.root, new)
+        Comparison { old: result, conversions: &[], ..*self }.shapes(&result.root, new)
     }
 }

@@ -160,3 +160,13 @@ fn the_bytes_of_each_shape_never_change() {
     let nested = vec![Outer::Nested(Some(map.into()), 6), Outer::Nested(None, 5)];
     assert_eq!(postcard::to_stdvec(&nested).unwrap(), [2, 2, 1, 1, 1, 9, 8, 7, 6, 2, 0, 5]);
 }
+
+#[test]
+fn a_conversion_can_be_kept_to_one_outer_type() {
+    const INNER: &[Conversion] = &[Conversion::of::<Old, Longer>("Inner > Old")];
+    let rewritten = upgrade::<(Old, Inner<Old>)>(INNER).rewrite(&[2, 3, 1, 1, 0, 4, 5]);
+    assert_eq!(rewritten.unwrap(), [2, 3, 1, 1, 0, 4, 5, 9]);
+    let [old, new] = [trace::<(Old, Inner<Old>)>(), trace::<(Old, Inner<Longer>)>()];
+    assert_eq!(pin::reads(&old, &new, INNER), Ok(()));
+    assert!(pin::reads(&old, &new, CONVERSIONS).is_err());
+}

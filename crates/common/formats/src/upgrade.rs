@@ -19,7 +19,7 @@ pub fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> 
 }
 
 /// One change to a type of a release, which applies wherever that type occurs. Each names the type
-/// as the release's schema does.
+/// as the release's schema does. `Outer > Type` names it only where it lies directly in `Outer`.
 #[derive(Clone, Copy)]
 pub struct Conversion {
     name: &'static str,
@@ -62,13 +62,18 @@ impl Conversion {
     }
 }
 
-/// The edits that `conversions` make to the type `name`.
-pub(crate) fn edits(conversions: &[Conversion], name: &str) -> impl Iterator<Item = Edit> {
-    conversions.iter().filter(move |it| it.name == name).map(|it| it.edit)
+/// The edits to the type `name`, where it lies directly in `outer`.
+pub(crate) fn edits(conversions: &[Conversion], outer: &str, name: &str) -> Vec<Edit> {
+    let applies = |it: &&Conversion| {
+        it.name
+            .strip_suffix(name)
+            .is_some_and(|it| it.is_empty() || it.strip_suffix(" > ") == Some(outer))
+    };
+    conversions.iter().filter(applies).map(|it| it.edit).collect()
 }
 
-pub(crate) fn is_dropped(conversions: &[Conversion], name: &str, field: &str) -> bool {
-    edits(conversions, name).any(|edit| matches!(edit, Edit::DroppedField(it) if it == field))
+pub(crate) fn is_dropped(edits: &[Edit], field: &str) -> bool {
+    edits.iter().any(|edit| matches!(edit, Edit::DroppedField(it) if *it == field))
 }
 
 /// Rewrites what a release stored as today's type would.
@@ -100,7 +105,7 @@ impl Upgrade {
     /// Today's encoding of the value that the release encoded as `old`.
     pub fn rewrite(&self, old: &[u8]) -> postcard::Result<Vec<u8>> {
         let mut bytes = Rewriter { old, new: Vec::with_capacity(old.len()) };
-        self.walk(&self.schema().root, &mut bytes)?;
+        self.walk("", &self.schema().root, &mut bytes)?;
         if bytes.old.is_empty() { Ok(bytes.new) } else { Err(DeserializeBadEncoding) }
     }
 
@@ -108,7 +113,7 @@ impl Upgrade {
         self.schema.get_or_init(|| Schema::parse(self.released.text))
     }
 
-    fn walk(&self, shape: &Shape, bytes: &mut Rewriter) -> postcard::Result<()> {
+    fn walk(&self, outer: &str, shape: &Shape, bytes: &mut Rewriter) -> postcard::Result<()> {
         match shape {
             Shape::Bool | Shape::U8 => bytes.copy::<u8>().map(drop),
             Shape::U16 | Shape::U32 | Shape::U64 => bytes.copy::<u64>().map(drop),
@@ -117,36 +122,40 @@ impl Upgrade {
             Shape::F64 => bytes.copy::<f64>().map(drop),
             Shape::Text | Shape::Bytes => bytes.copy::<&[u8]>().map(drop),
             Shape::Option(inner) => match bytes.copy()? {
-                true => self.walk(inner, bytes),
+                true => self.walk(outer, inner, bytes),
                 false => Ok(()),
             },
-            Shape::List(item) => (0..bytes.copy::<u32>()?).try_for_each(|_| self.walk(item, bytes)),
-            Shape::Tuple(items) => items.iter().try_for_each(|it| self.walk(it, bytes)),
-            Shape::Struct(fields) => fields.iter().try_for_each(|(_, it)| self.walk(it, bytes)),
+            Shape::List(item) => {
+                (0..bytes.copy::<u32>()?).try_for_each(|_| self.walk(outer, item, bytes))
+            }
+            Shape::Tuple(items) => items.iter().try_for_each(|it| self.walk(outer, it, bytes)),
+            Shape::Struct(fields) => {
+                fields.iter().try_for_each(|(_, it)| self.walk(outer, it, bytes))
+            }
             Shape::Enum(variants) => {
                 let (_, variant) =
                     variants.get(bytes.copy::<usize>()?).ok_or(DeserializeBadEnum)?;
-                self.walk(variant, bytes)
+                self.walk(outer, variant, bytes)
             }
-            Shape::Named(name) => self.convert(name, bytes),
+            Shape::Named(name) => self.convert(outer, name, bytes),
         }
     }
 
-    fn convert(&self, name: &str, bytes: &mut Rewriter) -> postcard::Result<()> {
-        let start = bytes.new.len();
+    fn convert(&self, outer: &str, name: &str, bytes: &mut Rewriter) -> postcard::Result<()> {
+        let (start, edits) = (bytes.new.len(), edits(self.conversions, outer, name));
         match &self.schema().types[name] {
             Shape::Struct(fields) => {
                 for (field, shape) in fields {
                     let before = bytes.new.len();
-                    self.walk(shape, bytes)?;
-                    if is_dropped(self.conversions, name, field) {
+                    self.walk(name, shape, bytes)?;
+                    if is_dropped(&edits, field) {
                         bytes.new.truncate(before);
                     }
                 }
             }
-            other => self.walk(other, bytes)?,
+            other => self.walk(name, other, bytes)?,
         }
-        for edit in edits(self.conversions, name) {
+        for edit in edits {
             let more = match edit {
                 Edit::NewField { encode, .. } => encode()?,
                 Edit::Replaced { rewrite, .. } => rewrite(&bytes.new.split_off(start))?,

@@ -5,9 +5,22 @@
 //! that 0.3 gave it, and a conversion may depend on nothing but the value.
 
 use twinsite_formats::{Conversion, Upgrade, v0_3};
+use twinsite_protocol::log::fence::Fences;
+use twinsite_protocol::log::history::Runs;
+use twinsite_protocol::log::{Entry, format_12 as old};
+use twinsite_protocol::types::fence::{Era, FencePolicy, FencingToken};
 
 /// Every change since to a type that a node or a witness stores.
-pub const CONVERSIONS: &[Conversion] = &[];
+pub const CONVERSIONS: &[Conversion] = &[
+    Conversion::new_field::<Era>("ConfigInner"),
+    Conversion::of::<old::Entry, Entry>("Entry"),
+    Conversion::of::<old::Fences, Fences>("Fences"),
+    Conversion::of::<old::FencingToken, FencingToken>("FencingToken"),
+    Conversion::of::<old::RequestHistory, Runs>("RequestHistory"),
+    // In `Entry` and `Fences` it stays as it was, for the rules of 0.3.
+    Conversion::of::<old::FencePolicy, FencePolicy>("Layout > FencePolicy"),
+    Conversion::of::<old::FencePolicy, FencePolicy>("WantedFences > FencePolicy"),
+];
 
 pub(crate) static CHECKPOINT: Upgrade = Upgrade::new(v0_3::NODE_CHECKPOINT, &[]);
 pub(crate) static STATE: Upgrade = Upgrade::new(v0_3::NODE_STATE, CONVERSIONS);

@@ -1,15 +1,21 @@
 //! Reads what release 0.3 stored outside a node's journal and store. A value is converted whenever
 //! it is read, and gets today's format when it is next saved.
 
-use twinsite_formats::{Upgrade, v0_3};
+use twinsite_formats::{Conversion, Upgrade, v0_3};
 use twinsite_storage::format_12::CONVERSIONS;
 
 pub(crate) static GROUP_RECORD: Upgrade = Upgrade::new(v0_3::WITNESS_RECORD, CONVERSIONS);
 pub(crate) static REMOVALS: Upgrade = Upgrade::new(v0_3::REMOVED_NODES, &[]);
 pub(crate) static DIVERGED_KEY: Upgrade = Upgrade::new(v0_3::DIVERGED_KEY, &[]);
-pub(crate) static DIRECTORY: Upgrade = Upgrade::new(v0_3::GATEWAY_DIRECTORY, &[]);
+pub(crate) static DIRECTORY: Upgrade = Upgrade::new(
+    v0_3::GATEWAY_DIRECTORY,
+    &[
+        Conversion::dropped_field("Listing", "size"),
+        Conversion::dropped_field("Listing", "access"),
+        Conversion::dropped_field("Listing", "growth"),
+    ],
+);
 pub(crate) static CUTS: Upgrade = Upgrade::new(v0_3::GATEWAY_CUTS, &[]);
-pub(crate) static SESSIONS: Upgrade = Upgrade::new(v0_3::GATEWAY_SESSIONS, &[]);
 
 #[cfg(test)]
 mod tests {
