@@ -8,7 +8,7 @@ use twinsite_protocol::wire::message::Channel;
 const MAGIC: [u8; 8] = *b"twinsite";
 
 /// Raised with every change to the hello, the frames or the messages.
-const VERSION: u16 = 16;
+const VERSION: u16 = 17;
 
 /// Drawn at random for each attempt to dial. It pairs the two channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -103,4 +103,9 @@ fn get_flag(fields: &mut impl Buf) -> Result<bool, HelloError> {
         1 => Ok(true),
         _ => Err(HelloError::Damaged),
     }
+}
+
+#[test]
+fn the_format_is_pinned() {
+    twinsite_formats::pin_message::<twinsite_protocol::wire::message::Message>("wire", VERSION);
 }
