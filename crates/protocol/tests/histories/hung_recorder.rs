@@ -85,7 +85,7 @@ fn the_writes_that_an_earlier_view_has_left_count_towards_that_bound() {
 fn reads_that_have_been_given_up_do_not_keep_others_out() {
     let mut cluster = stuck_survivor(2);
     flood(&mut cluster, 1);
-    let read = Request::Read(VolumeId(1), Extent::of_blocks(0..1));
+    let read = Request::Read(VolumeId(1), Extent::of_blocks(0..1), <_>::default());
     cluster.request(A0, GroupId(1), vec![read; 1 << 16]);
     (0..3).for_each(|_| cluster.run_for(10_000));
     cluster.replies.clear();

@@ -23,7 +23,9 @@ fn successes(request: fn(&mut Cluster) -> Tag) -> usize {
 #[test]
 fn large_reads_are_not_held_to_one_for_each_lease_check() {
     assert_eq!(
-        successes(|it| it.request(Site::A, Command::Read(Extent { offset: 0, len: MIB }))),
+        successes(
+            |it| it.request(Site::A, Command::Read(Extent { offset: 0, len: MIB }, <_>::default()))
+        ),
         96
     );
 }

@@ -29,8 +29,10 @@ fn grow(cluster: &mut Cluster) {
 }
 
 fn can_read(cluster: &mut Cluster, site: Site, sector: u64) -> bool {
-    let read =
-        cluster.request(site, Command::Read(Extent { offset: sector * SECTOR, len: SECTOR }));
+    let read = cluster.request(
+        site,
+        Command::Read(Extent { offset: sector * SECTOR, len: SECTOR }, <_>::default()),
+    );
     cluster.run_until("it is answered", |it| it.outcome(read).is_some());
     cluster.outcome(read) == Some(true)
 }

@@ -22,7 +22,7 @@ fn under_maintenance(at_a: &[NodeId]) -> Cluster {
 }
 
 fn is_served(cluster: &mut Cluster, site: Site) -> bool {
-    let tag = cluster.request(site, Command::Read(Extent::of_blocks(0..1)));
+    let tag = cluster.request(site, Command::Read(Extent::of_blocks(0..1), <_>::default()));
     cluster.run_until("the read is answered", |it| it.outcome(tag).is_some());
     cluster.outcome(tag) == Some(true)
 }

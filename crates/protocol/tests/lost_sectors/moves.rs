@@ -30,7 +30,7 @@ fn a_replaced_copy_saves_what_the_members_have_lost_before_it_is_dropped() {
 fn known_issue_a_block_that_only_a_replaced_copy_has_is_saved_and_not_served() {
     let mut cluster = rotten_survivor();
     replace_b(&mut cluster);
-    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(1..2)));
+    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(1..2), <_>::default()));
     cluster.run_until("the read is answered", |it| it.outcome(read).is_some());
     assert_eq!(cluster.outcome(read), Some(true), "the block is not served");
 }
@@ -190,7 +190,7 @@ fn a_staged_sector_is_saved_before_it_is_staged_again_as_lost() {
 fn a_staged_sector_that_the_source_has_lost_is_saved_before_the_layer_is_begun_anew() {
     let mut cluster = staged_in_part();
     cluster.rot(A, 0..8);
-    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)));
+    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default()));
     cluster.run_until("the read has failed", |it| it.outcome(read).is_some());
     begin_anew(&mut cluster);
     cluster.await_whole(&[A, B]);

@@ -23,7 +23,7 @@ fn with_rot() -> Cluster {
 }
 
 fn read(cluster: &mut Cluster, block: u64) -> Tag {
-    cluster.request(Site::A, Command::Read(Extent::of_blocks(block..block + 1)))
+    cluster.request(Site::A, Command::Read(Extent::of_blocks(block..block + 1), <_>::default()))
 }
 
 fn assert_served(cluster: &mut Cluster, reads: [Tag; 2]) {
@@ -107,7 +107,7 @@ fn a_fetch_that_is_at_the_store_while_its_block_is_written_does_not_call_the_blo
     let mut cluster = with_rot();
     cluster.rot(B, FIRST);
     cluster.delay_queries(A, 300);
-    cluster.request(Site::B, Command::Read(Extent::of_blocks(0..1)));
+    cluster.request(Site::B, Command::Read(Extent::of_blocks(0..1), <_>::default()));
     cluster.run_until("node a has been asked", |it| !it.query_backlog(A).is_zero());
     cluster.write(Site::A, FIRST, 2);
     cluster.run_until("node b has the write", |it| it.holds(B, FIRST, 2));
@@ -142,7 +142,9 @@ fn most_fetches_at_once(millis: u64) -> u64 {
     cluster.run_for(100);
     cluster.rot(A, 0..24 * 512);
     cluster.delay_queries(B, millis);
-    let part = |number: u64| Command::Read(Extent::of_blocks(64 * number..64 * (number + 1)));
+    let part = |number: u64| {
+        Command::Read(Extent::of_blocks(64 * number..64 * (number + 1)), <_>::default())
+    };
     let reads = Vec::from_iter((0..24).map(|number| cluster.request(Site::A, part(number))));
     let mut most = 0;
     while reads.iter().any(|tag| cluster.outcome(*tag).is_none()) {

@@ -214,7 +214,8 @@ fn a_source_that_leaves_out_more_than_it_can_list_scrubs_although_the_resync_is_
     cluster.await_members(&[A]);
     // A host's read finds the first lost run, and the resync finds the others.
     (0..end).step_by(16).for_each(|at| cluster.rot(A, at..at + 8));
-    let mut tags = vec![cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)))];
+    let mut tags =
+        vec![cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default()))];
     tags.extend((16..end).step_by(16).map(|at| cluster.submit(Site::A, at..at + 1, 2)));
     cluster.run_until("all are answered", |it| tags.iter().all(|tag| it.outcome(*tag).is_some()));
 

@@ -244,7 +244,9 @@ fn keep_reading(cluster: &mut Cluster, seconds: u64) -> usize {
     let mut reads = Vec::new();
     let late = (0..seconds).filter(|_| {
         for _ in 0..10 {
-            reads.push(cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1))));
+            reads.push(
+                cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default())),
+            );
             cluster.run_for(100);
         }
         assert_eq!(cluster.serving_members(), Some([A, B].into()));
@@ -281,7 +283,7 @@ fn a_copy_that_is_slow_to_read_serves_if_it_is_the_last() {
     cluster.await_members(&[A]);
     cluster.delay_queries(A, 0);
     cluster.run_for(20_000);
-    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1)));
+    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default()));
     cluster.run_until("the read has succeeded", |it| it.outcome(read) == Some(true));
 }
 
@@ -334,7 +336,7 @@ fn two_slow_disks_fail_no_read_that_each_could_have_served() {
         let mut reads = Vec::new();
         for round in 0..6 {
             for (site, wait) in [(Site::A, gap), (Site::B, 10_000)] {
-                let read = || Command::Read(Extent::of_blocks(0..1));
+                let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
                 reads.extend((0..30).map(|_| cluster.request(site, read())));
                 cluster.run_for(wait);
             }
@@ -357,7 +359,7 @@ fn keep_queues_full(depth: usize) {
                 let has_failed = queue.iter().any(|tag| cluster.outcome(*tag) == Some(false));
                 assert!(!has_failed, "a read has failed, with {gap:?} between the sites");
                 queue.retain(|tag| cluster.outcome(*tag).is_none());
-                let read = || Command::Read(Extent::of_blocks(0..1));
+                let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
                 queue.resize_with(depth, || cluster.request(site, read()));
             }
             cluster.step();
@@ -382,7 +384,7 @@ fn reads_that_wait_at_a_slow_disk_are_moved_although_no_more_follow() {
     let mut cluster = Cluster::in_sync();
     cluster.write(Site::A, BLOCK, 1);
     cluster.delay_queries(A, 20_000);
-    let read = || Command::Read(Extent::of_blocks(0..1));
+    let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
     let reads = Vec::from_iter((0..30).map(|_| cluster.request(Site::A, read())));
     cluster.run_for(4000);
     assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read is late");
@@ -412,7 +414,7 @@ fn reads_that_wait_at_a_slow_disk_are_moved_although_the_newest_were_abandoned()
     let mut cluster = Cluster::in_sync();
     cluster.write(Site::A, BLOCK, 1);
     cluster.delay_queries(A, 1000);
-    let read = || Command::Read(Extent::of_blocks(0..1));
+    let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
     let reads = Vec::from_iter((0..30).map(|_| cluster.request(Site::A, read())));
     cluster.run_for(100);
     let (wanted, abandoned) = reads.split_at(20);

@@ -186,7 +186,7 @@ impl Cluster {
     }
 
     pub(crate) fn read(&mut self, gateway: Peer, from: VolumeAddress, extent: Extent) -> Vec<u8> {
-        let answer = self.call(gateway, from, Command::Read(extent));
+        let answer = self.call(gateway, from, Command::Read(extent, <_>::default()));
         let Ok(Outcome::Read(pieces)) = answer else { panic!("a read gave {answer:?}") };
         let bytes = |piece: Piece| match piece.content {
             Content::Data(data) => data.to_vec(),
@@ -372,13 +372,13 @@ fn poll<M: Machine>(machine: &mut M, now: Instant) -> Polled<M::Output> {
 /// Requires what the NBD server does of an answer, which otherwise ends the gateway.
 fn assert_fits(command: &Command, outcome: &Outcome) {
     let fits = match (command, outcome) {
-        (Command::Read(extent), Outcome::Read(pieces)) => {
+        (Command::Read(extent, _), Outcome::Read(pieces)) => {
             pieces.iter().map(|it| u128::from(it.content.len())).sum::<u128>() == extent.len.into()
         }
-        (Command::Map(extent), Outcome::Map(runs)) => {
+        (Command::Map(extent, _), Outcome::Map(runs)) => {
             (1..=u128::from(extent.len)).contains(&runs.iter().map(|it| u128::from(it.len)).sum())
         }
-        (Command::Write(..) | Command::Session(..), Outcome::Written) => true,
+        (Command::Write(..) | Command::Change(..), Outcome::Written) => true,
         _ => false,
     };
     assert!(fits, "{command:?} was answered with {outcome:?}");

@@ -120,15 +120,15 @@ fn a_reply_that_does_not_fit_its_request_costs_the_node_its_connection() {
     let zeros = |offset, len| Outcome::Read(vec![Piece { offset, content: Content::Zero(len) }]);
     let holes = |len| Outcome::Map(vec![Run { len, hole: true }]);
     for (command, outcome) in [
-        (Command::Read(FIRST_BLOCK), Outcome::Written),
-        (Command::Read(FIRST_BLOCK), zeros(0, 512)),
-        (Command::Read(FIRST_BLOCK), zeros(BLOCK, BLOCK)),
-        (Command::Map(FIRST_BLOCK), holes(0)),
-        (Command::Map(FIRST_BLOCK), holes(2 * BLOCK)),
+        (Command::Read(FIRST_BLOCK, <_>::default()), Outcome::Written),
+        (Command::Read(FIRST_BLOCK, <_>::default()), zeros(0, 512)),
+        (Command::Read(FIRST_BLOCK, <_>::default()), zeros(BLOCK, BLOCK)),
+        (Command::Map(FIRST_BLOCK, <_>::default()), holes(0)),
+        (Command::Map(FIRST_BLOCK, <_>::default()), holes(2 * BLOCK)),
         (write(0, 512, 1), zeros(0, 512)),
     ] {
         let mut cluster = cluster_with_data();
-        cluster.call(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK)).unwrap();
+        cluster.call(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK, <_>::default())).unwrap();
         let tag = cluster.submit(GATEWAYS[0], OWN, command);
         cluster.step();
         let reply = GroupMessage::Reply(RequestId(2), Reply::Done(outcome), Default::default());
@@ -142,8 +142,8 @@ fn a_reply_that_does_not_fit_its_request_costs_the_node_its_connection() {
 #[test]
 fn a_peer_wait_counts_for_no_more_than_the_request_has_taken() {
     let mut cluster = cluster_with_data();
-    cluster.call(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK)).unwrap();
-    let tag = cluster.submit(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK));
+    cluster.call(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK, <_>::default())).unwrap();
+    let tag = cluster.submit(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK, <_>::default()));
     cluster.step();
     let reply = GroupMessage::Reply(RequestId(2), Reply::Retry, std::time::Duration::MAX);
     cluster.forge((THIEF, GATEWAYS[0]), OWN.group, reply);

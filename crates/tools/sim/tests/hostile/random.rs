@@ -12,11 +12,11 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use twinsite_protocol::gateway::{Command, Tag};
-use twinsite_protocol::log::fence::{Ending, LostSession, SessionChange};
 use twinsite_protocol::types::config::TailLimit;
 use twinsite_protocol::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, FencePolicy, SessionNumber, StampHold, WriterStamp,
+    Access, Applicant, ConnectionNonce, FenceChange, FencePolicy, GrantId, StampHold, Taker,
+    WriterStamp,
 };
 use twinsite_protocol::types::ids::{Incarnation, NodeId, Peer, VolumeId, WitnessId};
 use twinsite_protocol::types::layout::{Resume, VolumeSpec};
@@ -78,7 +78,7 @@ fn a_hostile_process_harms_no_other_group_with_what_is_rarely_said() {
 }
 
 /// The hosts of the group also write the same sector at both sites, so that writes reserve their
-/// places, and change their sessions in every way.
+/// places, and change their fences in every way.
 #[test]
 fn a_hostile_process_harms_no_other_group_through_one_whose_hosts_contend() {
     for hostile in [NODES[0], NODES[3], GATEWAYS[0]] {
@@ -86,28 +86,33 @@ fn a_hostile_process_harms_no_other_group_through_one_whose_hosts_contend() {
     }
 }
 
-fn any_session_change(rng: &mut StdRng) -> SessionChange {
-    let host = [None, Some("host"), Some("*")].choose(rng).unwrap().map(str::to_owned);
-    let (token, stamp) = (Default::default(), WriterStamp(*[0, 0, u32::MAX].choose(rng).unwrap()));
-    let endings = [Ending::ByClient, Ending::Lost, Ending::WithoutDisconnect, Ending::Unused];
-    let lost = |rng: &mut StdRng| LostSession {
-        incarnation: Incarnation(rng.random_range(0..2)),
-        number: SessionNumber(*[0, 1, 2, u64::MAX].choose(rng).unwrap()),
-        host: host.clone(),
-        since: AccessEpoch(rng.random_range(0..3)),
-        was_logged: rng.random_bool(0.2),
-    };
+fn any_fence_change(rng: &mut StdRng) -> FenceChange {
+    let mut name = || [None, Some("name"), Some("*")].choose(rng).unwrap().map(str::to_owned);
+    let applicant = Applicant { attachment: <_>::default(), host: name(), seat: name() };
+    let mut index = || Index(rng.random_range(0..60_u64).wrapping_sub(1));
+    let (grant, path, first_use) =
+        (GrantId { number: index(), ..<_>::default() }, index(), index());
+    let stamp = WriterStamp(*[0, 0, u32::MAX].choose(rng).unwrap());
+    let token = *[<_>::default(), applicant.token(grant, path, stamp)].choose(rng).unwrap();
+    let (connection, flag) = (ConnectionNonce(rng.random_range(0..3)), rng.random());
     match rng.random_range(0..10) {
-        0 => SessionChange::Open { lost: Vec::new(), host },
+        0 => FenceChange::Issue(applicant),
         1 => {
             let waited = rng.random_bool(0.5).then_some((stamp, StampHold::Short));
-            SessionChange::StartWriting { token, known: Some(stamp), stamp, waited }
+            FenceChange::StartWriting { token, known: Some(stamp), stamp, waited }
         }
-        2 => SessionChange::HoldStamp { token, hold: StampHold::Short },
-        3 => SessionChange::ReleaseStamp,
-        4..6 => SessionChange::Close(*endings.choose(rng).unwrap()),
-        6 => SessionChange::Recall(vec![lost(rng), lost(rng)]),
-        _ => SessionChange::Register { host, since: AccessEpoch(0), writes: rng.random_bool(0.2) },
+        2 => FenceChange::HoldStamp { token, connection, hold: StampHold::Short },
+        3 => FenceChange::ReleaseStamp { connection },
+        4 => FenceChange::Claim { applicant, is_handover: flag },
+        5 => FenceChange::Reopen { applicant, grant },
+        6 => FenceChange::Show { applicant, grant },
+        7 => FenceChange::Leave { token, was_answered: flag },
+        8 => FenceChange::Take { token, taker: Taker::Claimed },
+        _ => {
+            let (Applicant { host, seat, .. }, is_inherited) = (applicant, rng.random_bool(0.2));
+            let taker = Taker::Process { host, seat, first_use, has_waited: flag, is_inherited };
+            FenceChange::Take { token, taker }
+        }
     }
 }
 
@@ -270,12 +275,9 @@ impl Attack {
                 let zeros = Piece { offset: extent.offset, content: Content::Zero(extent.len) };
                 submit(Command::Write(zeros, Default::default()));
             }
-            100..130 => submit(Command::Read(extent)),
-            130..150 => submit(Command::Map(extent)),
-            150..160 => {
-                let open = SessionChange::Open { host: Some("host".to_owned()), lost: Vec::new() };
-                submit(Command::Session(SessionNumber(extent.offset), open));
-            }
+            100..130 => submit(Command::Read(extent, <_>::default())),
+            130..150 => submit(Command::Map(extent, <_>::default())),
+            150..160 => submit(Command::Change(FenceChange::Issue(<_>::default()).into())),
             160..163 => cluster.isolate(node),
             163..173 => cluster.isolated.clear(),
             173 => cluster.restart(node),
@@ -288,7 +290,7 @@ impl Attack {
                 }
                 1 => layout.deleted_volumes.extend(layout.volumes.drain(1..).map(|it| it.id)),
                 2 => {
-                    let access = FencePolicy::default().access.with(Access::Exclusive);
+                    let access = FencePolicy::default().access.changed_to(Access::Auto);
                     layout.fences =
                         vec![(OWN.volume, FencePolicy { access, ..Default::default() })];
                 }
@@ -307,10 +309,9 @@ impl Attack {
     fn contend(&mut self) {
         let Attack { rng, cluster, .. } = self;
         for gateway in GATEWAYS {
-            let number = SessionNumber(rng.random_range(0..60_u64).wrapping_sub(1));
             let command = match rng.random_range(0..10) {
                 0..3 => write(0, SECTOR as usize, FILLER),
-                3..5 => Command::Session(number, any_session_change(rng)),
+                3..5 => Command::Change(any_fence_change(rng).into()),
                 _ => continue,
             };
             cluster.submit(gateway, OWN, command);
