@@ -15,7 +15,7 @@ mod resends;
 mod seats;
 mod stamp;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 mod wanted;
 
 use std::collections::BTreeMap;
