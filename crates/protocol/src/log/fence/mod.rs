@@ -52,7 +52,7 @@ pub struct Fences {
     /// When each host or gateway was last detached. To attach it again revives no older token.
     detached: BTreeMap<NameHash, Index>,
     seats: Seats,
-    /// When a grant last took the plain seat. Older anonymous connections never write again.
+    /// When the plain seat was last taken or released. Older anonymous connections never write again.
     anonymous_floor: Index,
     stamp: Stamp,
     last_writes: LastWrites,
@@ -100,7 +100,11 @@ impl Fences {
         let detached = self.policy.revoked.detached_since(&before.revoked);
         self.detached.extend(detached.map(|name| (name, now)));
         if self.policy.release != before.release {
+            let was_held = self.seats.plain.has_holder();
             self.seats.release(&self.policy.release.grants, now);
+            if was_held && !self.seats.plain.has_holder() {
+                self.anonymous_floor = now;
+            }
         }
         if self.policy.release != before.release || self.policy.access != before.access {
             self.refused = None;

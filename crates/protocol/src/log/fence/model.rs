@@ -392,7 +392,7 @@ fn no_order_lets_a_wrong_host_in_or_keeps_a_rightful_one_out() {
 fn every_planted_bug_is_caught() {
     use crate::mutants::{Mutant, plant};
     for (bug, finding) in [
-        (Mutant::SpareFormerWriter, "was seated that had no right to"),
+        (Mutant::SpareFormerWriter, "after it had been replaced"),
         (Mutant::KeepOldPath, "by an old path"),
         (Mutant::ShareGrant, "two hosts use one grant"),
         (Mutant::TakeAfterStaleRead, "was seated that had no right to"),
