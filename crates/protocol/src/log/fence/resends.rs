@@ -7,10 +7,9 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
 
 use crate::log::Write;
-use crate::types::extent::{Content, Extent};
+use crate::types::extent::Extent;
 use crate::types::fence::Authority;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, in_range};
@@ -34,10 +33,8 @@ struct Kept {
 pub(super) struct LastWrites(Vec<(Index, VecDeque<Kept>)>);
 
 fn digest(write: &Write) -> u32 {
-    match &write.piece.content {
-        Content::Data(data) => XxHash3_64::oneshot(data) as u32,
-        Content::Zero(_) | Content::Lost(_) => 0,
-    }
+    let sums = write.piece.blocks(write.piece.extent()).map(|block| block.sum as u32);
+    sums.fold(0, |digest: u32, sum| digest.wrapping_mul(0x9e37_79b1).wrapping_add(sum))
 }
 
 impl LastWrites {
