@@ -1,5 +1,6 @@
 //! The storage crate, from the outside.
 
+mod bad_memory;
 mod crashes;
 mod dirty_maps;
 mod engine;
@@ -14,3 +15,4 @@ mod parts;
 mod read_faults;
 mod rig;
 mod store;
+mod upgrade;

@@ -39,7 +39,7 @@ impl Volumes {
         manager: &Contact,
     ) -> io::Result<(Volumes, SyncThread)> {
         let (dir, saver) = (settings.dir.clone(), Saver::start("save-directory")?);
-        let cached = cache::load(&dir);
+        let cached = cache::load(&dir)?;
         let (publisher, directory) = watch::channel(cached.clone());
         let publish = move |directory: &Directory| {
             publisher.send_replace(directory.clone());

@@ -1,0 +1,564 @@
+//! Paths and disks that are up but do too little, at particular moments.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinsite_protocol::gateway::Command;
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site};
+use twinsite_protocol::types::scrub::Completeness;
+
+use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, THIRD_A, WITNESS};
+
+const BLOCK: Range<u64> = 0..8;
+const GATEWAYS: [Peer; 2] = [Peer::Gateway(GatewayId(0)), Peer::Gateway(GatewayId(1))];
+
+/// Writes a block at `site` in each step of so many seconds, whether or not the last was answered.
+fn keep_writing(cluster: &mut Cluster, site: Site, seconds: u64) {
+    let end = cluster.now + Duration::from_secs(seconds);
+    while cluster.now < end {
+        cluster.submit(site, BLOCK, 1);
+        cluster.step();
+    }
+}
+
+fn is_served(cluster: &mut Cluster, site: Site) -> bool {
+    let tag = cluster.submit(site, BLOCK, 2);
+    cluster.run_until("the write is answered", |it| it.outcome(tag).is_some());
+    cluster.outcome(tag) == Some(true)
+}
+
+#[test]
+fn a_copy_with_a_slow_disk_never_calls_its_exit_clean() {
+    let mut cluster = Cluster::in_sync();
+    cluster.set_sync_time(A, 1000);
+    keep_writing(&mut cluster, Site::B, 10);
+    assert_eq!(cluster.serving_members(), Some([B].into()));
+    assert!(!cluster.has_claimed_clean_exit);
+}
+
+#[test]
+fn the_only_whole_copy_does_not_leave_for_being_slow() {
+    let (mut cluster, data) = (Cluster::in_sync(), 8..65_536);
+    cluster.write(Site::A, data.clone(), 1);
+    cluster.run_for(100);
+    cluster.query_time = Duration::from_millis(100);
+    cluster.restart_without_data(A);
+    cluster.await_members(&[A, B]);
+    cluster.set_sync_time(B, 1000);
+    keep_writing(&mut cluster, Site::A, 10);
+    assert_eq!(cluster.serving_members(), Some([A, B].into()));
+    assert_ne!(cluster.completeness(A), Some(Completeness::Whole));
+
+    cluster.query_time = Duration::ZERO;
+    for _ in 0..120 {
+        if cluster.serving_members() != Some([A].into()) {
+            keep_writing(&mut cluster, Site::A, 1);
+        }
+    }
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+    assert!(cluster.holds(A, data, 1));
+}
+
+#[test]
+#[should_panic(expected = "the only whole copy has left")]
+fn known_issue_a_slow_disk_takes_the_only_whole_copy_of_another_shard_with_it() {
+    let mut cluster = Cluster::in_sync();
+    cluster.add_shard(&[SPARE_A, SPARE_B]);
+    cluster.await_members(&[A, B, SPARE_A, SPARE_B]);
+    cluster.create_volume_in_second_shard();
+    // The refill cannot end before this.
+    cluster.delay_queries(SPARE_B, 60_000);
+    cluster.restart_without_data(SPARE_A);
+    cluster.await_members(&[A, B, SPARE_A, SPARE_B]);
+    cluster.run_for(1000);
+    assert_eq!(cluster.completeness(SPARE_A), Some(Completeness::Unscrubbed));
+    assert_eq!(cluster.completeness(SPARE_B), Some(Completeness::Whole));
+    cluster.set_sync_time(B, 1000);
+    keep_writing(&mut cluster, Site::A, 10);
+    assert!(cluster.witness_config().unwrap().has(SPARE_B), "the only whole copy has left");
+}
+
+#[test]
+fn the_last_member_stays_however_slow_it_is() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.set_sync_time(A, 1000);
+    keep_writing(&mut cluster, Site::A, 10);
+    assert_eq!(cluster.serving_members(), Some([A].into()));
+    cluster.restart(B);
+    cluster.run_until("b is a member", |it| it.serving_members().is_some_and(|it| it.contains(&B)));
+}
+
+#[test]
+fn a_gateway_keeps_away_from_a_node_to_which_its_path_drops_large_packets() {
+    let mut cluster = Cluster::in_sync();
+    cluster.drop_large_messages(A, GATEWAYS[0]);
+    let (end, mut stalls) = (cluster.now + Duration::from_secs(60), 0);
+    while cluster.now < end {
+        let sent = cluster.now;
+        cluster.write(Site::A, BLOCK, 1);
+        stalls += u32::from(cluster.now.since(sent) > Duration::from_secs(1));
+    }
+    assert!(stalls <= 7, "{stalls} stalls in a minute");
+}
+
+/// Writes at both sites for ten seconds, and demands that `winner` then serve alone, and go on so.
+#[track_caller]
+fn demand_winner(cluster: &mut Cluster, winner: NodeId, site: Site) {
+    for second in 0..40 {
+        for site in Site::BOTH {
+            cluster.submit(site, BLOCK, 1);
+        }
+        let tag = cluster.submit(site, BLOCK, 2);
+        cluster.run_for(1000);
+        if second >= 9 {
+            assert_eq!(cluster.serving_members(), Some([winner].into()), "after {second} s");
+            assert_eq!(cluster.outcome(tag), Some(true), "after {second} s");
+        }
+    }
+}
+
+#[test]
+fn a_preferred_node_that_drops_all_large_packets_does_not_win() {
+    let paths = [Peer::Node(B), GATEWAYS[0], GATEWAYS[1], WITNESS];
+    // The witness's path may have smaller packets than the others.
+    for paths in [&paths[..], &paths[..3]] {
+        for (inwards, outwards) in [(true, true), (true, false), (false, true)] {
+            let mut cluster = Cluster::in_sync();
+            Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+            for other in paths {
+                if inwards {
+                    cluster.drop_large_messages_one_way(*other, Peer::Node(A));
+                }
+                if outwards {
+                    cluster.drop_large_messages_one_way(Peer::Node(A), *other);
+                }
+            }
+            demand_winner(&mut cluster, B, Site::B);
+            assert!(is_served(&mut cluster, Site::A));
+        }
+    }
+}
+
+#[test]
+fn a_preferred_node_loses_if_only_the_other_sites_hosts_meet_its_fault() {
+    let mut cluster = Cluster::in_sync();
+    for other in [Peer::Node(B), GATEWAYS[0], GATEWAYS[1], WITNESS] {
+        cluster.drop_large_messages(A, other);
+    }
+    keep_writing(&mut cluster, Site::B, 10);
+    assert_eq!(cluster.serving_members(), Some([B].into()));
+    assert!(Site::BOTH.into_iter().all(|site| is_served(&mut cluster, site)));
+}
+
+#[test]
+fn the_preferred_site_wins_if_only_the_link_drops_large_packets() {
+    let mut cluster = Cluster::in_sync();
+    Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+    for (node, other) in [(A, Peer::Node(B)), (A, GATEWAYS[1]), (B, GATEWAYS[0])] {
+        cluster.drop_large_messages(node, other);
+    }
+    demand_winner(&mut cluster, A, Site::A);
+}
+
+#[test]
+fn a_witness_that_drops_large_packets_still_arbitrates() {
+    for link_is_cut in [true, false] {
+        let mut cluster = Cluster::in_sync();
+        [A, B].into_iter().for_each(|node| cluster.drop_large_messages(node, WITNESS));
+        keep_writing(&mut cluster, Site::A, 5);
+        assert_eq!(cluster.serving_members(), Some([A, B].into()));
+        match link_is_cut {
+            true => cluster.cut_link(),
+            false => cluster.drop_large_messages(A, Peer::Node(B)),
+        }
+        demand_winner(&mut cluster, A, Site::A);
+    }
+}
+
+#[test]
+fn a_disk_just_above_the_limit_is_left_behind_in_ten_seconds() {
+    for millis in [165, 175, 200, 250] {
+        let mut cluster = Cluster::in_sync();
+        cluster.set_sync_time(B, millis);
+        for _ in 0..6 {
+            keep_writing(&mut cluster, Site::A, 10);
+            assert_eq!(cluster.serving_members(), Some([A].into()), "with syncs of {millis} ms");
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_late_only_on_average_is_left_behind_in_ten_seconds() {
+    let mut cluster = Cluster::in_sync();
+    for millis in [250, 250, 250, 250, 100].repeat(2) {
+        cluster.set_sync_time(B, millis);
+        keep_writing(&mut cluster, Site::A, 1);
+    }
+    assert!(cluster.serving_members() == Some([A].into()), "the slow copy is still a member");
+}
+
+#[test]
+fn a_late_disk_that_carries_a_light_load_is_not_hurried_out() {
+    let mut cluster = Cluster::in_sync();
+    cluster.set_sync_time(B, 200);
+    let writes = [(); 110].map(|()| {
+        let tag = cluster.submit(Site::A, BLOCK, 1);
+        cluster.run_for(100);
+        assert_eq!(cluster.serving_members(), Some([A, B].into()));
+        tag
+    });
+    cluster.run_for(1000);
+    assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
+}
+
+#[test]
+fn a_disk_that_is_late_now_and_then_stays_under_any_load() {
+    let mut cluster = Cluster::in_sync();
+    for millis in [400, 20, 250, 100].repeat(15) {
+        cluster.set_sync_time(B, millis);
+        keep_writing(&mut cluster, Site::A, 1);
+        assert_eq!(cluster.serving_members(), Some([A, B].into()));
+    }
+}
+
+#[test]
+fn of_two_disks_near_the_limit_neither_leaves() {
+    for millis in [[165, 165], [200, 200], [140, 170], [200, 130]] {
+        let mut cluster = Cluster::in_sync();
+        cluster.set_sync_time(A, millis[0]);
+        cluster.set_sync_time(B, millis[1]);
+        for _ in 0..60 {
+            keep_writing(&mut cluster, Site::A, 1);
+            assert_eq!(cluster.serving_members(), Some([A, B].into()), "with {millis:?} ms");
+        }
+    }
+}
+
+/// Reads at site a ten times a second. Returns in how many of the seconds a read was late.
+#[track_caller]
+fn keep_reading(cluster: &mut Cluster, seconds: u64) -> usize {
+    let mut reads = Vec::new();
+    let late = (0..seconds).filter(|_| {
+        for _ in 0..10 {
+            reads.push(
+                cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default())),
+            );
+            cluster.run_for(100);
+        }
+        assert_eq!(cluster.serving_members(), Some([A, B].into()));
+        reads.iter().any(|tag| cluster.outcome(*tag).is_none())
+    });
+    let late = late.count();
+    cluster.run_for(10_000);
+    assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read has failed");
+    late
+}
+
+#[test]
+fn a_disk_that_is_slow_only_to_read_fails_no_read_and_stays_a_member() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.delay_queries(A, 1000);
+    let late = keep_reading(&mut cluster, 600);
+    assert!(late <= 30, "reads were late in {late} seconds of ten minutes");
+
+    // The copy is used again once its disk is quick.
+    cluster.delay_queries(A, 0);
+    cluster.delay_queries(B, 1000);
+    (0..40).for_each(|_| cluster.run_for(10_000));
+    assert_eq!(keep_reading(&mut cluster, 10), 0);
+}
+
+#[test]
+fn a_copy_that_is_slow_to_read_serves_if_it_is_the_last() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.delay_queries(A, 1000);
+    keep_reading(&mut cluster, 5);
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.delay_queries(A, 0);
+    cluster.run_for(20_000);
+    let read = cluster.request(Site::A, Command::Read(Extent::of_blocks(0..1), <_>::default()));
+    cluster.run_until("the read has succeeded", |it| it.outcome(read) == Some(true));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic(expected = "the group is still down")]
+fn a_witness_that_proposes_without_testing_its_disk_is_caught() {
+    twinsite_protocol::mutants::plant(Some(twinsite_protocol::mutants::Mutant::ProposeUnprobed));
+    a_witness_whose_disk_hangs_just_before_a_blip_does_not_stop_the_group();
+}
+
+#[test]
+fn a_witness_whose_disk_hangs_just_before_a_blip_does_not_stop_the_group() {
+    let mut cluster = Cluster::in_sync();
+    cluster.hang_disk(WITNESS);
+    cluster.cut_link();
+    cluster.run_for(3000);
+    cluster.heal_link();
+    cluster.run_for(20_000);
+    assert!(is_served(&mut cluster, Site::A), "the group is still down");
+}
+
+/// The gateway gives each write up after ten seconds, which makes room in its window for the next.
+#[test]
+fn a_survivor_that_cannot_commit_lets_go_of_the_writes_that_it_never_admitted() {
+    let mut cluster = Cluster::in_sync();
+    cluster.cut_link();
+    cluster.await_members(&[A]);
+    cluster.hang_disk(WITNESS);
+    let buffers = [(); 30].map(|()| {
+        let data = Bytes::from(vec![1; 1 << 20]);
+        let piece = Piece { offset: 0, content: Content::Data(data.clone()) };
+        let tag = cluster.request(Site::A, Command::Write(piece, <_>::default()));
+        cluster.run_until("the write has failed", |it| it.outcome(tag) == Some(false));
+        data
+    });
+    // Six fill the shard's window, and the last few have only just failed.
+    let held = buffers.iter().filter(|data| !data.is_unique()).count();
+    assert!(held <= 10, "the node holds {held} writes");
+}
+
+/// Each disk needs six seconds for its own site's reads, and could not add the other's in time. From
+/// the second round on, the first is held out from the start.
+#[test]
+fn two_slow_disks_fail_no_read_that_each_could_have_served() {
+    for gap in (0..=6000).step_by(250) {
+        let mut cluster = Cluster::in_sync();
+        Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+        [A, B].into_iter().for_each(|node| cluster.delay_queries(node, 200));
+        let mut reads = Vec::new();
+        for round in 0..6 {
+            for (site, wait) in [(Site::A, gap), (Site::B, 10_000)] {
+                let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
+                reads.extend((0..30).map(|_| cluster.request(site, read())));
+                cluster.run_for(wait);
+            }
+            let failed = reads.iter().filter(|tag| cluster.outcome(**tag) != Some(true)).count();
+            assert_eq!(failed, 0, "in round {round}, with {gap} ms between the sites");
+        }
+    }
+}
+
+/// Each site keeps `depth` reads waiting at a disk that answers five a second.
+fn keep_queues_full(depth: usize) {
+    for gap in (0..=6000).step_by(500).map(Duration::from_millis) {
+        let mut cluster = Cluster::in_sync();
+        Site::BOTH.into_iter().for_each(|site| cluster.write(site, BLOCK, 1));
+        [A, B].into_iter().for_each(|node| cluster.delay_queries(node, 200));
+        let (began, mut queues) = (cluster.now, [Vec::new(), Vec::new()]);
+        while cluster.now.since(began) < Duration::from_secs(60) {
+            let sites = 1 + usize::from(cluster.now.since(began) >= gap);
+            for (site, queue) in Site::BOTH.into_iter().zip(&mut queues).take(sites) {
+                let has_failed = queue.iter().any(|tag| cluster.outcome(*tag) == Some(false));
+                assert!(!has_failed, "a read has failed, with {gap:?} between the sites");
+                queue.retain(|tag| cluster.outcome(*tag).is_none());
+                let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
+                queue.resize_with(depth, || cluster.request(site, read()));
+            }
+            cluster.step();
+        }
+    }
+}
+
+#[test]
+fn two_slow_disks_fail_no_read_of_hosts_that_keep_their_queues_full() {
+    keep_queues_full(32);
+}
+
+/// See `journal/bugs/new-slow-to-read.md`.
+#[test]
+#[should_panic(expected = "a read has failed")]
+fn known_issue_a_slow_disk_gets_some_of_the_other_sites_reads_before_it_says_so() {
+    keep_queues_full(43);
+}
+
+#[test]
+fn reads_that_wait_at_a_slow_disk_are_moved_although_no_more_follow() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.delay_queries(A, 20_000);
+    let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
+    let reads = Vec::from_iter((0..30).map(|_| cluster.request(Site::A, read())));
+    cluster.run_for(4000);
+    assert!(reads.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read is late");
+}
+
+/// The gateway's window lets only a few of these writes through with each sync.
+#[test]
+fn a_late_disk_that_cannot_carry_large_writes_is_left_behind_before_they_fail() {
+    for (millis, kib) in [(165, 256), (200, 256), (200, 128), (200, 64), (200, 16)] {
+        let mut cluster = Cluster::in_sync();
+        cluster.set_sync_time(B, millis);
+        let mut writes = Vec::new();
+        for _ in 0..100 {
+            let piece = Piece { offset: 0, content: Content::Data(vec![1; kib << 10].into()) };
+            let write = || Command::Write(piece.clone(), <_>::default());
+            writes.extend((0..1024 / kib).map(|_| cluster.request(Site::A, write())));
+            cluster.run_for(100);
+        }
+        assert_eq!(cluster.serving_members(), Some([A].into()), "{millis} ms and {kib} KiB");
+        cluster.run_for(5000);
+        assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)));
+    }
+}
+
+#[test]
+fn reads_that_wait_at_a_slow_disk_are_moved_although_the_newest_were_abandoned() {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.delay_queries(A, 1000);
+    let read = || Command::Read(Extent::of_blocks(0..1), <_>::default());
+    let reads = Vec::from_iter((0..30).map(|_| cluster.request(Site::A, read())));
+    cluster.run_for(100);
+    let (wanted, abandoned) = reads.split_at(20);
+    abandoned.iter().for_each(|tag| cluster.abandon(Site::A, *tag));
+    cluster.run_for(6000);
+    assert!(wanted.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a read is late");
+}
+
+/// The disk turns slow at each step of the resync and the admission in turn.
+#[test]
+fn a_witness_whose_saves_take_seconds_still_announces_an_admission() {
+    for (millis, steps) in
+        [1500, 3000, 4500].into_iter().flat_map(|it| (0..25).map(move |n| (it, n)))
+    {
+        let mut cluster = Cluster::in_sync();
+        cluster.stop(B);
+        cluster.await_members(&[A]);
+        cluster.write(Site::A, BLOCK, 1);
+        cluster.restart(B);
+        (0..steps).for_each(|_| cluster.step());
+        cluster.witness_save_time = Duration::from_millis(millis);
+        keep_writing(&mut cluster, Site::A, 1);
+        cluster.run_for(20_000);
+        for site in Site::BOTH {
+            assert!(is_served(&mut cluster, site), "saves of {millis} ms from step {steps}");
+        }
+    }
+}
+
+/// Writes once a second while a copy is moved, and each of the witness's saves takes `millis`.
+fn move_a_copy_beside_a_slow_witness(millis: u64) {
+    for steps in (0..20).step_by(4) {
+        let mut cluster = Cluster::in_sync();
+        cluster.write(Site::A, BLOCK, 1);
+        cluster.place(&[A, SPARE_B], &[B]);
+        (0..steps).for_each(|_| cluster.step());
+        cluster.witness_save_time = Duration::from_millis(millis);
+        let writes = [(); 30].map(|()| {
+            let tag = cluster.submit(Site::A, BLOCK, 2);
+            cluster.run_for(1000);
+            tag
+        });
+        cluster.run_for(10_000);
+        assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a write has failed");
+    }
+}
+
+#[test]
+fn a_witness_whose_saves_take_seconds_does_not_stop_a_group_whose_copy_is_moved() {
+    [1500, 2500, 4500, 8000].into_iter().for_each(move_a_copy_beside_a_slow_witness);
+}
+
+#[test]
+fn saves_of_just_under_four_seconds_do_not_stop_a_group_whose_copy_is_moved() {
+    [2975, 3025, 3500, 3990].into_iter().for_each(move_a_copy_beside_a_slow_witness);
+}
+
+/// Writes once a second, and demands that no write fail.
+#[track_caller]
+fn demand_service(cluster: &mut Cluster, site: Site, seconds: u64) {
+    let writes = Vec::from_iter((0..seconds).map(|_| {
+        let tag = cluster.submit(site, BLOCK, 2);
+        cluster.run_for(1000);
+        tag
+    }));
+    cluster.run_until("all are answered", |it| writes.iter().all(|tag| it.outcome(*tag).is_some()));
+    assert!(writes.iter().all(|tag| cluster.outcome(*tag) == Some(true)), "a write has failed");
+}
+
+/// The witness's saves take `millis` from the moment when it has proposed to admit a moved copy.
+fn slow_down_at_admission(cluster: &mut Cluster, joiner: NodeId, millis: u64) {
+    cluster.run_until("the copy has accepted its admission", |it| it.has_accepted(joiner));
+    cluster.witness_save_time = Duration::from_millis(millis);
+}
+
+#[test]
+fn a_move_that_was_set_aside_ends_once_the_witnesss_disk_is_quick() {
+    for (before, old, new) in
+        [(&[A, B][..], B, SPARE_B), (&[A, B, SPARE_A, SPARE_B], SPARE_A, THIRD_A)]
+    {
+        let mut cluster = Cluster::in_sync();
+        cluster.place(before, &[]);
+        cluster.await_whole(before);
+        let after = Vec::from_iter(before.iter().map(|it| if *it == old { new } else { *it }));
+        cluster.place(&after, &[old]);
+        slow_down_at_admission(&mut cluster, new, 3500);
+        for millis in [3500, 5000, 3500, 2000, 10] {
+            cluster.witness_save_time = Duration::from_millis(millis);
+            demand_service(&mut cluster, Site::A, 15);
+        }
+        cluster.await_whole(&after);
+    }
+}
+
+#[test]
+fn a_witness_that_stays_aside_for_a_move_still_arbitrates() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::in_sync();
+        cluster.place(&[A, SPARE_B], &[B]);
+        slow_down_at_admission(&mut cluster, SPARE_B, 3500);
+        demand_service(&mut cluster, Site::A, 10);
+        cluster.witness_save_time = Duration::from_millis(1200);
+        demand_service(&mut cluster, Site::A, 10);
+        assert!(cluster.has_accepted(SPARE_B));
+        if restarts {
+            cluster.restart(B)
+        } else {
+            cluster.cut_link()
+        }
+        cluster.run_for(30_000);
+        assert!(is_served(&mut cluster, Site::A));
+    }
+}
+
+fn demand_a_short_stall(cluster: &mut Cluster) {
+    let write = cluster.submit(Site::A, BLOCK, 2);
+    (0..6).for_each(|_| cluster.run_for(10_000));
+    cluster.witness_save_time = Duration::ZERO;
+    cluster.run_for(15_000);
+    assert!(is_served(cluster, Site::A), "the group is still down");
+    assert!(cluster.outcome(write) == Some(true), "a write has failed");
+}
+
+/// See `journal/bugs/new-slow-witness-during-a-change.md`.
+#[test]
+#[should_panic(expected = "a write has failed")]
+fn known_issue_a_slow_witness_arbitrates_late_during_a_move() {
+    let mut cluster = Cluster::in_sync();
+    cluster.place(&[A, SPARE_B], &[B]);
+    slow_down_at_admission(&mut cluster, SPARE_B, 3500);
+    cluster.run_for(10_000);
+    [B, SPARE_B].into_iter().for_each(|node| cluster.stop(node));
+    demand_a_short_stall(&mut cluster);
+}
+
+/// See `journal/bugs/new-slow-witness-withholds-an-admission.md`.
+#[test]
+#[should_panic(expected = "a write has failed")]
+fn known_issue_the_admission_of_a_site_waits_for_a_slow_witness() {
+    let mut cluster = Cluster::in_sync();
+    cluster.stop(B);
+    cluster.await_members(&[A]);
+    cluster.write(Site::A, BLOCK, 1);
+    cluster.restart(B);
+    slow_down_at_admission(&mut cluster, B, 12_000);
+    demand_a_short_stall(&mut cluster);
+}
