@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use twinsite_protocol::gateway::{
-    Acknowledged, Command, Gateway, GatewayInput, GatewayOutput, Tag, VolumeAddress,
+    Acknowledged, Command, Router, RouterInput, RouterOutput, Saved, Tag, VolumeAddress,
 };
 use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
@@ -23,15 +23,14 @@ impl Cluster {
         let (id, group) = (GatewayId(site.index() as u32), self.layout.group);
         self.disconnect(Peer::Gateway(id));
         let cuts = self.gateway_disks[site.index()].clone();
-        let mut gateway = Gateway::new(id, site, self.now.0, self.now)
-            .with_cuts(cuts)
-            .with_acknowledged(self.saved_points[site.index()].clone());
-        let input = GatewayInput::Placements(group, WITH_SPARES.map(placement).into());
+        let saved = Saved { cuts, points: self.saved_points[site.index()].clone() };
+        let mut gateway = Router::new(id, site, self.now.0, self.now, saved);
+        let input = RouterInput::Placements(group, WITH_SPARES.map(placement).into());
         gateway.handle(self.now, Event::Local(input));
         self.gateways[site.index()] = gateway;
     }
 
-    pub(crate) fn tell_gateway(&mut self, site: Site, input: GatewayInput) {
+    pub(crate) fn tell_gateway(&mut self, site: Site, input: RouterInput) {
         self.gateways[site.index()].handle(self.now, Event::Local(input));
     }
 
@@ -51,13 +50,13 @@ impl Cluster {
         let address =
             VolumeAddress { group: self.layout.group, shard: VOLUME.shard, volume: VOLUME.id };
         self.requests += 1;
-        let request = GatewayInput::Request(Tag(self.requests), address, command, Duration::ZERO);
+        let request = RouterInput::Request(Tag(self.requests), address, command, Duration::ZERO);
         self.gateways[site.index()].handle(self.now, Event::Local(request));
         Tag(self.requests)
     }
 
     pub(crate) fn abandon(&mut self, site: Site, tag: Tag) {
-        self.gateways[site.index()].handle(self.now, Event::Local(GatewayInput::Abandon(tag)));
+        self.gateways[site.index()].handle(self.now, Event::Local(RouterInput::Abandon(tag)));
     }
 
     /// Holds up what site a's gateway sends to [`A`], except for heartbeats, or else delivers that.
@@ -95,10 +94,10 @@ impl Cluster {
     pub(crate) fn pause_until_gateway_gives_up(&mut self) -> VecDeque<Message> {
         let path = (Peer::Gateway(GatewayId(0)), Peer::Node(A));
         let sent = std::mem::take(self.in_flight.get_mut(&path).expect("they are connected"));
-        let idle = Gateway::new(GatewayId(0), Site::A, 0, self.now);
+        let idle = Router::new(GatewayId(0), Site::A, 0, self.now, Saved::default());
         let mut gateway = std::mem::replace(&mut self.gateways[0], idle);
         let is_error =
-            |effect: &_| matches!(effect, Effect::Local(GatewayOutput::Done(_, Err(_), _)));
+            |effect: &_| matches!(effect, Effect::Local(RouterOutput::Done(_, Err(_), _)));
         let mut ticks = (1..1000).map(|tick| self.now + TICK * tick);
         assert!(ticks.any(|now| poll(&mut gateway, now).iter().any(is_error)));
         sent
@@ -110,13 +109,13 @@ impl Cluster {
         &mut self,
         site: Site,
         node: NodeId,
-    ) -> (Gateway, VecDeque<Message>) {
+    ) -> (Router, VecDeque<Message>) {
         let id = GatewayId(site.index() as u32);
         let path = (Peer::Node(node), Peer::Gateway(id));
         let is_reply = |it: &Message| matches!(it, Message::Group(_, GroupMessage::Reply(..)));
         self.run_until("the node replies", |it| it.in_flight[&path].iter().any(is_reply));
         let unread = self.in_flight[&path].clone();
-        let idle = Gateway::new(id, site, 0, self.now);
+        let idle = Router::new(id, site, 0, self.now, Saved::default());
         let gateway = std::mem::replace(&mut self.gateways[site.index()], idle);
         self.restart_gateway(site);
         (gateway, unread)
@@ -166,10 +165,12 @@ impl Cluster {
             for effect in poll_and_save(&mut self.gateways[id], self.now, disk) {
                 let output = self.carry_out(Peer::Gateway(GatewayId(id as u32)), effect);
                 match output {
-                    Some(GatewayOutput::Done(tag, result, _)) => {
+                    Some(RouterOutput::Done(tag, result, _)) => {
                         drop(self.answers.insert(tag, result))
                     }
-                    Some(GatewayOutput::SaveCuts(cuts)) => self.gateway_disks[id] = cuts,
+                    Some(RouterOutput::CheckHost(tag)) => self.gateways[id]
+                        .handle(self.now, Event::Local(RouterInput::HostChecked(tag))),
+                    Some(RouterOutput::SaveCuts(cuts)) => self.gateway_disks[id] = cuts,
                     _ => {}
                 }
             }
@@ -179,13 +180,13 @@ impl Cluster {
 
 /// Polls a gateway whose saves of its points take no time.
 pub(crate) fn poll_and_save(
-    gateway: &mut Gateway,
+    gateway: &mut Router,
     now: Instant,
     disk: &mut Acknowledged,
-) -> Vec<Effect<GatewayOutput>> {
+) -> Vec<Effect<RouterOutput>> {
     let mut effects = poll(gateway, now);
-    let is_save = |it: &Effect<_>| matches!(it, Effect::Local(GatewayOutput::SavePoints(_)));
-    if let Some(Effect::Local(GatewayOutput::SavePoints(changes))) =
+    let is_save = |it: &Effect<_>| matches!(it, Effect::Local(RouterOutput::SavePoints(_)));
+    if let Some(Effect::Local(RouterOutput::SavePoints(changes))) =
         effects.iter().position(is_save).map(|at| effects.remove(at))
     {
         for (id, point) in changes {
@@ -194,7 +195,7 @@ pub(crate) fn poll_and_save(
                 None => disk.remove(&id),
             };
         }
-        gateway.handle(now, Event::Local(GatewayInput::PointsSaved));
+        gateway.handle(now, Event::Local(RouterInput::PointsSaved));
         gateway.poll(now, &mut effects);
     }
     effects

@@ -1,6 +1,6 @@
 //! What a manager would tell the nodes and gateways.
 
-use twinsite_protocol::gateway::GatewayInput;
+use twinsite_protocol::gateway::RouterInput;
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
@@ -27,7 +27,7 @@ impl Cluster {
         (self.layout.placements, self.layout.vacating) = (placements(wanted), placements(vacating));
         told.iter().for_each(|node| self.tell(*node, NodeInput::Layout(self.layout.clone())));
         for gateway in &mut self.gateways {
-            let input = GatewayInput::Placements(self.layout.group, placements(&WITH_SPARES));
+            let input = RouterInput::Placements(self.layout.group, placements(&WITH_SPARES));
             gateway.handle(self.now, Event::Local(input));
         }
     }

@@ -11,7 +11,7 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use twinsite_protocol::gateway::{Acknowledged, Cuts, Gateway, Tag};
+use twinsite_protocol::gateway::{Acknowledged, Cuts, Router, Saved, Tag};
 use twinsite_protocol::node::{DurableState, GiveUpId, Node, NodeInput, NodeOptions, Record};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Lsn, NodeId, Peer, ShardIndex, Site, VolumeId, WitnessId,
@@ -132,7 +132,7 @@ pub(crate) struct Cluster {
     layout: Layout,
     hosts: Vec<Host>,
     witnesses: Vec<WitnessHost>,
-    gateways: Vec<Gateway>,
+    gateways: Vec<Router>,
     stopped: BTreeSet<Peer>,
     /// What is on its way over each open connection, by sender and receiver.
     in_flight: BTreeMap<Path, VecDeque<Message>>,
@@ -188,8 +188,7 @@ impl Cluster {
     pub(crate) fn without_volumes() -> Cluster {
         let now = Instant(0);
         let gateway = |id: u32| {
-            Gateway::new(GatewayId(id), Site::BOTH[id as usize], id.into(), now)
-                .with_acknowledged(Acknowledged::new())
+            Router::new(GatewayId(id), Site::BOTH[id as usize], id.into(), now, Saved::default())
         };
         let mut cluster = Cluster {
             patience: Duration::from_secs(60),
