@@ -23,10 +23,10 @@ use super::{
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/11/node";
+pub const NODE_PATH: &str = "/sync/12/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/13/gateway";
-pub const WITNESS_PATH: &str = "/sync/8/witness";
+pub const WITNESS_PATH: &str = "/sync/9/witness";
 
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
