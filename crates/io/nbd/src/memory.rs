@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 
 use crate::{
-    Answer, BLOCK_MIN, Backend, Chunk, Command, ConnectionId, Export, Reply, RequestInfo, Run,
+    Answer, BLOCK_MIN, Backend, Caller, Chunk, Command, Export, Refusal, Reply, RequestInfo, Run,
 };
 
 const SECTOR: u64 = BLOCK_MIN as u64;
@@ -20,7 +20,7 @@ pub struct Memory {
 
 impl Memory {
     pub fn with_volume(mut self, name: &str, size: u64) -> Memory {
-        self.exports.insert(name.to_owned(), Export { size, volume: Volume::default() });
+        self.exports.insert(name.to_owned(), Export::new(size, Volume::default()));
         self
     }
 }
@@ -33,18 +33,14 @@ impl Backend for Memory {
         self.exports.keys().cloned().collect()
     }
 
-    async fn find(&self, name: &str, _: Option<&str>) -> Option<Export<Volume>> {
-        self.exports.get(name).cloned()
+    async fn find(&self, name: &str, _: Caller<'_>) -> Result<Export<Volume>, Refusal> {
+        self.exports.get(name).cloned().ok_or(Refusal::Unknown)
     }
 
     async fn permit(&self, _: &Volume, _: RequestInfo) {}
 
     fn submit(&self, volume: &Volume, command: Command, reply: Reply, (): ()) {
         reply.send(Ok(volume.apply(command)));
-    }
-
-    fn abandon(&self, _: ConnectionId) {
-        unreachable!("every request is answered at once");
     }
 }
 
