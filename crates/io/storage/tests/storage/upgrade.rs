@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
+use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
-use twinsite_protocol::types::extent::{Content, Extent};
+use twinsite_protocol::types::extent::{Content, Extent, Piece};
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::store::{Answer, Change, ImageId, Query};
 use twinsite_storage::{Disk, FileId, Geometry, OpenError, ReadDisk, Recovered, SimDisk};
@@ -17,11 +18,23 @@ use crate::rig::rng;
 const A: NodeId = NodeId(1000);
 const B: NodeId = NodeId(2000);
 const CHECKPOINTS: [FileId; 2] = [FileId::Checkpoint(0), FileId::Checkpoint(1)];
-const FILES: [FileId; 10] = {
+
+fn file_named(name: &str) -> Option<FileId> {
     use FileId::*;
-    let [first, second] = CHECKPOINTS;
-    [Marker, Ring, JournalEnd, Data(0), Index(0), IndexCopy(0), Parts(0), Parts(1), first, second]
-};
+    let copies =
+        |copy| [Checkpoint(copy), Parts(copy), Map { slot: false, copy }, Map { slot: true, copy }];
+    let heaps = (0..1000).flat_map(|it| [Data(it), Index(it), IndexCopy(it)]);
+    let single = [Marker, MarkerDraft, Ring, Spill, JournalEnd, GiveUpJournal, CheckpointDraft];
+    single.into_iter().chain((0..2).flat_map(copies)).chain(heaps).find(|it| it.to_string() == name)
+}
+
+fn unpack(name: &str) -> TempDir {
+    let root = tempfile::tempdir().unwrap();
+    let archive = format!("{}/../../../fixtures/0.3/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["xf", &archive]).current_dir(&root).status();
+    assert!(tar.unwrap().success());
+    root
+}
 
 struct Fixture {
     root: TempDir,
@@ -31,10 +44,7 @@ struct Fixture {
 
 impl Fixture {
     fn unpack(name: &str) -> Fixture {
-        let root = tempfile::tempdir().unwrap();
-        let archive = format!("{}/../../../fixtures/0.3/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
-        let tar = Command::new("tar").args(["xf", &archive]).current_dir(&root).status();
-        assert!(tar.unwrap().success());
+        let root = unpack(name);
         let read = |path: &str| fs::read(root.path().join(path)).unwrap();
         let backup: Value = serde_json::from_slice(&read("backup.json")).unwrap();
         let (mut images, number) = (BTreeMap::new(), |it: &Value| it.as_u64().unwrap());
@@ -53,9 +63,9 @@ impl Fixture {
     fn disk(&self, node: NodeId) -> SimDisk {
         let folder = self.root.path().join(if node == A { "lab/a-node-0" } else { "lab/b-node-0" });
         let mut disk = SimDisk::new();
-        for file in FILES {
-            if let Ok(bytes) = fs::read(folder.join(file.to_string())) {
-                put(&mut disk, file, &bytes);
+        for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+            if let Some(file) = file_named(entry.file_name().to_str().unwrap()) {
+                put(&mut disk, file, &fs::read(entry.path()).unwrap());
             }
         }
         disk
@@ -111,9 +121,9 @@ fn put(disk: &mut SimDisk, file: FileId, bytes: &[u8]) {
 
 /// Returns why recovery refuses, having changed nothing.
 fn refusal(mut disk: SimDisk) -> OpenError {
-    let before = (disk.bytes_written(), FILES.map(|file| contents(&mut disk, file)));
+    let before = disk.bytes_written();
     let error = recover(&mut disk, A).err().unwrap();
-    assert!(before == (disk.bytes_written(), FILES.map(|file| contents(&mut disk, file))));
+    assert_eq!(disk.bytes_written(), before);
     error
 }
 
@@ -187,4 +197,50 @@ fn a_checkpoint_of_a_later_format_is_not_taken_for_a_corrupt_one() {
         put(&mut disk, file, &bytes);
         assert!(matches!(refusal(disk.clone()), OpenError::UnknownFormat { .. }));
     }
+}
+
+/// A disk that 0.3's simulator had at a restart, before and after 0.3 recovered it.
+#[derive(Deserialize)]
+struct Restart {
+    node: NodeId,
+    geometry: Geometry,
+    volumes: Vec<(GroupId, VolumeId)>,
+    disks: [Vec<(String, Vec<u8>)>; 2],
+}
+
+impl Restart {
+    fn upgraded(&self, files: &[(String, Vec<u8>)]) -> impl PartialEq + use<> {
+        let mut disk = SimDisk::new();
+        files.iter().for_each(|(name, bytes)| put(&mut disk, file_named(name).unwrap(), bytes));
+        let node = twinsite_storage::recover(&mut disk, self.geometry, self.node, 1).unwrap();
+        let sectors = |&(group, volume)| {
+            let (volume, extents) =
+                (ImageId { group, volume }, vec![Extent { offset: 0, len: 1 << 30 }]);
+            let read = node.store.read(Query::Read { volume, extents, budget: u64::MAX });
+            let Ok(Answer::Read(pieces)) = read.answer(&mut disk) else { panic!("a read failed") };
+            let mut sectors = BTreeMap::new();
+            for Piece { offset, content } in pieces {
+                let Content::Data(data) = content else { continue };
+                let all = (offset..).step_by(512).zip(data.chunks(512).map(Vec::from));
+                sectors.extend(all.filter(|(_, sector)| *sector != [0; 512]));
+            }
+            sectors
+        };
+        let (images, state) =
+            (Vec::from_iter(self.volumes.iter().map(sectors)), node.durable_state.encode());
+        (images, state.rest, Vec::from_iter(state.parts.iter().map(|part| part.encode())))
+    }
+}
+
+/// So members agree, however much of their common log each had applied under 0.3.
+#[test]
+fn a_journal_gives_the_same_state_and_images_whichever_release_replays_it() {
+    let (cases, mut count) = (unpack("simulated"), 0);
+    for path in fs::read_dir(&cases).unwrap().map(|entry| entry.unwrap().path()) {
+        let restart: Restart = postcard::from_bytes(&fs::read(&path).unwrap()).unwrap();
+        let [before, after] = &restart.disks;
+        assert!(restart.upgraded(before) == restart.upgraded(after), "{path:?}");
+        count += 1;
+    }
+    assert!(count >= 40);
 }
