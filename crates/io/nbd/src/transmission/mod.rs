@@ -62,8 +62,10 @@ pub(crate) async fn run<B: Backend>(
     let has_closed_in_order = matches!(ended, Err(ConnectionError::Gone))
         && receiver.has_received()
         && receiver.is_idle()
-        && socket.is_none_or(|it| it.is_local() && !it.has_failed() && !it.has_unacknowledged());
-    if (ended.is_ok() || has_closed_in_order) && !outbox.has_last_write_failed() {
+        && socket.is_none_or(|it| it.is_local());
+    let has_had_replies = !socket.is_some_and(|it| it.has_failed() || it.has_unacknowledged());
+    if (ended.is_ok() || has_closed_in_order) && has_had_replies && !outbox.has_last_write_failed()
+    {
         backend.closed(receiver.volume());
     }
     ended

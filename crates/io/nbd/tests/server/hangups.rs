@@ -315,11 +315,11 @@ async fn disconnect_and_wait(recorder: &Recorder, mut stream: impl AsyncRead + A
     say_last_words(recorder, &mut stream, 8).await;
     stream.shutdown().await.unwrap();
     settle().await;
+    assert!(!recorder.has_no_connection());
     recorder.answer_until(|writes| writes.len() == 8).await;
     let mut replies = Vec::new();
     stream.read_to_end(&mut replies).await.unwrap();
     assert_eq!(replies, [&magic::SIMPLE_REPLY.to_be_bytes()[..], &[0; 12]].concat().repeat(8));
-    assert!(recorder.was_closed.get());
 }
 
 #[test]
@@ -614,7 +614,7 @@ fn drop_all_that_arrives(client: &TcpStream, is_cut: bool) {
 /// The close arrives, and the reset that the reply would cause does not.
 #[test]
 fn a_connection_is_lost_if_its_client_closes_before_a_reply_has_reached_it() {
-    for is_cut in [true, false] {
+    for (is_cut, says_goodbye) in [(true, false), (true, true), (false, false), (false, true)] {
         with_server(async |recorder, address| {
             let mut client = connect(address).await;
             client.write_all(&request(WRITE, OLD)).await.unwrap();
@@ -627,9 +627,12 @@ fn a_connection_is_lost_if_its_client_closes_before_a_reply_has_reached_it() {
             if !is_cut {
                 client.read_exact(&mut [0; 16]).await.unwrap();
             }
+            if says_goodbye {
+                client.write_all(&request(DISCONNECT, 0)).await.unwrap();
+            }
             client.shutdown().await.unwrap();
             recorder.until(|_| recorder.has_no_connection()).await;
-            assert_eq!(recorder.was_closed.get(), !is_cut);
+            assert_eq!(recorder.was_closed.get(), says_goodbye && !is_cut);
         });
     }
 }
