@@ -98,6 +98,7 @@ fn forged_note(record: &Value, thief: NodeId, key: GroupKey) -> Message {
         losses: [0; 2],
         last_unclean_exit: [0; 2],
         exposed: Default::default(),
+        era: Default::default(),
         started_empty: Default::default(),
         restarts: Default::default(),
         proposed_to: Default::default(),
