@@ -1,10 +1,12 @@
 //! P12: the labs that release 0.3 left in `fixtures/` resume with all that they held.
 
 use std::fs;
+use std::os::unix::net::UnixStream;
 
 use serde_json::{Value, json};
+use socket2::Socket;
 
-use crate::harness::nbd::Connection;
+use crate::harness::nbd::{Connection, EIO, Failure};
 use crate::harness::{Expect, Lab, MIB, SITES, eventually};
 
 /// The lab is in `lab/`, and what 0.3 had acknowledged in `expected/`.
@@ -98,4 +100,33 @@ fn a_backup_replaces_the_catalog() {
     assert_eq!(lab.report("catalog restore backup.json"), json!({"groups": 2, "volumes": 6}));
     lab.wait_in_sync();
     lab.expect_mirrored("main", "grown", &expected_image(&lab, "grown"));
+}
+
+/// This process is older than the gateways, so it stands for the guests that ran through the upgrade:
+/// at site a for the one that had been fenced, and at site b for its successor.
+#[test]
+fn a_client_that_0_3_had_fenced_stays_fenced_and_its_successor_goes_on() {
+    const REFUSED: Result<(), Failure> = Err(Failure::Refused(EIO));
+    let lab = unpacked("power-loss");
+    resume(&lab);
+    lab.wait_in_sync();
+    // The first fence is in a checkpoint, the second in a journal, and the catalog lacks the third.
+    for volume in ["fenced-early", "fenced-late", "fenced-last"] {
+        let mut image = expected_image(&lab, volume);
+        lab.expect_mirrored("main", volume, &image);
+        let write_by_socket = |site, offset| {
+            let socket = Socket::from(UnixStream::connect(lab.socket(site)).unwrap());
+            Connection::negotiate(socket, volume).ok().unwrap().write(offset, &[1; 4096])
+        };
+        for access in ["exclusive", "auto"] {
+            lab.admin(&format!("volume set {volume} --access {access}")).succeeds();
+            assert_eq!(write_by_socket("a", 0), REFUSED, "{volume}, {access}");
+            if let Ok(mut anonymous) = Connection::open(&lab.gateway("a"), volume) {
+                assert!(anonymous.write(0, &[1; 4096]).is_err(), "{volume}, {access}");
+            }
+        }
+        write_by_socket("b", 4096).unwrap();
+        image[4096..8192].fill(1);
+        lab.expect_mirrored("main", volume, &image);
+    }
 }

@@ -58,13 +58,20 @@ pub struct Fences {
     last_writes: LastWrites,
     /// The writer that was last refused, with its [`Authority::since`].
     refused: Option<(Index, Refusal)>,
+    /// The exclusive writer under release 0.3, until a release or a sharing. It had replaced all
+    /// other processes, even those of which this log never heard, and which are not barred.
+    inherited_writer: Option<format_12::Writer>,
     /// What release 0.3 had, for as long as entries of its own may follow.
     pub(super) format_12: Option<Box<format_12::Fences>>,
 }
 
 impl Fences {
-    pub(super) fn converted(policy: FencePolicy, old: format_12::Fences) -> Fences {
-        Fences { policy, format_12: Some(Box::new(old)), ..Fences::default() }
+    pub(super) fn converted(
+        policy: FencePolicy,
+        inherited_writer: Option<format_12::Writer>,
+        old: format_12::Fences,
+    ) -> Fences {
+        Fences { policy, inherited_writer, format_12: Some(Box::new(old)), ..Fences::default() }
     }
 
     pub(crate) fn policy(&self) -> &FencePolicy {
@@ -97,6 +104,9 @@ impl Fences {
         let (was_shared, before) = (self.is_shared(), self.policy.clone());
         self.policy.merge(wanted);
         self.format_12 = None;
+        self.inherited_writer = self
+            .inherited_writer
+            .filter(|_| !self.is_shared() && self.policy.release == before.release);
         let detached = self.policy.revoked.detached_since(&before.revoked);
         self.detached.extend(detached.map(|name| (name, now)));
         if self.policy.release != before.release {
@@ -193,6 +203,12 @@ impl Fences {
             [gateway, Client::ANY_GATEWAY].contains(at)
                 && (host.as_deref() == Some(Client::ANY_HOST) || may_be(host.as_deref()))
         })
+    }
+
+    /// Whether release 0.3 had let another client take over from the processes beside `gateway`.
+    fn had_replaced_processes_of(&self, gateway: GatewayId) -> bool {
+        self.inherited_writer.is_some_and(|it| it != format_12::Writer { gateway, host: None })
+            || self.is_barred(gateway, |it| it.is_none())
     }
 
     fn note_refusal(&mut self, gateway: GatewayId, token: FencingToken, failure: Failure) {
@@ -323,7 +339,7 @@ impl Fences {
             return self.seat(now, id, None, seat.heir(grant, path)?);
         };
         // Its grant is new, but the process is older than every other that has one.
-        if *is_inherited && (seat.has_been_taken() || self.is_barred(gateway, |it| it.is_none())) {
+        if *is_inherited && (seat.has_been_taken() || self.had_replaced_processes_of(gateway)) {
             return Err(Fenced::Replaced.into());
         }
         seat.check_free(*first_use, *has_waited)?;
@@ -375,6 +391,7 @@ impl Validate for Fences {
             stamp: _,
             last_writes,
             refused: _,
+            inherited_writer: _,
             format_12,
         } = self;
         format_12.iter().try_for_each(|old| old.validate())?;

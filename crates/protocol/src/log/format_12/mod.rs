@@ -16,11 +16,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::fences::Fences;
 pub use self::sessions::{LostSession, SessionChange};
-pub use self::types::{Connection, FencePolicy, FencingToken, SessionUpdate};
+pub use self::types::{Connection, FencePolicy, FencingToken, SessionUpdate, Writer};
 use crate::log::history::{self, Runs};
 use crate::log::reservations::Reservation;
 use crate::log::{self, Applied, Log, Quorum, Write};
-use crate::types::fence::{self, AccessSetting, Authority, Client, Era, Release};
+use crate::types::fence::{self, AccessSetting, Authority, BarsVersion, Client, Era, Release};
 use crate::types::ids::{Incarnation, NodeId, VolumeId};
 use crate::types::position::{Fingerprint, RequestId, View};
 use crate::types::scrub::ScrubState;
@@ -35,6 +35,7 @@ impl From<FencingToken> for fence::FencingToken {
 
 impl From<FencePolicy> for fence::FencePolicy {
     fn from(FencePolicy { revoked, access, unfence_requests, takeover }: FencePolicy) -> Self {
+        let last = takeover.as_ref().map(|it| it.number).unwrap_or_default();
         let takeover = takeover.filter(|it| it.unfence_requests >= unfence_requests);
         let fenced = takeover.into_iter().flat_map(|it| it.fenced);
         fence::FencePolicy {
@@ -43,15 +44,20 @@ impl From<FencePolicy> for fence::FencePolicy {
             has_detached_host: false,
             release: Release { serial: unfence_requests, grants: Vec::new() },
             barred: fenced.map(|(id, host)| Client { gateway: id.gateway, host }).collect(),
+            barred_as_of: BarsVersion {
+                takeover: (last.promotions, last.view, last.count),
+                is_from_log: false,
+            },
         }
     }
 }
 
 impl From<Fences> for log::fence::Fences {
     fn from(old: Fences) -> Self {
-        let policy =
+        let mut policy =
             fence::FencePolicy { barred: old.fenced_clients(), ..old.policy.clone().into() };
-        log::fence::Fences::converted(policy, old)
+        policy.barred_as_of.is_from_log = old.policy.takeover.is_some();
+        log::fence::Fences::converted(policy, old.policy.writer(), old)
     }
 }
 

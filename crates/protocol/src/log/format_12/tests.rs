@@ -73,3 +73,26 @@ fn an_anonymous_client_that_0_3_had_fenced_stays_so_under_auto_until_a_release()
         assert_eq!(write(&mut shard, returns_as), Ok(()));
     }
 }
+
+/// Its gateway would have recalled its session under 0.3.
+#[test]
+fn an_inherited_process_that_the_log_never_heard_of_is_fenced_until_a_release() {
+    let mut shard = after_a_takeover(None);
+    assert_eq!(inherited_process_takes(&mut shard, GatewayId(3)), Err(Fenced::Replaced.into()));
+    let mut policy = shard.policy();
+    policy.add_release(Vec::new());
+    shard.follow(policy);
+    assert_eq!(inherited_process_takes(&mut shard, GatewayId(3)), Ok(()));
+}
+
+/// As the source of a live migration does.
+#[test]
+fn a_fenced_client_that_had_left_in_good_order_is_not_barred_by_the_catalog() {
+    let mut shard = after_a_takeover(None);
+    let catalog = shard.log.fences[&VOLUME].format_12.as_ref().unwrap().policy.clone();
+    let (number, change) = (SessionNumber(1), SessionChange::Close(sessions::Ending::ByClient));
+    let update = SessionUpdate { origin: shard.origin(), volume: VOLUME, number, change };
+    shard.commit(Entry::Session(update.into()).into()).unwrap();
+    shard.follow(catalog.into());
+    assert!(shard.policy().barred.is_empty());
+}

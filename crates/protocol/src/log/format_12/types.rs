@@ -68,8 +68,8 @@ impl AccessEpoch {
 /// both, however many views the survivor went through.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TakeoverNumber {
-    promotions: u32,
-    view: u32,
+    pub promotions: u32,
+    pub view: u32,
     /// Counts the takeovers within that view.
     pub count: u64,
 }

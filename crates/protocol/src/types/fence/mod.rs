@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 pub use self::change::{Applicant, FenceChange, QUIET, Taker};
 pub use self::grant::{BadGrant, Grant, GrantId, ProcessRecord, SEAT_NAME_MAX, SEATS_MAX, SeatId};
 pub use self::policy::{
-    Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, Detachment, FencePolicy,
-    NameHash, Release, Revocations,
+    Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
+    FencePolicy, NameHash, Release, Revocations,
 };
 pub use self::stamp::{ConnectionNonce, StampHold, WriterStamp};
 pub use self::status::{FenceStatus, Refusal, SeatStatus, Tenant};

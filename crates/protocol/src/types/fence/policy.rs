@@ -231,6 +231,16 @@ pub struct FencePolicy {
     /// The clients that release 0.3 had fenced, until the next [`Release`]. They write only with a
     /// claimed grant, or from a process that has started since the upgrade.
     pub barred: BTreeSet<Client>,
+    pub barred_as_of: BarsVersion,
+}
+
+/// Orders the lists of fenced clients that 0.3 has left. A later one lacks those that have gone since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BarsVersion {
+    /// The promotions, the view and the count by which 0.3 numbered its last change of writer.
+    pub takeover: (u32, u32, u64),
+    /// A log's list went on changing after that, and a policy's did not.
+    pub is_from_log: bool,
 }
 
 impl FencePolicy {
@@ -248,9 +258,12 @@ impl FencePolicy {
         self.revoked.merge(&other.revoked);
         self.access = self.access.max(other.access);
         self.has_detached_host |= other.has_detached_host;
-        if other.release > self.release {
+        let order =
+            other.release.cmp(&self.release).then(other.barred_as_of.cmp(&self.barred_as_of));
+        if order.is_gt() {
             (self.release, self.barred) = (other.release.clone(), other.barred.clone());
-        } else if other.release == self.release {
+            self.barred_as_of = other.barred_as_of;
+        } else if order.is_eq() {
             self.barred.extend(other.barred.iter().cloned());
         }
     }
@@ -265,7 +278,14 @@ impl FencePolicy {
 
 impl Validate for FencePolicy {
     fn validate(&self) -> Validity {
-        let FencePolicy { revoked, access: _, has_detached_host: _, release, barred } = self;
+        let FencePolicy {
+            revoked,
+            access: _,
+            has_detached_host: _,
+            release,
+            barred,
+            barred_as_of: _,
+        } = self;
         at_most(release.grants.len(), 2 * (SEATS_MAX + 1))?;
         at_most(barred.len(), FENCE_ITEMS_MAX).and(revoked.validate())?;
         barred.iter().try_for_each(|client| host_name(&client.host))

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use serde_json::{Value, json};
 use twinsite_protocol::types::fence::{
-    Access, AccessEpoch, AccessSetting, Client, FencePolicy, Release, Revocations,
+    Access, AccessEpoch, AccessSetting, BarsVersion, Client, FencePolicy, Release, Revocations,
 };
 use twinsite_protocol::types::ids::GatewayId;
 
@@ -18,11 +18,19 @@ struct OldPolicy {
 
 #[derive(Deserialize)]
 struct Takeover {
+    number: TakeoverNumber,
     #[serde(default)]
     fenced: Vec<(Session, Option<String>)>,
     /// The policy's count at the time. A later request has let the clients of `fenced` in again.
     #[serde(default)]
     unfence_requests: u64,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+struct TakeoverNumber {
+    promotions: u32,
+    view: u32,
+    count: u64,
 }
 
 #[derive(Deserialize)]
@@ -45,6 +53,7 @@ pub(crate) fn convert(record: &mut Value) -> bool {
 impl From<OldPolicy> for FencePolicy {
     fn from(OldPolicy { revoked, access: epoch, unfence_requests, takeover }: OldPolicy) -> Self {
         let access = if epoch.0.is_multiple_of(2) { Access::Shared } else { Access::Exclusive };
+        let last = takeover.as_ref().map(|it| it.number).unwrap_or_default();
         let in_force = takeover.filter(|it| it.unfence_requests >= unfence_requests);
         let fenced = in_force.into_iter().flat_map(|it| it.fenced);
         FencePolicy {
@@ -53,6 +62,10 @@ impl From<OldPolicy> for FencePolicy {
             has_detached_host: false,
             release: Release { serial: unfence_requests, grants: Vec::new() },
             barred: fenced.map(|(Session { gateway }, host)| Client { gateway, host }).collect(),
+            barred_as_of: BarsVersion {
+                takeover: (last.promotions, last.view, last.count),
+                is_from_log: false,
+            },
         }
     }
 }
