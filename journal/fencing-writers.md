@@ -1,5 +1,7 @@
 # Fencing writers in the log
 
+This is the design of 0.3. [Grants](grants.md) have replaced its sessions and takeovers.
+
 ## The problem
 Two reproductions lost an acknowledged write on 0.2. In one, a hypervisor froze with a write in its gateway's socket, the volume was
 detached, and the guest rewrote the block from the other site. The old write landed 20 s later. In the other, a host left a write at a
