@@ -50,6 +50,12 @@ fn every_promise_holds() {
         "fence Takeover",
         "fence Reconnection",
         "fence KeptByLayout",
+        "fence Claim",
+        "fence Promotion",
+        "answer Fenced.Outrun",
+        "answer Fenced.OldPath",
+        "answer Fenced.NeedsGrant",
+        "host Migration",
         "copy ResyncComparing",
         "copy Repaired",
         "disk Checkpoint",
@@ -221,7 +227,7 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::AdmitPartOfSite => Family::CrossedShards,
             Mutant::KeepLateWrites | Mutant::ExpireByClockAlone => Family::StoppedClocks,
             Mutant::IgnoreStamp => Family::Failovers,
-            Mutant::ForgetLostTakeover => Family::LostTakeovers,
+            Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged
             | Mutant::ForgetDeposed
