@@ -15,7 +15,7 @@ use crate::log::history::{RequestHistories, Verdict};
 use crate::log::reservations::{Reservation, Reservations};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{TailLimit, Timeline};
-use crate::types::extent::{BLOCK, Content, Extent, Piece, VOLUME_SIZE_MAX};
+use crate::types::extent::{BLOCK, Content, Extent, Piece};
 use crate::types::fence::{Authority, FenceChange, FencePolicy, FencingToken};
 use crate::types::ids::{NodeId, VolumeId};
 use crate::types::outcome::{Description, Failure};
@@ -351,11 +351,13 @@ impl Log {
         self.last_that(|entry| extents.iter().any(|extent| entry.affects(volume, *extent)))
     }
 
-    /// The entry that must commit before a description follows all that hosts have been told of the volume.
-    pub(crate) fn barrier_of_description(&self, volume: VolumeId) -> Index {
+    /// The entry that must commit before a description follows all that hosts may have been told of
+    /// the volume's size and fences, and perhaps of its writes.
+    pub(crate) fn barrier_of_description(&self, volume: VolumeId, follows_writes: bool) -> Index {
         self.last_that(|entry| match entry {
             Entry::Change(update) => update.volume == volume,
-            _ => entry.affects(volume, Extent { offset: 0, len: VOLUME_SIZE_MAX }),
+            Entry::Write(write) => follows_writes && write.volume == volume,
+            _ => entry.affects(volume, Extent { offset: 0, len: 0 }),
         })
     }
 

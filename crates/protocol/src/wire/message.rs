@@ -225,6 +225,8 @@ pub enum Request {
         reservation: Reservation,
         expires: Instant,
     },
+    /// Asks for a description whose index also follows every write that may have been acknowledged.
+    Date(VolumeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -57,7 +57,7 @@ impl GroupMessage {
                 matches!(sender, Peer::Gateway(_))
             }
             GroupMessage::Request(_, request) => match request {
-                Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
+                Request::Read(..) | Request::Map(..) | Request::Describe(_) | Request::Date(_) => {
                     matches!(sender, Peer::Gateway(_))
                 }
                 Request::Write { write, .. } => {
@@ -108,6 +108,7 @@ impl Validate for GroupMessage {
                 Request::Read(_, _, _)
                 | Request::Map(_, _, _)
                 | Request::Describe(_)
+                | Request::Date(_)
                 | Request::Write { write: _, expires: _, mark: _ }
                 | Request::Reserve { reservation: _, expires: _ }
                 | Request::Change { update: _, expires: _ } => Ok(()),

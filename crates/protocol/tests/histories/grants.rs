@@ -59,7 +59,7 @@ fn the_first_write_of_a_new_holder_lies_on_top_of_a_busy_former_one() {
         let (old, token) = (claim(&mut cluster, from, false), claim(&mut cluster, to, true));
         let take = FenceChange::Take { token, taker: Taker::Claimed };
         let mut rewrites: Vec<Tag> = Vec::new();
-        for command in [Command::Describe, Command::Change(take.into()), write(token, 2)] {
+        for command in [Command::Date, Command::Change(take.into()), write(token, 2)] {
             let tag = cluster.request(to, command);
             while cluster.outcome(tag).is_none() {
                 rewrites.push(cluster.request(from, write(old, 1)));

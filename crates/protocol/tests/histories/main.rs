@@ -10,6 +10,7 @@ mod distant_witness;
 mod dropped_replica;
 mod gateways_remember;
 mod given_up;
+mod grants;
 mod growth;
 mod hung_recorder;
 mod last_count;

@@ -88,7 +88,7 @@ impl Grantee {
         let is_ready = self.record.is_none_or(|it| it.first_use.is_some());
         if !is_ready && self.recording == Recording::Done {
             self.recording = Recording::Dating;
-            shared.ask(link, Question::FirstUse, Command::Describe);
+            shared.ask(link, Question::FirstUse, Command::Date);
         }
         is_ready
     }

@@ -67,6 +67,8 @@ pub enum Command {
     Map(Extent, FencingToken),
     /// Asks for what a new connection must know of the volume. It is as fresh as a read.
     Describe,
+    /// The same, once every write that may have been acknowledged is committed where it is answered.
+    Date,
     /// Changes who may write, or the volume's stamp.
     Change(Box<FenceChange>),
 }
@@ -85,7 +87,7 @@ impl Command {
             Command::Map(extent, _) => outcome.validate_map(*extent),
             Command::Write(..) => outcome.validate_written(),
             Command::Change(change) if !change.is_described() => outcome.validate_written(),
-            Command::Describe | Command::Change(_) => {
+            Command::Describe | Command::Date | Command::Change(_) => {
                 require(matches!(outcome, Outcome::Described(_)), "it is not a description")
             }
         }

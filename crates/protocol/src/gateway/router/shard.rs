@@ -140,7 +140,7 @@ impl Pending {
         match &self.part.command {
             Command::Read(extent, _) => extent.len,
             Command::Write(piece, _) => piece.payload(),
-            Command::Map(..) | Command::Describe | Command::Change(_) => 0,
+            Command::Map(..) | Command::Describe | Command::Date | Command::Change(_) => 0,
         }
     }
 
@@ -617,6 +617,7 @@ impl Shard {
         let request = match pending.part.command.clone() {
             Command::Read(extent, token) => Request::Read(volume, extent, token),
             Command::Describe => Request::Describe(volume),
+            Command::Date => Request::Date(volume),
             Command::Map(extent, token) => Request::Map(volume, extent, token),
             Command::Write(piece, _) if overtaken >= OVERTAKEN_MAX && place.is_none() => {
                 let reservation = Reservation { origin, volume, extent: piece.extent() };

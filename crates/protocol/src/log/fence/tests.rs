@@ -329,6 +329,6 @@ fn reads_wait_for_a_detachment_and_descriptions_for_all_that_another_member_may_
     for entry in [write, Entry::Change(FenceUpdate { origin, volume: VOLUME, change }.into())] {
         shard.log.append(entry);
         assert_eq!(shard.log.barrier(VOLUME, &[Extent { offset: 0, len: SECTOR }]), policy);
-        assert_eq!(shard.log.barrier_of_description(VOLUME), shard.log.end().index);
+        assert_eq!(shard.log.barrier_of_description(VOLUME, true), shard.log.end().index);
     }
 }

@@ -90,14 +90,14 @@ impl Admitted {
 enum Read {
     Data(Caller, VolumeId, Extent, FencingToken),
     Map(Caller, VolumeId, Extent, FencingToken),
-    Describe(Caller, VolumeId),
+    Describe { caller: Caller, volume: VolumeId, follows_writes: bool },
     Fetch(NodeId, FetchId, VolumeId, Vec<Extent>),
 }
 
 impl Read {
     fn caller(&self) -> Option<Caller> {
         match *self {
-            Read::Data(caller, ..) | Read::Map(caller, ..) | Read::Describe(caller, _) => {
+            Read::Data(caller, ..) | Read::Map(caller, ..) | Read::Describe { caller, .. } => {
                 Some(caller)
             }
             Read::Fetch(..) => None,
@@ -286,7 +286,9 @@ impl Service {
                 Read::Data(_, volume, extent, _) | Read::Map(_, volume, extent, _) => {
                     cx.durable.log.barrier(volume, &[extent])
                 }
-                Read::Describe(_, volume) => cx.durable.log.barrier_of_description(volume),
+                Read::Describe { volume, follows_writes, .. } => {
+                    cx.durable.log.barrier_of_description(volume, follows_writes)
+                }
                 Read::Fetch(..) => unreachable!("a fetch is parked when it arrives"),
             };
             self.parked.push((barrier, cx.now, read));
@@ -311,7 +313,7 @@ impl OpenView {
             {
                 true
             }
-            Request::Read(..) | Request::Map(..) | Request::Describe(_) => {
+            Request::Read(..) | Request::Map(..) | Request::Describe(_) | Request::Date(_) => {
                 !mutants::active(Mutant::ReadOnLease)
             }
             Request::Write { .. } | Request::Change { .. } | Request::Reserve { .. } => {
@@ -369,7 +371,10 @@ impl OpenView {
             Request::Map(volume, extent, token) => {
                 new_reads.push(Read::Map(caller, volume, extent, token))
             }
-            Request::Describe(volume) => new_reads.push(Read::Describe(caller, volume)),
+            Request::Describe(volume) | Request::Date(volume) => {
+                let follows_writes = matches!(request, Request::Date(_));
+                new_reads.push(Read::Describe { caller, volume, follows_writes })
+            }
             Request::Read(..) => cx.reply(caller, Reply::Failed(Failure::OutOfRange)),
         }
     }
@@ -418,7 +423,7 @@ impl OpenView {
                 Read::Map(caller, volume, extent, _) => {
                     cx.query(Query::Map { volume, extent }, for_client(caller, volume));
                 }
-                Read::Describe(caller, volume) => {
+                Read::Describe { caller, volume, .. } => {
                     let outcome = cx.durable.log.describe(volume).map(Outcome::Described);
                     cx.reply(
                         caller,

@@ -8,7 +8,9 @@ use twinsite_protocol::gateway::{
     Acknowledged, Command, Router, RouterInput, RouterOutput, Saved, Tag, VolumeAddress,
 };
 use twinsite_protocol::types::extent::{Content, Piece, SECTOR};
+use twinsite_protocol::types::fence::FencingToken;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
+use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::position::RequestId;
 use twinsite_protocol::types::summed::{Summed, Sums};
 use twinsite_protocol::types::time::{Instant, TICK};
@@ -41,9 +43,20 @@ impl Cluster {
             0 => Content::Zero(len),
             _ => Content::Data(vec![value; len as usize].into()),
         };
-        let write =
-            Command::Write(Piece { offset: sectors.start * SECTOR, content }, <_>::default());
-        self.request(site, write)
+        let token = self.new_connection();
+        self.request(site, Command::Write(Piece { offset: sectors.start * SECTOR, content }, token))
+    }
+
+    /// The token of an anonymous host that has connected since the last promotion.
+    fn new_connection(&self) -> FencingToken {
+        let configs = self.running_nodes().into_iter().filter_map(|it| self.status(it)?.config);
+        let era = configs.max_by_key(|config| config.id).map(|config| config.era);
+        FencingToken { era: era.unwrap_or_default(), ..FencingToken::default() }
+    }
+
+    pub(crate) fn await_answer(&mut self, tag: Tag) -> Result<Outcome, Failure> {
+        self.run_until("the request is answered", |it| it.outcome(tag).is_some());
+        self.answers[&tag].clone()
     }
 
     pub(crate) fn request(&mut self, site: Site, command: Command) -> Tag {

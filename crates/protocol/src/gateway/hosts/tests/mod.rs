@@ -98,7 +98,9 @@ impl Fixture {
         let (gateway, incarnation, fingerprint) = Default::default();
         let origin = Origin { gateway, incarnation, id, low_water: id, fingerprint };
         match command {
-            Command::Describe => Ok(Outcome::Described(self.log.describe(volume).unwrap())),
+            Command::Describe | Command::Date => {
+                Ok(Outcome::Described(self.log.describe(volume).unwrap()))
+            }
             Command::Read(_, token) | Command::Map(_, token) => {
                 self.log.check_read(volume, token).map(|()| Outcome::Read(Vec::new()))
             }
