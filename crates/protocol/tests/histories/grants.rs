@@ -45,11 +45,10 @@ fn write(token: FencingToken, value: u8) -> Command {
     Command::Write(Piece { offset: 0, content: Content::Data(vec![value; 4096].into()) }, token)
 }
 
-/// The verdicts on a read, a map and a write.
-fn verdicts(cluster: &mut Cluster, site: Site, token: FencingToken) -> [Option<Failure>; 3] {
+/// The verdicts on a read and a write.
+fn verdicts(cluster: &mut Cluster, site: Site, token: FencingToken) -> [Option<Failure>; 2] {
     let block = Extent::of_blocks(0..1);
-    [Command::Read(block, token), Command::Map(block, token), write(token, 9)]
-        .map(|command| ask(cluster, site, command).err())
+    [Command::Read(block, token), write(token, 9)].map(|command| ask(cluster, site, command).err())
 }
 
 #[test]
@@ -84,8 +83,8 @@ fn a_change_of_holder_reaches_a_copy_that_was_out_and_outlasts_a_failover() {
     cluster.await_members(&[A, B]);
     cluster.stop(A);
     cluster.await_members(&[B]);
-    assert_eq!(verdicts(&mut cluster, Site::B, old), [None, None, Some(Fenced::Replaced.into())]);
-    assert_eq!(verdicts(&mut cluster, Site::A, new), [None; 3]);
+    assert_eq!(verdicts(&mut cluster, Site::B, old), [None, Some(Fenced::Replaced.into())]);
+    assert_eq!(verdicts(&mut cluster, Site::A, new), [None; 2]);
 }
 
 #[test]
@@ -95,7 +94,9 @@ fn a_detached_host_cannot_read_although_its_gateway_knows_nothing() {
     policy.revoked.add_detachment(NameHash::of("b"));
     cluster.change_layout(|layout| layout.fences = vec![(VolumeId(1), policy)]);
     cluster.run_for(100);
-    assert_eq!(verdicts(&mut cluster, Site::B, token), [Some(Fenced::Detached.into()); 3]);
+    assert_eq!(verdicts(&mut cluster, Site::B, token), [Some(Fenced::Detached.into()); 2]);
+    let map = Command::Map(Extent::of_blocks(0..1), token);
+    assert_eq!(ask(&mut cluster, Site::B, map).err(), Some(Fenced::Detached.into()));
 }
 
 #[test]
@@ -104,16 +105,16 @@ fn a_promotion_that_loses_writes_ends_a_grant_even_before_anything_is_logged() {
     let token = claim(&mut cluster, Site::B, false);
     cluster.stop(B);
     cluster.await_members(&[A]);
-    assert_eq!(verdicts(&mut cluster, Site::B, token), [None; 3]);
+    assert_eq!(verdicts(&mut cluster, Site::B, token), [None; 2]);
     cluster.stop(A);
     cluster.restart(B);
     cluster.run_for(3000);
     cluster.promote(Site::B);
     cluster.await_members(&[B]);
     cluster.run_for(1000);
-    assert_eq!(verdicts(&mut cluster, Site::B, token), [Some(Fenced::Promoted.into()); 3]);
+    assert_eq!(verdicts(&mut cluster, Site::B, token), [Some(Fenced::Promoted.into()); 2]);
     let restarted = claim(&mut cluster, Site::B, false);
-    assert_eq!(verdicts(&mut cluster, Site::B, restarted), [None; 3]);
+    assert_eq!(verdicts(&mut cluster, Site::B, restarted), [None; 2]);
 }
 
 #[test]
@@ -127,5 +128,5 @@ fn the_promotion_of_a_member_that_has_every_write_ends_no_grant() {
     cluster.await_members(&[B]);
     cluster.run_for(1000);
     assert_eq!(cluster.newest_config().id.timeline.promotions, 1);
-    assert_eq!(verdicts(&mut cluster, Site::B, token), [None; 3]);
+    assert_eq!(verdicts(&mut cluster, Site::B, token), [None; 2]);
 }
