@@ -89,7 +89,7 @@ struct World {
     hosts: Vec<Host>,
     now: Time,
     policy: FencePolicy,
-    /// The host that holds the first actor's seat, and the one that the operator means to release.
+    /// The host that holds the volume, and the one that the operator means to release.
     holder: Option<usize>,
     unwanted: Option<usize>,
     last_writer: Option<usize>,
@@ -267,7 +267,7 @@ impl World {
         for rival in scenario.rivals(&mut self.hosts, at) {
             rival.is_replaced |= rival.born < born || rival.grant.is_none();
         }
-        if scenario.actors[at].0 == scenario.actors[0].0 {
+        if scenario.access != Access::Shared {
             self.holder = Some(at);
         }
     }
@@ -391,22 +391,22 @@ fn no_order_lets_a_wrong_host_in_or_keeps_a_rightful_one_out() {
 #[cfg(debug_assertions)]
 fn every_planted_bug_is_caught() {
     use crate::mutants::{Mutant, plant};
-    for (bug, finding) in [
-        (Mutant::SpareFormerWriter, "after it had been replaced"),
-        (Mutant::KeepOldPath, "by an old path"),
-        (Mutant::ShareGrant, "two hosts use one grant"),
-        (Mutant::TakeAfterStaleRead, "was seated that had no right to"),
-        (Mutant::TakeWithoutWaiting, "the holder had no time"),
-        (Mutant::AnonymousBypass, "wrote that had no right to"),
-        (Mutant::IgnoreRevocation, "after its grant had ended"),
-        (Mutant::ReviveGrant, "after its grant had ended"),
-        (Mutant::OutlivePromotion, "after its grant had ended"),
-        (Mutant::ReadUnchecked, "read after its grant had ended"),
-        (Mutant::ReleaseAnyHolder, "a rightful writer was refused"),
-        (Mutant::ApplyResend, "a repeat landed on another's write"),
+    for (bug, scenario, finding) in [
+        (Mutant::SpareFormerWriter, 0, "after it had been replaced"),
+        (Mutant::KeepOldPath, 2, "by an old path"),
+        (Mutant::ShareGrant, 4, "two hosts use one grant"),
+        (Mutant::TakeAfterStaleRead, 0, "was seated that had no right to"),
+        (Mutant::TakeWithoutWaiting, 1, "the holder had no time"),
+        (Mutant::AnonymousBypass, 5, "wrote that had no right to"),
+        (Mutant::IgnoreRevocation, 7, "after its grant had ended"),
+        (Mutant::ReviveGrant, 7, "after its grant had ended"),
+        (Mutant::OutlivePromotion, 9, "after its grant had ended"),
+        (Mutant::ReadUnchecked, 7, "read after its grant had ended"),
+        (Mutant::ReleaseAnyHolder, 6, "a rightful writer was refused"),
+        (Mutant::ApplyResend, 11, "a repeat landed on another's write"),
     ] {
         plant(Some(bug));
-        let history = SCENARIOS.iter().find_map(|it| it.explore().err()).unwrap_or_default();
+        let history = SCENARIOS[scenario].explore().err().unwrap_or_default();
         assert!(history.ends_with(finding), "{bug:?}: {history}");
     }
 }
