@@ -17,7 +17,24 @@ The new copy was built with the block lost, and the old node then dropped the on
 
 **What remains.** Once the replacement has been admitted, nothing shows that the old copy's blocks are current. They are kept, but hosts get errors until the operator writes them back.
 `known_issue_a_block_that_only_a_replaced_copy_has_is_saved_and_not_served` shows that, and is expected to fail.
-A copy is not asked for rot that no member has read yet.
 
 **Review.** An independent review reran the reproductions, and saw the manager's test fail without the fix. It found that [the log's tail was not saved](new-salvage-misses-the-log.md), and that [the old node could be cleared for wiping](L17-only-current-copy-removed.md)
 before it had saved anything. It also found that a replaced copy's [staged layer](L2-resync-spreads-loss.md) was dropped unsaved, which is fixed.
+
+## Rot that no member had read
+**Problem.** The members reported only the losses that they knew of. A block that had rotted at all of them, unread, went with the replaced copy.
+
+**Fix.** A replaced copy that has data asks for a lap of the scrub, under a random name that the witness passes to the members (`node/replica/laps.rs`). The sequencer scrubs at full speed until its cursor is back where it was.
+The witness tells the copy what is lost only once a member reports that lap. Nothing new is stored.
+
+| Option | Why not |
+|---|---|
+| The pass that follows damage | The members would count as unscrubbed after every move: not in sync, and last at a split. |
+| The manager requests `group verify` | An old catalog could defeat it, and it would replace the findings of the operator's own request. |
+| Wait for the background scrub | The copy would keep its space for 14 days. |
+| Wait until the count of passes has risen by two | That reads the shard 1.5 times on average, where a lap reads it once. |
+
+**Test.** `a_replaced_copy_is_asked_for_rot_that_no_member_had_read` and `no_restart_cuts_short_the_search_for_that_rot`.
+
+**Cost.** After a move each member reads the shard once, and the old copy keeps its space until then, so a drain ends later. A restart of the old copy's node, or of all the members, begins the lap again.
+No copy is dropped while its shard does not serve. The report and the announcement each have a new field.

@@ -44,6 +44,11 @@ newtype! {
     HealthCheck(u32)
 }
 
+newtype! {
+    /// Names a reading of a whole shard by its members, for which a replaced copy waits. It is random.
+    LapId(u32)
+}
+
 /// A copy's membership state, as sent to a witness. It is sent only once that state is durable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
@@ -77,6 +82,8 @@ pub struct Report {
     pub lost: LostSectors,
     /// Whether the copy has lost its placement, and waits to be dropped.
     pub is_replaced: bool,
+    /// The lap that a replaced copy waits for, if it has any data. Of a member, those that it has completed.
+    pub laps: SmallVec<LapId>,
     /// The end of the copy's log. A trusted member's log grows constantly, so it reports its commit
     /// index at the last health check instead.
     pub log_point: LogPoint,
@@ -156,8 +163,10 @@ pub struct Announcement {
     /// backlog.
     pub group_backlog: Option<GroupBacklog>,
     /// For a copy that has been replaced, the sectors that the members of its shard cannot read, once
-    /// they have all said so.
+    /// they have completed its lap and have all said so.
     pub lost: Option<LostSectors>,
+    /// For a member, the laps that the replaced copies of its shard wait for.
+    pub laps: SmallVec<LapId>,
     /// The highest commit index of the shard that the witness has been told of, if any.
     pub watermark: Option<Index>,
     /// For a copy that is out, the limit that the members have given its tail. No rule here reads it.

@@ -327,6 +327,7 @@ impl Validate for Report {
             completeness: _,
             lost,
             is_replaced: _,
+            laps,
             log_point,
             final_log_end,
             offered_log_end,
@@ -347,7 +348,7 @@ impl Validate for Report {
         for len in [omitted.len(), reconnected.len(), suspects.len(), met.len(), joiners.len()] {
             at_most(len, 2 * SHARD_MEMBERS_MAX)?;
         }
-        at_most(trusted_members.len(), SHARD_MEMBERS_MAX)?;
+        at_most(trusted_members.len(), SHARD_MEMBERS_MAX).and(per_copy(laps))?;
         placement.validate().and(log_point.validate()).and(final_log_end.validate())?;
         offered_log_end.validate()?;
         at_most(unheard_witnesses.len().max(cleared_by.len()), 1 << u8::BITS)?;
@@ -370,11 +371,12 @@ impl Validate for Announcement {
             sealing,
             group_backlog: _,
             lost,
+            laps,
             watermark,
             tail_limit,
         } = self;
         lost.validate().and(tail_limits(tail_limit.as_slice()))?;
-        per_copy(sealing).and(watermark.validate())?;
+        per_copy(sealing).and(per_copy(laps)).and(watermark.validate())?;
         active_config.validate().and(proposal.validate())
     }
 }

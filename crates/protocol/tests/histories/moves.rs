@@ -25,6 +25,46 @@ fn a_replaced_copy_saves_what_the_members_have_lost_before_it_is_dropped() {
     assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, Some(1)))));
 }
 
+/// Node b has been replaced while it was away. Then both members lost sectors, which neither has read.
+fn replaced_before_unread_rot() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..16_384, 1);
+    cluster.run_for(100);
+    cluster.stop(B);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.await_whole(&[A, SPARE_B]);
+    for node in [A, SPARE_B] {
+        cluster.rot(node, 0..8);
+        cluster.rot(node, 16_376..16_384);
+    }
+    cluster.query_time = std::time::Duration::from_millis(200);
+    cluster.restart(B);
+    cluster
+}
+
+fn expect_unread_rot_saved(mut cluster: Cluster) {
+    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
+    let saved = (0..8).chain(16_376..16_384).map(|sector| (sector, Some(1)));
+    assert_eq!(cluster.diverged(B), Vec::from_iter(saved));
+    cluster.run_for(2000);
+    assert!(cluster.query_backlog(A).is_zero(), "the scrub is still at full speed");
+}
+
+#[test]
+fn a_replaced_copy_is_asked_for_rot_that_no_member_had_read() {
+    expect_unread_rot_saved(replaced_before_unread_rot());
+}
+
+#[test]
+fn no_restart_cuts_short_the_search_for_that_rot() {
+    for node in [A, B, SPARE_B] {
+        let mut cluster = replaced_before_unread_rot();
+        cluster.run_until("the first block is found", |it| it.status(A).unwrap().lost_blocks == 1);
+        cluster.restart(node);
+        expect_unread_rot_saved(cluster);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the block is not served")]
 fn known_issue_a_block_that_only_a_replaced_copy_has_is_saved_and_not_served() {

@@ -336,6 +336,7 @@ impl Node {
             completeness: Default::default(),
             lost: Default::default(),
             is_replaced: false,
+            laps: Default::default(),
             shutting_down: self.run.shutting_down,
             clean_exit: false,
             shut_out: None,

@@ -284,6 +284,7 @@ impl Proposer {
             sealing: self.sealing().into_iter().map(|(joiner, _)| joiner.node).collect(),
             group_backlog: self.group_backlog(node),
             lost: self.lost_sectors_for(node),
+            laps: self.laps_for(node),
             watermark: None,
             tail_limit: None,
             inherits: self.inheriting(),

@@ -4,13 +4,14 @@
 use std::collections::BTreeSet;
 
 use super::{Phase, Proposer, StepContext, choice};
-use crate::membership::{Fitness, GroupBacklog, Report};
+use crate::membership::{Fitness, GroupBacklog, LapId, Report};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, Seal};
 use crate::types::ids::NodeId;
-use crate::types::layout::Placement;
+use crate::types::layout::{PLACEMENTS_MAX, Placement};
 use crate::types::scrub::{Completeness, LostSectors};
 use crate::types::status::Rule;
+use crate::util::tables::SmallVec;
 
 impl Proposer {
     pub(super) fn look_for_change(&mut self, context: &StepContext) {
@@ -133,9 +134,10 @@ impl Proposer {
     }
 
     /// What the members of its shard cannot read, to send to a copy that has been `replaced`. It is
-    /// known once each member has reported, and has no repair under way that could still succeed.
+    /// known once they have completed its lap, and none has a repair under way that could still succeed.
     pub(super) fn lost_sectors_for(&self, replaced: NodeId) -> Option<LostSectors> {
-        let shard = self.live(replaced).filter(|it| it.is_replaced)?.placement.shard;
+        let Report { placement: Placement { shard, .. }, ref laps, .. } =
+            *self.live(replaced).filter(|it| it.is_replaced)?;
         let config = self.active_config.as_ref().filter(|it| !it.has(replaced))?;
         let least = match config.members_of(shard).count() {
             1 => Completeness::Repairing,
@@ -144,8 +146,18 @@ impl Proposer {
         let is_settled = |it: &&Report| {
             it.active_config_id() == Some(config.id) && !it.is_out() && it.completeness >= least
         };
-        let lost = |member: Placement| Some(&self.live(member.node).filter(is_settled)?.lost);
-        config.members_of(shard).map(lost).collect::<Option<Vec<_>>>().map(LostSectors::union)
+        let report = |member: Placement| self.live(member.node).filter(is_settled);
+        let members = config.members_of(shard).map(report).collect::<Option<Vec<_>>>()?;
+        let is_complete = |lap| members.iter().any(|it| it.laps.contains(lap));
+        (members.is_empty() || laps.iter().all(is_complete))
+            .then(|| LostSectors::union(members.iter().map(|it| &it.lost)))
+    }
+
+    pub(super) fn laps_for(&self, member: NodeId) -> SmallVec<LapId> {
+        let shard = self.live(member).filter(|it| !it.is_out()).map(|it| it.placement.shard);
+        let reports = self.replicas.keys().filter_map(|node| self.live(node));
+        let replaced = reports.filter(|it| it.is_replaced && Some(it.placement.shard) == shard);
+        replaced.filter_map(|it| it.laps.first().copied()).take(PLACEMENTS_MAX).collect()
     }
 
     /// The next step towards the target layout, if every member is trusted and reports the same

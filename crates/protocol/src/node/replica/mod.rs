@@ -6,6 +6,7 @@
 //! has changed. It serves nothing while that flag is set.
 
 mod access;
+mod laps;
 mod omission;
 mod opening;
 mod peer_status;
@@ -15,6 +16,7 @@ mod space;
 mod trust;
 mod watermark;
 
+use self::laps::Laps;
 use self::omission::Omission;
 use self::set_aside::SetAside;
 use self::slowness::Dispute;
@@ -123,6 +125,7 @@ pub(super) struct Replica {
     sources: Sources,
     allowances: Allowances,
     joiner: Joiner,
+    laps: Laps,
     /// The damage that earlier views had no time to repair.
     unrepaired: Vec<Damage>,
     /// Whether this copy may need another member's sectors, so that no member must be retired.
@@ -166,6 +169,7 @@ impl Replica {
             sources: Sources::default(),
             allowances: Allowances::default(),
             joiner: Joiner::default(),
+            laps: Laps::default(),
             unrepaired: Vec::new(),
             repairing: false,
             reconciled_lack: (Completeness::Whole, 0),
@@ -191,6 +195,7 @@ impl Replica {
             }
             self.advance_view(cx);
             self.needs_reconcile |= self.sources.advance(cx);
+            self.needs_reconcile |= self.laps.advance(cx.durable);
             self.needs_reconcile |= self.lack(cx.durable) != self.reconciled_lack;
             if !self.needs_reconcile {
                 break;
@@ -257,6 +262,7 @@ impl Replica {
         self.publish_peer_status(cx);
         self.open_view_if_newest(cx);
         self.follow_witnesses(cx);
+        self.laps.follow(cx, self.proposer_client.announcement().map_or(&[], |it| &it.laps));
         self.reconciled_lack = self.lack(cx.durable);
         self.report(cx);
         self.update_routes(cx);
@@ -306,7 +312,7 @@ impl Replica {
         if may_serve {
             view.follow_layout(cx);
         }
-        view.verify(cx, may_serve);
+        view.verify(cx, may_serve, self.laps.is_running());
         if may_serve && view.has_no_small_write_in_flight() && !cx.shared.writes.small.has_room() {
             self.admit_writes(cx, Class::Small);
         }

@@ -338,6 +338,7 @@ impl Replica {
                 false => LostSectors::default(),
             },
             is_replaced: cx.membership().is_none() && cx.durable.is_replaced(),
+            laps: self.laps.to_report(),
             answered: self.proposer_client.answered(),
             suspects,
             trusted_members,

@@ -129,8 +129,8 @@ impl OpenView {
     }
 
     /// Answers the last step once its repairs have finished. At the sequencer, it also completes a
-    /// step that all have answered, and starts the next if that is urgent.
-    pub(in crate::node) fn verify(&mut self, cx: &mut Cx, may_serve: bool) {
+    /// step that all have answered, and starts the next if that is urgent or part of a lap.
+    pub(in crate::node) fn verify(&mut self, cx: &mut Cx, may_serve: bool, in_lap: bool) {
         let repairing = self.has_background_repair();
         if let Some((index, digests)) = self.unsent_digests.take_if(|_| !repairing) {
             match self.sequencer == cx.shared.id {
@@ -149,7 +149,7 @@ impl OpenView {
         if state.accept_request(cx.durable.layout.verify) {
             damaged.clear();
         }
-        if state.is_urgent() || !damaged.is_empty() {
+        if state.is_urgent() || in_lap || !damaged.is_empty() {
             match may_serve {
                 true => self.begin_step(cx),
                 false => cx.wake_at(cx.now + LEASE),

@@ -94,6 +94,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         completeness: Default::default(),
         lost: Default::default(),
         is_replaced: false,
+        laps: Default::default(),
         was_sealed: copy.was_sealed,
         joined_blank: copy.joined_blank,
         shutting_down: false,
