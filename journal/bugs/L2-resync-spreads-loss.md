@@ -63,7 +63,10 @@ The joiner's disk and all that the source can read are the same in both. The joi
 matches nothing at the joiner, whether one of its sectors was written or all eight. To check the other sectors against it would take the bytes that have been lost.
 No fix is possible either for a sector that only a staged layer has, once the source has had to send it again and has lost its checksum.
 `known_issue_a_comparison_costs_the_joiner_a_block_whose_checksum_the_source_has_lost` shows the first history.
-A joiner whose own disk fails to read a block during the search does not search again. It saves the block as diverged data when it can.
+
+**A search whose read fails.** At first it was not repeated, so a read error of 2 s at the joiner turned a block that could have been served into diverged data. It is now repeated each second, out of the 20 repeats that a resync has for all its failed reads,
+so an admission waits no longer than it could before. `a_search_for_a_checksum_is_repeated_if_its_read_fails` tests it. If the read still fails after that minute, both copies of the block have failed.
+The joiner then keeps it, and saves it as diverged data when it can. To wait without limit would leave the whole group on one site for the sake of one block.
 
 **The limit of 4,096 runs.** At first the dirty log kept at most 4,096 runs of unwritten sectors, because they went whole into each checkpoint and seal. An independent tester of the core
 rotted one node heavily and then split the sites under unaligned writes, which left 368 blocks with no good copy. Runs with aligned writes lost none.

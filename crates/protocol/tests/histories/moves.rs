@@ -390,6 +390,31 @@ fn a_comparison_keeps_the_joiners_blocks_that_have_the_checksums_of_rotten_ones_
     assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
 }
 
+/// Node a has lost a block but not its checksum, and for 3 s node b has failed to read its own.
+fn searching_a_failing_disk() -> Cluster {
+    let mut cluster = away_with_one_stale_block();
+    cluster.rot_data(A, 1..2);
+    cluster.fail_reads(B, 8..16);
+    begin_anew(&mut cluster);
+    cluster.run_for(3000);
+    cluster
+}
+
+#[test]
+fn a_search_for_a_checksum_is_repeated_if_its_read_fails() {
+    let mut cluster = searching_a_failing_disk();
+    cluster.mend(B, 8..16, 1);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, 8..16, 1) && cluster.holds(B, 8..16, 1));
+}
+
+#[test]
+fn a_search_that_goes_on_failing_ends_and_the_block_is_kept() {
+    let mut cluster = searching_a_failing_disk();
+    cluster.await_members(&[A, B]);
+    assert_eq!(cluster.kept_sectors(B), 8);
+}
+
 /// Each block has other sectors written, and all the others rot. In the last, a written one rots too.
 #[test]
 fn a_comparison_mends_a_block_that_was_written_in_part_if_the_rot_has_spared_those_sectors() {

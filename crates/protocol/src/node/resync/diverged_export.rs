@@ -57,7 +57,7 @@ const RETRY_FACTOR: u32 = 10;
 /// The pause before a single read that has failed is repeated.
 pub(super) const REPEAT_PAUSE: Duration = Duration::from_secs(1);
 
-/// How often a resync repeats its exports' failed reads, in all, before it has their sectors
+/// How often a resync repeats its failed reads, in all, before it has their sectors
 /// [`kept`]. Each repeat delays the admission.
 pub(super) const REPEATS_MAX: u32 = 20;
 

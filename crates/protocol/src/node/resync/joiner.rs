@@ -397,12 +397,14 @@ impl Joiner {
     }
 
     pub(in crate::node) fn handle_search_answer(&mut self, cx: &Cx, id: Attempt, answer: Answer) {
-        let Answer::Read(pieces) = answer else {
+        let repeats = matches!(answer, Answer::ReadInPart(_)) && self.repeats < REPEATS_MAX;
+        let (Answer::Read(pieces) | Answer::ReadInPart(pieces)) = answer else {
             unreachable!("the answer does not match the query")
         };
         let search = self.current.as_mut().and_then(|it| it.block_search.as_mut());
         if let Some(search) = search.filter(|it| it.id == id) {
             search.handle_read(cx, &pieces);
+            self.repeats += u32::from(repeats && search.repeat_failed(cx, &pieces));
         }
     }
 

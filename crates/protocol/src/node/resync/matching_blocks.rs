@@ -11,7 +11,7 @@
 
 use bytes::Bytes;
 
-use super::diverged_export::{READ_BUDGET, has_tail, unapplied_writes};
+use super::diverged_export::{READ_BUDGET, REPEAT_PAUSE, has_tail, unapplied_writes};
 use super::unread_extents;
 use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
@@ -20,6 +20,7 @@ use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
 use crate::types::resync::Attempt;
 use crate::types::store::{LostSum, Query, block_sum};
+use crate::types::time::Instant;
 
 /// The search for the lost sectors of one chunk.
 pub(super) struct BlockSearch {
@@ -33,6 +34,8 @@ pub(super) struct BlockSearch {
     unread: Vec<Extent>,
     reads_image: bool,
     is_reading: bool,
+    /// When the pause after a failed read ends.
+    not_before: Instant,
 }
 
 fn block_of(extent: Extent) -> Extent {
@@ -95,6 +98,7 @@ impl BlockSearch {
             unread,
             reads_image: false,
             is_reading: false,
+            not_before: cx.now,
         };
         search.unread = search.wanted_blocks();
         search
@@ -111,7 +115,7 @@ impl BlockSearch {
         if self.unread.is_empty() && !self.reads_image {
             (self.unread, self.reads_image) = (self.wanted_blocks(), true);
         }
-        if !self.is_reading && !self.unread.is_empty() {
+        if !self.is_reading && !self.unread.is_empty() && cx.has_passed(self.not_before) {
             let (volume, extents, budget) = (self.volume, self.unread.clone(), READ_BUDGET);
             let read = match self.reads_image {
                 true => Query::Read { volume, extents, budget },
@@ -129,6 +133,18 @@ impl BlockSearch {
         if self.reads_image && has_tail(cx) {
             self.take_matches(pieces, &unapplied_writes(&cx.durable.log, self.volume, pieces));
         }
+    }
+
+    /// After a read that the disk has failed in part, goes back to the blocks that are still wanted, if
+    /// it has failed for any of them. Returns whether it has.
+    pub(super) fn repeat_failed(&mut self, cx: &Cx, pieces: &[Piece]) -> bool {
+        let wanted = self.wanted_blocks();
+        let mut failed = pieces.iter().filter(|piece| piece.is_lost()).map(Piece::extent);
+        let repeats = failed.any(|failed| wanted.iter().any(|it| it.overlaps(failed)));
+        if repeats {
+            (self.unread, self.not_before) = (wanted, cx.now + REPEAT_PAUSE);
+        }
+        repeats
     }
 
     fn take_matches(&mut self, pieces: &[Piece], on_top: &[Piece]) {

@@ -206,7 +206,7 @@ impl Cx<'_> {
     pub(super) fn query(&mut self, query: Query<VolumeId>, purpose: Purpose) {
         let asker = match purpose {
             Purpose::Client(..) => Asker::Host,
-            Purpose::DivergedExport(_) => Asker::Export,
+            Purpose::DivergedExport(_) | Purpose::BlockSearch(_) => Asker::Export,
             Purpose::Source(..) | Purpose::LayerSearch(_) => Asker::Source,
             _ => Asker::Node,
         };
