@@ -19,10 +19,25 @@ In the manager, `diverged_data_is_incomplete_until_unsaved_sectors_are_given_up`
 **Cost.** A copy's report and the listing each have a new field. There is a new order, and a new call in the API. A bad sector now holds up `--discard` until the operator gives it up.
 
 **What remains.** A site whose only free node has such a former copy is not rebuilt until the disk is mended or the operator gives the sectors up.
-An export that was called incomplete must be repeated before `--discard`, since the manager does not know what has been exported. The fix has had no review.
 
 **Review.** An independent tester ran 14 labs against this, with no wrong answer. It found that [a replaced survivor is not covered](new-unreadable-sector-bars-a-replaced-survivor.md).
 It also found that `--give-up-unsaved` made no last try, so it gave up sectors that had become readable within the last 320 s. Both are fixed.
 
 **The last try.** A node now gives a sector up only when a read that began after the order has failed, and saves what that read gets. That takes 2 s for each read that fails, so with many sets the command can end before the node does.
 `sectors_that_have_become_readable_are_saved_although_the_operator_gives_them_up` and `a_read_that_began_before_the_order_is_not_the_last_try` test it.
+
+## A discard erased what no export had
+**Problem.** Nobody knew what had been exported. A sector that was saved after the export went with the next `--discard`.
+
+**Fix.** Once its files are durable, an export passes its listing back. That names each node's revision. A node that is still at that revision marks its sets with an empty file, and removes the mark durably before it adds to a set.
+The manager refuses a discard while any set has no mark. The discard names the revision of that same report, so nothing can be saved in between.
+
+| Where the export is remembered | Why not |
+|---|---|
+| In the export's folder, which `--discard` would name | Every script that exports and then discards would have to change. |
+| In the manager's memory | A restart would ask for terabytes to be exported again, and teach operators to override the refusal. |
+| In the catalog | A restored catalog could vouch for a later set of the same name. |
+
+**Test.** `a_set_counts_as_exported_through_restarts_until_more_is_saved`, and the end-to-end test of a promotion.
+
+**Cost.** A discard without an export needs `--accept-data-loss`. A node that restarts during an export has a new revision, so that export does not count. There is a new order, and two new calls in the API.

@@ -163,7 +163,7 @@ async def administer(s, loses_catalog):
         if not await s.recover(wait="settled"):
             return
         await s.read_everything(s.rng.choice("ab"), "final")
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 async def life_of_nodes(s, options):
@@ -209,7 +209,7 @@ async def life_of_survivor(s, options):
         if not await s.recover(wait="settled"):
             return
         await s.read_everything(s.rng.choice("ab"), "final")
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 async def promote_among_faults(s, site):
@@ -263,7 +263,7 @@ async def life_of_promotions(s, options):
         if not await s.recover(wait="settled"):
             return
         await s.export_diverged(expect=None)
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 async def life_of_disks(s, options):
@@ -289,7 +289,7 @@ async def life_of_disks(s, options):
         with s.open_bug():
             if not await recover_or_promote(s, lossless=False):
                 return
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 async def life_of_rot(s, options):
@@ -315,7 +315,7 @@ async def life_of_rot(s, options):
         await s.command("group", "verify", "g", expect=None)
         await must_keep(s, old)
         await s.command("group", "verify", "g")
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 async def life_of_groups(s, options):

@@ -136,7 +136,7 @@ async def site_lost_for_good(s):
             return
         if promotes:
             await s.export_diverged(expect=None)
-            await s.command("group", "diverged", "g", "--discard", expect=None)
+            await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 @scenario()
@@ -261,7 +261,7 @@ async def mishap_rot_and_moves(s):
         await s.command("wait", "settled", "--timeout", "20s", expect=None)
         await s.command("group", "verify", "g", expect=None)
         await must_keep(s, old)
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 @scenario(lab=TWO_GATEWAYS)

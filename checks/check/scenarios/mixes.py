@@ -313,7 +313,7 @@ async def mix(s, options):
         if rotten:
             await s.command("group", "verify", "g", expect=None)
             await must_keep(s, rotten)
-            await s.command("group", "diverged", "g", "--discard", expect=None)
+            await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
         await s.must_serve("ab", hold=0)
         await s.read_everything(s.rng.choice("ab"), "final")
 
@@ -355,7 +355,7 @@ async def mix_with_promotions(s, options):
             return
         if promotes:
             await s.export_diverged(expect=None)
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 async def mix_with_forgetting(s, options):
@@ -437,7 +437,7 @@ async def mix_with_damage(s, options, files=("data*", "index*")):
         await s.command("group", "verify", "g", expect=None)
         await rewrite_unreadable(s)
         await s.command("group", "verify", "g")
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
         await s.command("wait", "settled", "--timeout", "60s")
 
 

@@ -43,7 +43,7 @@ async def restart_without_link(s, options):
         if not await recover_or_promote(s, lossless=False):
             return
         await s.read_everything(s.rng.choice("ab"), "final")
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 @scenario(**TWO_COPIES, load="later")
@@ -100,7 +100,7 @@ async def trims_at_survivor(s, options):
         await return_in_any_order(s)
         if not await s.recover():
             return
-        await s.command("group", "diverged", "g", "--discard", expect=None)
+        await s.command("group", "diverged", "g", "--discard", "--accept-data-loss", expect=None)
 
 
 @scenario(lab=TWO_GATEWAYS, load="later")

@@ -232,6 +232,11 @@ pub(crate) enum Error {
          and this may be their last copy; export it, and write or trim those blocks first"
     )]
     DivergedMayHaveLostBlocks(Name),
+    #[error(
+        "nothing was discarded: no export has all that {node} keeps of volume {volume}; run \
+         `twinsite group diverged {group} --export DIR` first, or add --accept-data-loss"
+    )]
+    DivergedNotExported { group: Name, node: String, volume: Name },
 
     #[error(
         "nothing was created: a new group needs all its nodes and a witness, and is waiting for \

@@ -102,7 +102,9 @@ fn an_ex_survivor_never_serves_what_it_gave_up_and_keeps_it_for_export() {
     scene.expect_diverged(&kept["volumes"][0], "a-node-0");
     lab.expect_status_says(&["33.0 MiB given up, see `group diverged g`"]);
 
+    lab.admin("group diverged g --discard").fails_saying("no export has all that a-node-0 keeps");
     let exported = lab.report("group diverged g --export out");
+    assert_eq!(exported["volumes"][0]["exported"], true);
     assert!(exported["volumes"][0]["path"].as_str().unwrap().contains("/out/a-node-0/"));
     lab.admin("group diverged g --export out").fails_saying("not empty");
     lab.admin("group diverged g --discard").succeeds();
@@ -184,7 +186,9 @@ fn a_group_that_cannot_save_keeps_what_is_diverged_while_another_saves() {
     fs::remove_file(obstacle).unwrap();
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &promoted);
+    lab.admin("group diverged g --discard").fails_saying("no export has all that a-node-0 keeps");
     let exported = lab.report("group diverged g --export out");
+    assert_eq!(exported["volumes"][0]["exported"], true);
     Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "a-node-0");
 }
 
@@ -212,7 +216,9 @@ fn an_ex_survivor_keeps_its_writes_though_its_sibling_was_admitted_first() {
     eventually("the sibling is admitted", || lab.group("g")["state"] == "degraded");
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &promoted);
+    lab.admin("group diverged g --discard").fails_saying("no export has all that a-node-0 keeps");
     let exported = lab.report("group diverged g --export out");
+    assert_eq!(exported["volumes"][0]["exported"], true);
     Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "a-node-0");
 }
 
@@ -249,7 +255,9 @@ fn a_copy_that_left_early_can_be_promoted_and_its_sibling_keeps_the_rest() {
         lab.control(&format!("start {node}")).succeeds();
     }
     lab.expect_mirrored("g", "v", &promoted);
+    lab.admin("group diverged g --discard").fails_saying("no export has all that b-node-0 keeps");
     let exported = lab.report("group diverged g --export out");
+    assert_eq!(exported["volumes"][0]["exported"], true);
     Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "b-node-0");
 }
 

@@ -143,6 +143,10 @@ pub struct DivergedVolume {
     /// The path, on the node, of the file that lists the extents. The file with their data is
     /// beside it.
     pub path: String,
+    /// Whether a finished export has all of these extents.
+    pub exported: bool,
+    /// Opaque. It changes whenever the node saves more of the group.
+    pub revision: String,
     pub handle: DivergedSetHandle,
 }
 

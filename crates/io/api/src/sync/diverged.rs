@@ -57,6 +57,8 @@ pub struct DivergedSetStatus {
     pub extents: u64,
     /// The path, on the node, of the file that lists the extents.
     pub path: String,
+    /// Whether a finished export has all of it.
+    pub exported: bool,
 }
 
 /// A random id that matches an order with the [`ExportChunk`] that answers it.

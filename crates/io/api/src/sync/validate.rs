@@ -56,8 +56,9 @@ impl ValidateBody for NodeReport {
         // invalid one, which must not silence the node's other groups.
         let NodeReport { copies: _, diverged, disk: _ } = self;
         for DivergedStatus { group: _, key: _, sets, revision: _, trouble } in &diverged.changed {
-            let paths =
-                sets.iter().map(|DivergedSetStatus { set: _, bytes: _, extents: _, path }| path);
+            let paths = sets
+                .iter()
+                .map(|DivergedSetStatus { set: _, bytes: _, extents: _, path, exported: _ }| path);
             paths.chain(trouble).try_for_each(|text| at_most(text.len(), TEXT_LEN_MAX))?;
         }
         Ok(())

@@ -22,7 +22,7 @@ use super::{
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/11/node";
+pub const NODE_PATH: &str = "/sync/12/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/12/gateway";
 pub const WITNESS_PATH: &str = "/sync/8/witness";
@@ -151,6 +151,8 @@ pub enum NodeOrder {
     DiscardDiverged(GroupId, u64),
     /// Gives up the sectors that the copy of a group has reported as unsaved, with this `below`.
     GiveUpUnsaved(GroupId, KeptId),
+    /// Marks a group's diverged data as exported, if [`DivergedStatus::revision`] is still this one.
+    NoteExported(GroupId, u64),
 }
 
 /// A change to a gateway's directory.

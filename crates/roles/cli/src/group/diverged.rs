@@ -22,11 +22,16 @@ pub(crate) struct Args {
     /// and a list of its extents.
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,
-    /// Delete the diverged extents from the nodes, permanently.
+    /// Delete the diverged extents from the nodes, permanently. They must have been exported.
     // This frees their space. It is off because they may be the only copy of acknowledged writes,
     // so use it after an export. No gain was measured. See `journal/given-up-extents.md`.
     #[arg(long, conflicts_with = "export")]
     discard: bool,
+    /// With --discard, delete even what no export has.
+    // This saves the export. It is off because the data may be the only copy of acknowledged writes, so
+    // use it if nobody wants them. See `journal/bugs/new-kept-sectors-are-in-no-report.md`.
+    #[arg(long, requires = "discard", conflicts_with_all = ["export", "give_up_unsaved"])]
+    accept_data_loss: bool,
     /// Give up the sectors that nodes keep because their disks cannot read them, permanently. What
     /// has been saved stays.
     // This lets the node drop that copy. It is off because the sectors may become readable, so use
@@ -50,7 +55,10 @@ pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
             let bytes = size::show(client.diverged(name)?.bytes);
             Ok(format!("The {bytes} that group {name} gave up will be erased from the nodes."))
         })?;
-        let discarded = client.discard_diverged(name)?;
+        let discarded = match args.accept_data_loss {
+            true => client.discard_all_diverged(name)?,
+            false => client.discard_diverged(name)?,
+        };
         return format.print(&Discarded { discarded }, |Discarded { discarded }| {
             format!("Discarded the {} that group {name} gave up.", size::show(discarded.bytes))
         });
@@ -74,8 +82,22 @@ pub(crate) fn run(client: &Client, args: Args, format: Format) -> anyhow::Result
         let results = diverged.volumes.iter_mut().map(|volume| export(client, volume, dir, &bar));
         let failures = Vec::from_iter(results.filter_map(Result::err).map(|it| format!("{it:#}")));
         ensure!(failures.is_empty(), "{}", failures.join("\n"));
+        note_exported(client, name, &mut diverged);
     }
     format.print(&diverged, |diverged| describe(name, diverged, args.export.is_some()))
+}
+
+/// Lets the nodes discard what has been exported. The export is good even if that fails.
+fn note_exported(client: &Client, name: &Name, exported: &mut Diverged) {
+    match client.note_exported(name, exported) {
+        Ok(now) => {
+            for volume in &mut exported.volumes {
+                volume.exported =
+                    now.volumes.iter().any(|it| it.handle == volume.handle && it.exported);
+            }
+        }
+        Err(error) => eprintln!("warning: the nodes have not been told of this export: {error}"),
+    }
 }
 
 /// Exports one volume's extents into `dir`, and updates `volume` to describe the exported files.
@@ -127,7 +149,10 @@ fn describe(name: &Name, diverged: &Diverged, exported: bool) -> String {
         (false, _) => {
             "The group is not in sync yet, or a node is down or still saving a former copy, so more may follow."
         }
-        (true, false) => "--export DIR copies them here, and --discard deletes them.",
+        (true, false) => "--export DIR copies them here, and --discard then deletes them.",
+        (true, true) if diverged.volumes.iter().any(|it| !it.exported) => {
+            "A node has saved more meanwhile, or has not heard of this export. Repeat it before --discard."
+        }
         (true, true) => "The nodes keep theirs until --discard.",
     };
     let table = table(["VOLUME", "BYTES", "EXTENTS", "NODE", place], rows);

@@ -181,6 +181,7 @@ fn follow_manager(
         }
         NodeOrder::ReadDiverged { order_id, set, from } => diverged_data.read(order_id, set, from),
         NodeOrder::DiscardDiverged(group, revision) => diverged_data.discard(group, revision),
+        NodeOrder::NoteExported(group, revision) => diverged_data.note_exported(group, revision),
     };
     sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&apply))
 }

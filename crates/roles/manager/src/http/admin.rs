@@ -52,7 +52,9 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/groups/{group}/verify" verify: "Compare a group's copies, and repair damaged blocks",
         post_with "/groups/{group}/set" set_group: "Change a group",
         get_with "/groups/{group}/diverged" list_diverged: "List the diverged extents that a former survivor saved",
-        delete_with "/groups/{group}/diverged" discard_diverged: "Delete the diverged extents",
+        delete_with "/groups/{group}/diverged" discard_diverged: "Delete the diverged extents, if all have been exported",
+        delete_with "/groups/{group}/diverged/all" discard_all_diverged: "Delete the diverged extents, even those that no export has",
+        post_with "/groups/{group}/diverged/exported" note_exported: "Pass back a listing once all of it has been read and stored",
         delete_with "/groups/{group}/diverged/unsaved" give_up_unsaved: "Give up the sectors that nodes cannot read to save them",
         post_with "/diverged/read" read_diverged: "Read diverged data, as `group diverged --export` does",
         get_with "/nodes" list_nodes: "List the nodes",
@@ -233,7 +235,19 @@ async fn give_up_unsaved(Acting(manager): Acting, name: NamePath) -> Answer<Dive
 }
 
 async fn discard_diverged(Acting(manager): Acting, name: NamePath) -> Answer<Diverged> {
-    run_detached(diverged::discard(manager, name?.0)).await
+    run_detached(diverged::discard(manager, name?.0, false)).await
+}
+
+async fn discard_all_diverged(Acting(manager): Acting, name: NamePath) -> Answer<Diverged> {
+    run_detached(diverged::discard(manager, name?.0, true)).await
+}
+
+async fn note_exported(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<Diverged>,
+) -> Answer<Diverged> {
+    run_detached(diverged::note_exported(manager, name?.0, body?.0)).await
 }
 
 async fn volumes(State(manager): State<Manager>, filter: Filter) -> Answer<Vec<VolumeView>> {

@@ -125,6 +125,7 @@ fn status_of(error: &Error) -> StatusCode {
         | StillSavingDiverged(_)
         | StillSavingImage { .. }
         | DivergedMayHaveLostBlocks(_)
+        | DivergedNotExported { .. }
         | OlderImageNotAccepted { .. }
         | LostVolumesNotGivenUp { .. }
         | PromotionNeedsLink { .. }

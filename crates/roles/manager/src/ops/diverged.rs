@@ -2,6 +2,8 @@
 //! resync overwrote it after a promotion. The extents stay on the nodes, and the manager only
 //! relays them.
 
+use std::collections::BTreeSet;
+
 use twinsite_api::Name;
 use twinsite_api::admin::{Diverged, DivergedSetHandle, ReadDiverged, UnsavedSectors};
 use twinsite_api::sync::{DivergedStatus, ExportChunk, NodeOrder, OrderId};
@@ -61,9 +63,48 @@ pub(crate) async fn read(manager: Manager, request: ReadDiverged) -> Result<Expo
     }
 }
 
+/// Has each node mark its extents as exported, unless it has saved more since they were `listed`.
+/// Returns what is listed then.
+pub(crate) async fn note_exported(
+    manager: Manager,
+    name: Name,
+    listed: Diverged,
+) -> Result<Diverged, Error> {
+    let id = manager.state().wanted.group(&name)?.id;
+    let named = BTreeSet::from_iter(
+        listed.volumes.into_iter().map(|it| (it.handle.node, it.revision, it.handle.set)),
+    );
+    let unmarked = |state: &State| {
+        let holders =
+            state.wanted.group(&name).into_iter().flat_map(|it| state.reports.diverged(it));
+        let due = holders.filter(|(node, DivergedStatus { sets, revision, .. })| {
+            sets.iter().all(|it| named.contains(&(*node, revision.to_string(), it.set)))
+                && sets.iter().any(|it| !it.exported)
+        });
+        Vec::from_iter(due.map(|(node, kept)| (node, kept.revision)))
+    };
+    let nodes = unmarked(&manager.state());
+    let orders = Vec::from_iter(nodes.into_iter().map(|it| (OrderId(rand::random()), it)));
+
+    let _fast_reports = manager.request_fast_reports();
+    for &(order_id, (node, revision)) in &orders {
+        let order = NodeOrder::NoteExported(id, revision);
+        manager.update(|state| state.orders.begin_transient_order(node, order_id, order));
+    }
+    manager.wait_until_zero(|state| unmarked(state).len()).await;
+    for (order_id, (node, _)) in orders {
+        manager.update(|state| state.orders.end_transient_order(node, order_id));
+    }
+    list(&manager.state(), &name)
+}
+
 /// Discards a group's diverged extents, and returns the list of them. Each order names the revision
 /// that was listed, so a node that gets it late or twice keeps what it has saved since.
-pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Error> {
+pub(crate) async fn discard(
+    manager: Manager,
+    name: Name,
+    accept_data_loss: bool,
+) -> Result<Diverged, Error> {
     let (id, discarded, transient_orders) = {
         let state = manager.state();
         let (group, listed) = (state.wanted.group(&name)?, list(&state, &name)?);
@@ -100,6 +141,10 @@ pub(crate) async fn discard(manager: Manager, name: Name) -> Result<Diverged, Er
             && (!health.serves() || group.shards().any(|shard| health.has_lost_blocks(shard)))
         {
             return Err(Error::DivergedMayHaveLostBlocks(name));
+        }
+        if let Some(kept) = listed.volumes.iter().find(|it| !it.exported && !accept_data_loss) {
+            let (node, volume) = (kept.node.clone(), kept.volume.clone());
+            return Err(Error::DivergedNotExported { group: name, node, volume });
         }
         (group.id, listed, transient_orders)
     };

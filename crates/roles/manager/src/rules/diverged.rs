@@ -12,18 +12,20 @@ use crate::state::State;
 
 /// Lists the diverged extents by volume and node, from the latest reports, however old those are.
 pub(crate) fn volumes(state: &State, group: &Group) -> Vec<DivergedVolume> {
-    let view = |node: NodeId, status: &DivergedSetStatus| DivergedVolume {
+    let view = |node: NodeId, revision: u64, status: &DivergedSetStatus| DivergedVolume {
         volume: volume_name(group, status.set.volume),
         node: state.fleet.name(node),
         timeline: status.set.timeline_name(),
         bytes: status.bytes,
         extents: status.extents,
         path: status.path.clone(),
+        exported: status.exported,
+        revision: revision.to_string(),
         handle: DivergedSetHandle { node, set: status.set },
     };
     let mut volumes = Vec::new();
     for (node, status) in state.reports.diverged(group) {
-        volumes.extend(status.sets.iter().map(|set| view(node, set)));
+        volumes.extend(status.sets.iter().map(|set| view(node, status.revision, set)));
     }
     volumes.sort_by_cached_key(|it| (it.handle.set.timeline, it.volume.clone(), it.node.clone()));
     volumes

@@ -349,7 +349,11 @@ fn calls_with_hostile_values_leave_the_manager_and_other_groups_working() {
     let arbitration = Arbitration { group, at: WallTime(1), config, rule: Rule::Silence };
     let (timeline, volume) = (groups[0].config.id.timeline, copies[0].volumes[0].0);
     let set = DivergedSetId { group, timeline, salvaged_at: Some(Index(1)), volume, part: 1 };
-    let sets = vec![DivergedSetStatus { set, bytes: 512, extents: 1, path: "p".into() }; 2];
+    let sets =
+        vec![
+            DivergedSetStatus { set, bytes: 512, extents: 1, path: "p".into(), exported: false };
+            2
+        ];
     let diverged = DivergedStatus { group, key: copies[0].key, sets, revision: 1, trouble: None };
     let mut limited = groups[0].clone();
     limited.watermarks.push((ShardIndex(0), Index(1)));

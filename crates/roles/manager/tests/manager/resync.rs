@@ -249,7 +249,13 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     (copy.placement.node, copy.state) = (former, ReplicaState::Out);
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at: None, volume, part: 0 };
-    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let sets = vec![DivergedSetStatus {
+        set,
+        bytes: 4096,
+        extents: 1,
+        path: String::new(),
+        exported: true,
+    }];
     let diverged = vec![DivergedStatus { group, key: copy.key, sets, revision: 7, trouble: None }];
 
     let holds_copy = Arc::new(AtomicBool::new(true));
@@ -280,7 +286,13 @@ fn with_a_full_former_copy() -> (Deployment, ReplicaStatus, Vec<DivergedStatus>)
     (copy.placement.node, copy.state) = (former, ReplicaState::Out);
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at: None, volume, part: 0 };
-    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let sets = vec![DivergedSetStatus {
+        set,
+        bytes: 4096,
+        extents: 1,
+        path: String::new(),
+        exported: true,
+    }];
     let diverged = vec![DivergedStatus {
         group,
         key: copy.key,
@@ -359,7 +371,13 @@ fn report_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
     let copy = lab.world().node_status(member.node).remove(0);
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at, volume, part: 0 };
-    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let sets = vec![DivergedSetStatus {
+        set,
+        bytes: 4096,
+        extents: 1,
+        path: String::new(),
+        exported: true,
+    }];
     let diverged = vec![DivergedStatus { group, key: copy.key, sets, revision: 7, trouble: None }];
     let status = move || {
         Some(NodeStatus { copies: Vec::new().into(), diverged: diverged.clone(), disk: None })

@@ -110,7 +110,7 @@ pub(super) fn promotion(stage: &mut Stage, cast: &Cast, rng: &mut StdRng) -> Res
     for &group in &stage.groups {
         let name = &stage.recorder.group(group).name;
         // Most groups gave up nothing, and the rest must not fill the disks.
-        let _ = stage.lab.admin(&["group", "diverged", name, "--discard"]);
+        let _ = stage.lab.admin(&["group", "diverged", name, "--discard", "--accept-data-loss"]);
     }
     Ok(())
 }

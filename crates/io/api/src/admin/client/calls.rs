@@ -136,7 +136,17 @@ impl Client {
         self.delete(&format!("groups/{group}/diverged/unsaved"))
     }
 
-    /// Deletes the group's diverged extents, and returns the list of them.
+    /// Tells the nodes that all of `listed` has been exported durably, and returns what is listed then.
+    pub fn note_exported(&self, group: &Name, listed: &Diverged) -> Result<Diverged, Error> {
+        self.post(&format!("groups/{group}/diverged/exported"), listed, Some(CHANGE_TIMEOUT))
+    }
+
+    /// Deletes the group's diverged extents even if no export has them, and returns the list of them.
+    pub fn discard_all_diverged(&self, group: &Name) -> Result<Diverged, Error> {
+        self.delete(&format!("groups/{group}/diverged/all"))
+    }
+
+    /// The same, but only if they have all been exported.
     pub fn discard_diverged(&self, group: &Name) -> Result<Diverged, Error> {
         self.delete(&format!("groups/{group}/diverged"))
     }

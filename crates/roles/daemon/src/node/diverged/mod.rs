@@ -75,6 +75,10 @@ impl DivergedHandle {
         self.send(Job::Discard(group, revision));
     }
 
+    pub(super) fn note_exported(&self, group: GroupId, revision: u64) {
+        self.send(Job::NoteExported(group, revision));
+    }
+
     pub(super) fn delete_group(&self, group: GroupId) {
         self.send(Job::DeleteGroup(group));
     }

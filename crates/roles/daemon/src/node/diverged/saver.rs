@@ -20,6 +20,8 @@ pub(super) enum Job {
     Save(GiveUpId, Diverged),
     /// Does nothing unless this is the revision of what the group has now.
     Discard(GroupId, u64),
+    /// Nor does this.
+    NoteExported(GroupId, u64),
     /// Also drops the group's saves that are waiting.
     DeleteGroup(GroupId),
 }
@@ -56,6 +58,13 @@ impl Saver {
                     }
                     Job::Discard(group, _) => {
                         tracing::warn!(%group, "ignored a discard of an earlier list of extents");
+                    }
+                    Job::NoteExported(group, revision) => {
+                        if self.is_listed(group, revision)
+                            && let Err(error) = self.store.note_exported(group)
+                        {
+                            tracing::error!(%group, %error, "cannot mark diverged extents as exported");
+                        }
                     }
                     Job::DeleteGroup(group) => {
                         let dropped = unsaved.extract_if(.., |(_, it)| it.group == group);
@@ -299,6 +308,25 @@ mod tests {
         let discard = saver.save(0);
         let _ = saver.save(8192);
         assert_eq!(saver.end_with(discard()), 8192);
+    }
+
+    #[tokio::test]
+    async fn a_set_counts_as_exported_through_restarts_until_more_is_saved() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_exported =
+            || DivergedStore::load(folder.path().into()).unwrap().status().all(|it| it.exported);
+        let note =
+            |saver: &Running| Job::NoteExported(block(0).group, saver.shown.borrow()[0].revision);
+        let mut saver = Running::start(folder.path(), u32::MAX);
+        let _ = saver.save(0);
+        let late = note(&saver);
+        saver.jobs.send(note(&saver)).unwrap();
+        saver.shown.wait_for(|all| all[0].sets[0].exported).await.unwrap();
+        assert!(is_exported());
+        let _ = saver.save(8192);
+        assert!(!saver.shown.borrow()[0].sets[0].exported);
+        saver.end_with(late);
+        assert!(!is_exported());
     }
 
     #[tokio::test]

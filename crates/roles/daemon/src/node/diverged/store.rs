@@ -2,9 +2,12 @@
 //!
 //! `GROUP/key` and `GROUP/key.copy` hold the group's key. The node may drop its copy of the group, and still has to show
 //! the key when it tells the manager of these extents.
+//!
+//! The empty file `VOLUME.exported` says that an export has all of that set.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -29,20 +32,24 @@ pub(super) struct DivergedStore {
     sets: BTreeMap<DivergedSetId, Writer>,
     /// The sets whose files were damaged or unreadable at the start, or went missing, and have not been opened since.
     unopened: BTreeSet<DivergedSetId>,
+    exported: BTreeSet<DivergedSetId>,
 }
 
 impl DivergedStore {
     /// Loads the folder. A set that cannot be opened is left alone and is still listed, so that its
     /// export fails. An error that would hide a set is returned.
     pub(super) fn load(root: PathBuf) -> io::Result<DivergedStore> {
-        let (keys, sets, unopened) = Default::default();
-        let mut store = DivergedStore { root, keys, sets, unopened };
+        let (keys, sets, unopened, exported) = Default::default();
+        let mut store = DivergedStore { root, keys, sets, unopened, exported };
         let files = children(children(children(vec![store.root.clone()])?)?)?;
         for set in BTreeSet::from_iter(files.iter().filter_map(|path| parcel_at(path))) {
             if let Err(error) = store.writer(set) {
                 let path = place(&store.root, set).list();
                 tracing::error!(path = %path.display(), %error, "cannot read diverged extents");
                 store.unopened.insert(set);
+            }
+            if export_mark(&store.root, set).try_exists()? {
+                store.exported.insert(set);
             }
             if store.key(set.group).is_none() {
                 store.load_key(set.group)?;
@@ -64,12 +71,37 @@ impl DivergedStore {
         {
             set.part += 1;
         }
-        self.writer(set)?.add(pieces).inspect_err(|error| {
+        self.forget_export(set).and_then(|()| self.writer(set)?.add(pieces)).inspect_err(|error| {
             if error.kind() == io::ErrorKind::NotFound {
                 self.sets.remove(&set);
                 self.unopened.insert(set);
             }
         })
+    }
+
+    /// Marks all the sets of a group. A mark that a crash loses costs only another export.
+    pub(super) fn note_exported(&mut self, group: GroupId) -> io::Result<()> {
+        for set in self.sets.keys().chain(&self.unopened).filter(|set| set.group == group) {
+            fs::File::options()
+                .append(true)
+                .create(true)
+                .mode(0o600)
+                .open(export_mark(&self.root, *set))?;
+            self.exported.insert(*set);
+        }
+        Ok(())
+    }
+
+    fn forget_export(&mut self, set: DivergedSetId) -> io::Result<()> {
+        if self.exported.contains(&set) {
+            let mark = export_mark(&self.root, set);
+            if mark.try_exists()? {
+                fs::remove_file(mark)?;
+            }
+            sync_folder(&place(&self.root, set).folder)?;
+            self.exported.remove(&set);
+        }
+        Ok(())
     }
 
     pub(super) fn key(&self, group: GroupId) -> Option<GroupKey> {
@@ -113,6 +145,7 @@ impl DivergedStore {
             return Err(error);
         }
         self.unopened.retain(|set| set.group != group);
+        self.exported.retain(|set| set.group != group);
         self.keys.remove(&group);
         Ok(())
     }
@@ -134,6 +167,7 @@ impl DivergedStore {
         let filled = self.sets.iter().filter(|(_, writer)| writer.totals().extents > 0);
         let opened = filled.map(|(set, writer)| DivergedSetStatus {
             set: *set,
+            exported: self.exported.contains(set),
             bytes: writer.totals().bytes,
             extents: writer.totals().extents,
             path: writer.place().list().display().to_string(),
@@ -141,6 +175,7 @@ impl DivergedStore {
         // Nothing says how much these hold, but they must not count as empty.
         opened.chain(self.unopened.iter().map(|set| DivergedSetStatus {
             set: *set,
+            exported: self.exported.contains(set),
             bytes: SECTOR,
             extents: 1,
             path: place(&self.root, *set).list().display().to_string(),
@@ -167,6 +202,10 @@ impl DivergedStore {
 pub(super) fn place(root: &Path, set: DivergedSetId) -> Place {
     let folder = group_folder(root, set.group).join(set.timeline_name().as_str());
     Place { folder, name: format!("{:016x}", set.volume.0) }
+}
+
+fn export_mark(root: &Path, set: DivergedSetId) -> PathBuf {
+    place(root, set).list().with_extension("exported")
 }
 
 fn group_folder(root: &Path, group: GroupId) -> PathBuf {
