@@ -16,8 +16,26 @@ An export goes on with the other volumes after a failure, and also fails if it r
 
 **Cost.** Each save makes one more sync. A node reads the checksums of its diverged data before it starts to serve. A node's folder has a new format, while an export's is the same. A set's id has the field `part`, in the API and in a node's report.
 
-**What remains.** There is one copy of the data on each node, so damage to it is detected and not repaired. If both copies of the key are damaged, the node logs that and cannot report the set.
+**What remains.** If both copies of the key are damaged, the node logs that and cannot report the set.
 
 **Review.** An independent review rolled `V.sums` back alone. The node then cut the list down to match it, so an export would have been short with exit 0.
 That is fixed, and `an_old_file_of_checksums_is_damage_and_the_list_is_kept` tests it.
 Another review only read the continuation in a new part, and found no fault.
+
+## A second copy
+**Problem.** Damage was detected, and the data was gone all the same.
+
+**Fix.** A node stores a new set's data and checksums twice, the copy first. A read takes each extent from whichever passes. A copy that cannot be written is removed, so it is never shorter than the original.
+Copies go, the largest first, when less than four times their size is free. So they take at most a fifth of the free space, and a resync [needs little more room](H15-diverged-data-fills-disk.md) than it did.
+
+| Option | Why not |
+|---|---|
+| Always keep both | A resync would need room for each block three times, where it needed two. |
+| Parity | It does not cover a lost file. |
+| A copy on another node | It would also cover the loss of the disk. It needs a transfer, a placement and a record of where the copy is, and has not been built. With two copies a site, both nodes already save a set. |
+
+**Test.** `with_a_copy_no_damage_to_one_file_loses_anything` and `the_second_copy_stays_only_while_there_is_room`.
+
+**Cost.** A save writes twice the bytes, and makes eight syncs where it made four. No host's request waits for one.
+
+**What remains.** Both copies are on one disk, so export soon. A set that was begun by release 0.3, or whose copy has been dropped, has one.

@@ -8,6 +8,7 @@
 //!   except that `lost` counts only where no other line says more. A finished list has no such overlap.
 //! - `NAME.sums` has the same extents, with checksums. This crate relies on it and not on the list,
 //!   which it writes again if the two differ. A finished export has none.
+//! - `copy/NAME/` may hold all but the list a second time. It is written first, so it never has less.
 //!
 //! An extent is recorded only once its data is durable, so the record is true after any crash.
 
@@ -49,24 +50,44 @@ impl Place {
         self.folder.join(format!("{}{SUMS_SUFFIX}", self.name))
     }
 
+    fn copy(&self) -> Place {
+        Place { folder: self.folder.join("copy").join(&self.name), name: self.name.clone() }
+    }
+
+    fn read_data(&self, extent: Extent, sum: u64) -> io::Result<Content> {
+        let data = image::read(self, extent)?;
+        if sums::checksum(&data) != sum {
+            let Extent { offset, len } = extent;
+            let message = format!("the {len} bytes at {offset} fail their checksum");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(Content::Data(data.into()))
+    }
+
+    /// Reads the copy if the original fails. If both do, the error is the original's.
+    fn or_copy<T>(&self, read: impl Fn(&Place) -> io::Result<T>) -> io::Result<T> {
+        read(self).or_else(|error| read(&self.copy()).map_err(|_| error))
+    }
+
     /// Reads about `budget` bytes, from the extent numbered `from` on. The first is 0. Returns the
-    /// number to go on from, unless the extents have ended. It fails if any of them is damaged.
+    /// number to go on from, unless the extents have ended. It fails if any is damaged in every copy.
     pub fn read(&self, from: u64, budget: u64) -> io::Result<(Vec<Piece>, Option<u64>)> {
+        self.or_copy(|records| self.read_by(records, from, budget))
+    }
+
+    fn read_by(
+        &self,
+        records: &Place,
+        from: u64,
+        budget: u64,
+    ) -> io::Result<(Vec<Piece>, Option<u64>)> {
         /// The bytes that each extent is charged against `budget`, in addition to its data.
         const OVERHEAD: u64 = 64;
         let (mut pieces, mut spent) = (Vec::new(), 0);
-        for record in sums::read(self, from)? {
+        for record in sums::read(records, &self.list(), from)? {
             let (Record { entry: Entry { extent, kind }, sum }, next) = record?;
             let content = match kind {
-                Kind::Data => {
-                    let data = image::read(self, extent)?;
-                    if sums::checksum(&data) != sum {
-                        let Extent { offset, len } = extent;
-                        let message = format!("the {len} bytes at {offset} fail their checksum");
-                        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-                    }
-                    Content::Data(data.into())
-                }
+                Kind::Data => self.or_copy(|place| place.read_data(extent, sum))?,
                 Kind::Zero => Content::Zero(extent.len),
                 Kind::Lost => Content::Lost(extent.len),
             };

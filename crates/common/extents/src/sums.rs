@@ -8,6 +8,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use twinsite_protocol::types::extent::Extent;
 use twox_hash::XxHash3_64;
@@ -53,10 +54,11 @@ pub(crate) fn append(place: &Place, count: u64, records: &[Record]) -> io::Resul
 /// The records from the one numbered `from` on, each with the number of the next.
 pub(crate) fn read(
     place: &Place,
+    list: &Path,
     from: u64,
 ) -> io::Result<impl Iterator<Item = io::Result<(Record, u64)>> + use<>> {
     // The list is written after the header and read before it, so it is never the longer one.
-    let listed = if from == 0 { list::count(&place.list()) } else { 0 };
+    let listed = if from == 0 { list::count(list) } else { 0 };
     let mut file = File::open(place.sums())?;
     let [first, second] = HEADER_OFFSETS.map(|offset| read_header(&file, offset));
     let count = first?.or(second?).ok_or_else(|| damaged("its header"))?;

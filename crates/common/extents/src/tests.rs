@@ -202,3 +202,38 @@ fn a_large_hole_that_comes_again_is_not_looked_up_sector_by_sector() {
     let totals = is_done.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
     assert_eq!(totals, Totals { bytes: 16 << 40, extents: 1 });
 }
+
+#[test]
+fn with_a_copy_no_damage_to_one_file_loses_anything() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place { folder: folder.path().into(), name: "v".into() };
+    let piece = |at: u8| Piece {
+        offset: u64::from(at) << 13,
+        content: Content::Data(vec![at; 512].into()),
+    };
+    let (mut writer, pieces) =
+        (Writer::open_with_copy(place.clone()).unwrap(), [1, 2, 3].map(piece));
+    let files =
+        [place.clone(), place.copy()].map(|it| [it.sums(), it.folder.join("v.raw")]).concat();
+    writer.add(&pieces[..1]).unwrap();
+    let old = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
+    writer = Writer::open_with_copy(place.clone()).unwrap();
+    writer.add(&pieces[1..2]).unwrap();
+    for (file, old) in files.iter().zip(old) {
+        let good = fs::read(file).unwrap();
+        let mut flipped = good.clone();
+        *flipped.last_mut().unwrap() ^= 1;
+        for damaged in [Some(flipped), Some(old), None] {
+            damaged.map_or_else(|| fs::remove_file(file), |it| fs::write(file, it)).unwrap();
+            assert_eq!(place.read(0, u64::MAX).unwrap().0, pieces[..2], "{file:?}");
+        }
+        fs::write(file, good).unwrap();
+    }
+
+    // A copy that cannot be written goes, so it is never read in place of a longer original.
+    assert_eq!(writer.copy_bytes(), 1024);
+    fs::remove_file(place.copy().sums()).unwrap();
+    writer.add(&pieces[2..]).unwrap();
+    assert_eq!((writer.copy_bytes(), place.copy().folder.exists()), (0, false));
+    assert_eq!(place.read(0, u64::MAX).unwrap().0, pieces);
+}

@@ -10,7 +10,7 @@ use twinsite_protocol::types::extent::{Content, Extent, Piece, SECTOR};
 
 use crate::list::{self, Entry, Kind};
 use crate::sums::{self, Record};
-use crate::{Place, image, sync_folder};
+use crate::{Place, create_private_folder, image, sync_folder};
 
 /// [`Place::read`] takes whole lines, so this is how far it may overshoot its budget.
 const LINE_DATA_MAX: u64 = 1 << 20;
@@ -26,6 +26,8 @@ pub struct Writer {
     totals: Totals,
     /// Where the last line of the list ends.
     end: u64,
+    data_bytes: u64,
+    has_copy: bool,
 }
 
 /// The amount that a [`Writer`] has stored.
@@ -40,11 +42,12 @@ impl Writer {
     /// Opens a volume's files, and keeps any extents that they hold already. The folder must exist.
     /// If the file of checksums is damaged or missing, this fails and changes nothing.
     pub fn open(place: Place) -> io::Result<Writer> {
-        if !place.sums().try_exists()? && !place.list().try_exists()? {
+        if is_new(&place)? {
             sums::create(&place)?;
         }
         let (sectors, lost, totals) = Default::default();
-        let mut writer = Writer { place, sectors, lost, totals, end: 0 };
+        let has_copy = place.copy().folder.try_exists()?;
+        let mut writer = Writer { place, sectors, lost, totals, end: 0, data_bytes: 0, has_copy };
         let entries = writer.entries()?;
         entries.iter().for_each(|entry| writer.count(entry));
         // The last writer may have died before its sync, and what it wrote is about to be relied on.
@@ -55,6 +58,34 @@ impl Writer {
         }
         writer.end = lines.len() as u64;
         Ok(writer)
+    }
+
+    /// The same, but if the files are new, everything will be stored twice.
+    pub fn open_with_copy(place: Place) -> io::Result<Writer> {
+        let copy = place.copy();
+        if is_new(&place)? {
+            create_private_folder(&copy.folder)?;
+            sums::create(&place)?;
+            sums::create(&copy)?;
+            copy.folder.ancestors().skip(1).take(2).try_for_each(sync_folder)?;
+        }
+        Writer::open(place)
+    }
+
+    /// About the space that [`drop_copy`](Writer::drop_copy) would free.
+    pub fn copy_bytes(&self) -> u64 {
+        if self.has_copy { self.data_bytes } else { 0 }
+    }
+
+    /// From now on everything is stored only once.
+    pub fn drop_copy(&mut self) -> io::Result<()> {
+        let folder = self.place.copy().folder;
+        if self.has_copy && folder.try_exists()? {
+            fs::remove_dir_all(&folder)?;
+            folder.parent().map_or(Ok(()), sync_folder)?;
+        }
+        self.has_copy = false;
+        Ok(())
     }
 
     pub fn place(&self) -> &Place {
@@ -83,11 +114,17 @@ impl Writer {
         if new.is_empty() {
             return Ok(());
         }
-        image::write(&self.place, &new)?;
-        sync_folder(&self.place.folder)?;
-
         let entries = list::merge(new.iter().map(Entry::of), LINE_DATA_MAX);
-        sums::append(&self.place, self.totals.extents, &records_of(&entries, &new))?;
+        let (count, records) = (self.totals.extents, records_of(&entries, &new));
+        let store = |place: &Place| {
+            image::write(place, &new)?;
+            sync_folder(&place.folder)?;
+            sums::append(place, count, &records)
+        };
+        if self.has_copy && store(&self.place.copy()).is_err() {
+            self.drop_copy()?;
+        }
+        store(&self.place)?;
         let lines = lines_of(&entries);
         let file = image::open(&self.place.list())?;
         file.set_len(self.end)?;
@@ -124,7 +161,7 @@ impl Writer {
     }
 
     fn entries(&self) -> io::Result<Vec<Entry>> {
-        sums::read(&self.place, 0)?.map(|record| Ok(record?.0.entry)).collect()
+        sums::read(&self.place, &self.place.list(), 0)?.map(|record| Ok(record?.0.entry)).collect()
     }
 
     fn replace_list(&self, lines: &str) -> io::Result<()> {
@@ -167,7 +204,14 @@ impl Writer {
         };
         self.totals.bytes += added * SECTOR;
         self.totals.extents += 1;
+        self.data_bytes += if entry.kind == Kind::Data { entry.extent.len } else { 0 };
     }
+}
+
+fn is_new(place: &Place) -> io::Result<bool> {
+    Ok(!(place.sums().try_exists()?
+        || place.list().try_exists()?
+        || place.copy().sums().try_exists()?))
 }
 
 fn runs(sectors: &RoaringTreemap) -> impl Iterator<Item = Extent> {

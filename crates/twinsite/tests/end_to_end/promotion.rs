@@ -136,6 +136,32 @@ fn what_is_diverged_outlives_power_losses_on_the_way() {
 }
 
 #[test]
+fn what_is_diverged_outlives_the_loss_of_a_file_and_goes_unexported_only_by_consent() {
+    let scene = Scene::start();
+    let lab = &scene.lab;
+    lab.admin("resync cap none").succeeds();
+    lab.control("start a-node-0").succeeds();
+    lab.expect_mirrored("g", "v", &scene.promoted);
+    let kept = lab.report("group diverged g");
+    let list = Path::new(kept["volumes"][0]["path"].as_str().unwrap());
+    fs::remove_file(list.with_extension("raw")).unwrap();
+    scene.expect_diverged(&lab.report("group diverged g --export out")["volumes"][0], "a-node-0");
+
+    lab.control("kill a-node-0").succeeds();
+    fs::remove_file(list.with_extension("exported")).unwrap();
+    fs::remove_dir_all(list.with_file_name("copy")).unwrap();
+    lab.control("start a-node-0").succeeds();
+    eventually("the mark is gone", || {
+        lab.report("group diverged g")["volumes"][0]["exported"] == false
+    });
+    lab.expect_mirrored("g", "v", &scene.promoted);
+    lab.admin("group diverged g --export failed").fails_saying("incomplete");
+    lab.admin("group diverged g --discard").fails_saying("--accept-data-loss");
+    lab.admin("group diverged g --discard --accept-data-loss").succeeds();
+    assert_eq!(fs::read_dir(lab.path("lab/a-node-0/diverged")).unwrap().count(), 0);
+}
+
+#[test]
 fn what_is_diverged_stays_listed_after_the_copy_has_moved() {
     let scene = Scene::start();
     let lab = &scene.lab;

@@ -16,6 +16,9 @@ use super::store::DivergedStore;
 
 const RETRY: Duration = Duration::from_millis(250);
 
+/// Second copies are kept only while so many times their size is free, so they never fill a disk.
+const ROOM_PER_COPY_BYTE: u64 = 4;
+
 pub(super) enum Job {
     Save(GiveUpId, Diverged),
     /// Does nothing unless this is the revision of what the group has now.
@@ -45,11 +48,16 @@ impl Saver {
         let (mut unsaved, mut troubles) = (Vec::new(), Troubles::new());
         self.publish(&troubles);
         loop {
-            let wait = if unsaved.is_empty() { Duration::MAX } else { RETRY };
+            let is_idle = unsaved.is_empty() && self.store.copy_bytes() == 0;
+            let wait = if is_idle { Duration::MAX } else { RETRY };
             let first = match self.jobs.recv_timeout(wait) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
             };
+            self.limit_copies();
+            if first.is_none() && unsaved.is_empty() {
+                continue;
+            }
             for job in Vec::from_iter(first.into_iter().chain(self.jobs.try_iter())) {
                 match job {
                     Job::Save(id, diverged) => unsaved.push((id, diverged)),
@@ -83,6 +91,18 @@ impl Saver {
             if let Some((_, error)) = troubles.values().next().filter(|_| !was_failing) {
                 tracing::warn!(%error, "cannot save diverged extents; resync waits");
             }
+        }
+    }
+
+    fn limit_copies(&mut self) {
+        let is_full = |error: io::Error| error.kind() == io::ErrorKind::StorageFull;
+        while let bytes @ 1.. = self.store.copy_bytes()
+            && (self.check_room_for)(bytes * ROOM_PER_COPY_BYTE).is_err_and(is_full)
+            && self.store.drop_largest_copy().is_ok()
+        {
+            tracing::warn!(
+                "the disk is short of room, so some diverged extents are now kept only once"
+            );
         }
     }
 
@@ -327,6 +347,17 @@ mod tests {
         assert!(!saver.shown.borrow()[0].sets[0].exported);
         saver.end_with(late);
         assert!(!is_exported());
+    }
+
+    #[test]
+    fn the_second_copy_stays_only_while_there_is_room() {
+        for (room, copy_bytes) in [(u32::MAX, 4096), (1, 0)] {
+            let folder = tempfile::tempdir().unwrap();
+            let saver = Running::start(folder.path(), room);
+            let _ = saver.save(0);
+            assert_eq!(saver.end_with(Job::DeleteGroup(GroupId(0xac))), 4096);
+            assert_eq!(DivergedStore::load(folder.path().into()).unwrap().copy_bytes(), copy_bytes);
+        }
     }
 
     #[tokio::test]

@@ -104,6 +104,15 @@ impl DivergedStore {
         Ok(())
     }
 
+    /// The space that the second copies of all sets take.
+    pub(super) fn copy_bytes(&self) -> u64 {
+        self.sets.values().map(Writer::copy_bytes).sum()
+    }
+
+    pub(super) fn drop_largest_copy(&mut self) -> io::Result<()> {
+        self.sets.values_mut().max_by_key(|it| it.copy_bytes()).map_or(Ok(()), Writer::drop_copy)
+    }
+
     pub(super) fn key(&self, group: GroupId) -> Option<GroupKey> {
         self.keys.get(&group).copied()
     }
@@ -191,7 +200,7 @@ impl DivergedStore {
                 // Sync the group's folder, the root and the node's folder, so that the new names
                 // are durable.
                 place.folder.ancestors().skip(1).take(3).try_for_each(sync_folder)?;
-                let writer = Writer::open(place)?;
+                let writer = Writer::open_with_copy(place)?;
                 self.unopened.remove(&set);
                 Ok(entry.insert(writer))
             }
