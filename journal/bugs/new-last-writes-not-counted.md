@@ -11,6 +11,8 @@ The audit excused a dead survivor's last 5 s, which hid it.
 
 **Cost.** A request to a recorder has one more field, and the survivor works through its uncommitted entries once more for each. The count can include writes that were about to be acknowledged.
 
-**What remains.** A stale copy keeps the count only in memory. If the survivor is lost and that copy restarts before it has reached a witness, the count is only what the witness or the manager last heard. It is still shown as "at least".
+**The stale copy's restart.** At first a stale copy kept the count only in memory. If the survivor was lost and that copy restarted before it had told a witness, the count stayed too low.
+It now journals the count just before the position, so one sync covers both. That adds a record of about 50 bytes to each request. `that_count_outlives_a_restart_of_the_stale_copy` tests it.
+A field in the position's record would have saved about 35 of those bytes, and would have needed a conversion of old records.
 
 **Review.** An independent review read this and found no fault. It saw both tests fail without the fix, and ran five of the audit's scenarios that check the count three times each. The audit's check is now stricter in every case.

@@ -5,9 +5,12 @@
 //! that 0.3 gave it, and a conversion may depend on nothing but the value.
 
 use twinsite_formats::{Conversion, Upgrade, v0_3};
+use twinsite_protocol::types::config::ConfigId;
+use twinsite_protocol::types::status::Exposure;
 
 /// Every change since to a type that a node or a witness stores.
-pub const CONVERSIONS: &[Conversion] = &[];
+pub const CONVERSIONS: &[Conversion] =
+    &[Conversion::new_field::<Option<(ConfigId, Exposure)>>("DurableReplica")];
 
 pub(crate) static CHECKPOINT: Upgrade = Upgrade::new(v0_3::NODE_CHECKPOINT, &[]);
 pub(crate) static STATE: Upgrade = Upgrade::new(v0_3::NODE_STATE, CONVERSIONS);

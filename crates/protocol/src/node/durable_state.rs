@@ -21,7 +21,7 @@ use crate::log::fence::WantedFences;
 use crate::log::{Applied, Entry, Log, Tail};
 use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::claim::{Claim, Claims};
-use crate::types::config::{Config, TailLimit, Timeline};
+use crate::types::config::{Config, ConfigId, TailLimit, Timeline};
 use crate::types::extent::{Extent, Piece};
 use crate::types::fence::FencePolicy;
 use crate::types::ids::{GroupId, NodeId, VolumeId, WitnessId};
@@ -30,6 +30,7 @@ use crate::types::outcome::Failure;
 use crate::types::position::{Index, Position, View};
 use crate::types::resync::Basis;
 use crate::types::scrub::Rescrub;
+use crate::types::status::Exposure;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::types::summed::Summed;
 use crate::util::tables::{Map, SmallVec};
@@ -90,6 +91,8 @@ pub enum Step {
     /// This copy is out, and discards the part of its tail that the members never had.
     Truncate(TailLimit),
     Kept(KeptStep),
+    /// This copy is out, and saves the count of writes at risk that a member sent with its position.
+    RecordedCount(ConfigId, Exposure),
 }
 
 impl Record {
@@ -331,6 +334,8 @@ pub(super) struct DurableReplica {
     pub(super) staging: Option<Staging>,
     /// The sectors that this copy has replaced, and has yet to read and save.
     pub(super) kept: Kept,
+    /// The last [`Step::RecordedCount`].
+    pub(super) recorded_count: Option<(ConfigId, Exposure)>,
     /// The entries that the latest commit refused, for the leader that has to answer them.
     #[serde(skip)]
     pub(super) refused: Vec<(Index, Failure)>,
@@ -362,6 +367,7 @@ impl DurableReplica {
             former_witnesses: SmallVec::new(),
             staging: None,
             kept: Kept::default(),
+            recorded_count: None,
             refused: Vec::new(),
         })
     }
@@ -406,6 +412,7 @@ impl DurableReplica {
                 self.watermark =
                     both.max_by_key(|(timeline, position)| (*timeline, position.index));
             }
+            Step::RecordedCount(config, count) => self.recorded_count = Some((*config, *count)),
             Step::Claim(node, claim) => self.claims.insert(*node, *claim),
             Step::FellShort => self.damage = self.damage.max(LogDamage::BeforeAcceptance),
             Step::Vouched => self.damage = LogDamage::None,

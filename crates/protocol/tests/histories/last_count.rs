@@ -4,7 +4,7 @@ use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::layout::ResyncLimit;
 
-use crate::cluster::{A, Cluster};
+use crate::cluster::{A, B, Cluster};
 
 /// Site a has won a split, and will not resync site b.
 fn split() -> Cluster {
@@ -36,4 +36,20 @@ fn a_stale_copy_passes_on_the_count_of_those_that_it_has_recorded() {
     // The stale copy now answers long before the witness does.
     cluster.witness_period = 100;
     assert_eq!(count_after_twenty_writes_and_a_crash(cluster), 21);
+}
+
+#[test]
+fn that_count_outlives_a_restart_of_the_stale_copy() {
+    let mut cluster = split();
+    cluster.heal_link();
+    cluster.write(Site::A, 30..31, 7);
+    cluster.run_for(3000);
+    cluster.witness_period = 100;
+    (0..20).for_each(|sector| cluster.write(Site::A, sector..sector + 1, 7));
+    cluster.stop(A);
+    cluster.restart(B);
+    assert!(cluster.writes_at_risk() < 21, "the witness has the count already");
+    cluster.witness_period = 1;
+    cluster.run_for(5000);
+    assert_eq!(cluster.writes_at_risk(), 21);
 }

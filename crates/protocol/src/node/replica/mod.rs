@@ -90,8 +90,6 @@ pub(super) struct Replica {
     /// This run's claim, while it is a member of a shard whose members lie in one site.
     claim: Option<Claim>,
     watermark_answers: Answers,
-    /// As a stale copy, the last count of writes at risk that a member sent with its position.
-    recorded_count: Option<Progress>,
     /// See [`Report::cleared_by`](crate::membership::Report::cleared_by).
     cleared_by: SmallVec<WitnessId>,
     /// The furthest write that any gateway has said was acknowledged.
@@ -148,7 +146,6 @@ impl Replica {
             recorders: Recorders::default(),
             claim: None,
             watermark_answers: Answers::default(),
-            recorded_count: None,
             cleared_by: SmallVec::new(),
             acknowledged: None,
             omission: Omission::default(),
@@ -208,8 +205,10 @@ impl Replica {
         let at_risk = self.at_risk(cx.durable);
         self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
         self.proposer_client.report_tail_limits(cx, self.tail_limits(cx));
-        if let Some(progress) = self.recorded_count.filter(|_| cx.membership().is_none()) {
-            self.proposer_client.pass_on_count(cx, progress);
+        if let Some((config, at_risk)) =
+            cx.durable.recorded_count.filter(|_| cx.membership().is_none())
+        {
+            self.proposer_client.pass_on_count(cx, Progress { config, committed: None, at_risk });
         }
         self.ask_recorders(cx);
         self.send_watermarks(cx);

@@ -28,9 +28,7 @@ use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
 use crate::types::position::{Index, Position};
 use crate::types::status::Exposure;
 use crate::util::tables::{SmallMap, SmallVec};
-use crate::wire::message::{
-    GroupMessage, MemberState, Progress, Raise, Watermark, WatermarkRequest,
-};
+use crate::wire::message::{GroupMessage, MemberState, Raise, Watermark, WatermarkRequest};
 
 /// What a member has asked of the recorders and heard from them, under one configuration.
 #[derive(Default)]
@@ -331,12 +329,12 @@ impl Replica {
         let is_from_member = known.is_some_and(|it| it.id == config && it.has(from));
         let raise = raise.filter(|_| is_from_member && cx.membership().is_none());
         let lsn = match &raise {
-            Some(raise) => cx.record_and_wait(Step::Watermark(config.timeline, raise.position)),
+            Some(raise) => {
+                cx.record(Step::RecordedCount(config, raise.at_risk));
+                cx.record_and_wait(Step::Watermark(config.timeline, raise.position))
+            }
             None => claimed,
         };
-        if let Some(Raise { at_risk, .. }) = raise {
-            self.recorded_count = Some(Progress { config, committed: None, at_risk });
-        }
         let position = cx.durable.watermark.filter(|(timeline, _)| *timeline == config.timeline);
         let position = position.map(|(_, position)| position);
         let answer = Watermark {
