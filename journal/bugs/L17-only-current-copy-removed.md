@@ -26,3 +26,5 @@ the set complete without them. A node that has not been heard is also kept while
 saved nothing gives the manager the same catalog and the same reports. `known_issue_an_old_catalog_does_not_know_of_the_diverged_data_of_an_unheard_node` shows it.
 
 **Review of the rules for unheard nodes.** An independent review saw both tests fail without them, and found no fault. `node remove --accept-data-loss` still removes such a node once it counts as lost.
+
+**Since 0.4** that remainder is gone: [an unheard node is never spare](../unheard-nodes.md).

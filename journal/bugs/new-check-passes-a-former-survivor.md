@@ -20,3 +20,5 @@ It had the only copy of the writes that the promotion gave up.
 - A group that the catalog lacks was not checked: `a_disk_that_a_promotion_left_out_is_kept_while_the_catalog_lacks_its_group`.
 
 By reading, no refusal is permanent: `node remove` does not use the record, and a node that starts on an empty folder leaves it. The runbook did not say so, and now does.
+
+**Since 0.4** that remainder is gone: [an unheard node is never spare](../unheard-nodes.md).

@@ -11,3 +11,5 @@
 **Cost.** The set stays incomplete until each such node has been started or removed. That includes any node that the manager had not heard at the promotion. `--export` and `--discard` work as before.
 
 **What remains.** A catalog that is lost without a backup, after the copy was replaced, forgets that the node was left out. That is the remainder of [L17](L17-only-current-copy-removed.md).
+
+**Since 0.4** that remainder is gone: [an unheard node is never spare](../unheard-nodes.md).

@@ -21,3 +21,5 @@ Every process that the manager hears is then as it would be if the group had nev
 
 **Review.** An independent tester of this fix found that it had dropped the old rule instead of adding to it: with the other site's disks emptied and a sound witness not yet started, `node check` passed the survivor.
 It again needs a witness or all the other nodes as well. `an_unheard_node_is_kept_while_no_witness_has_been_heard` tests that.
+
+**Since 0.4** that remainder is gone: [an unheard node is never spare](../unheard-nodes.md).

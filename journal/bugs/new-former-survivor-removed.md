@@ -12,3 +12,5 @@
 **Cost.** The nodes of a site that was destroyed need the flag after a promotion. So does any other node that the manager had not heard then, and has not heard since.
 
 **What remains.** A catalog that has forgotten that the node was left out, as in [L17](L17-only-current-copy-removed.md).
+
+**Since 0.4** that remainder is gone: [an unheard node is never spare](../unheard-nodes.md).

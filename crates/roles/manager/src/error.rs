@@ -166,8 +166,8 @@ pub(crate) enum Error {
     NodeMayHaveLostBlocks { node: Name, group: Name },
     #[error(
         "this manager cannot know what {0} holds, because that node has not reported since it \
-         started, and the others' reports do not rule out a group that the catalog has forgotten; \
-         keep its disk, start the nodes and witnesses that are down, and try again"
+         started; keep its disk, and start the node on it once. If that disk is dead, start the node \
+         on another, or remove it with --accept-data-loss once it counts as lost"
     )]
     HoldingsUnknown(Name),
     #[error(

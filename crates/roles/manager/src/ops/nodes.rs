@@ -160,8 +160,7 @@ pub(crate) async fn check(manager: Manager, name: Name) -> Result<(), Error> {
         if state.reports.hears(id, state.now) {
             return Err(Error::NodeRunning(name.clone()));
         }
-        spare::require_spare(state, id, &name, after)?;
-        spare::require_not_left_out(state, id, &name)
+        spare::require_spare(state, id, &name, after)
     };
     let patience = with_drift(LEASE) + REPORT_TTL + manager.command_timeout() / 2;
     let passed = manager.wait_until(patience, |state| verdict(state).ok()).await;
@@ -186,7 +185,6 @@ pub(crate) async fn remove(
                 require_empty(state, node.id, name.clone())?;
             }
             spare::require_spare(state, node.id, &name, Moment::ZERO)?;
-            spare::require_not_left_out(state, node.id, &name)?;
         }
         let revision = next_removal_revision(state, node.id);
         Ok(node.with_removal(Removal { revision, removed: true }))

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use twinsite_api::Name;
-use twinsite_api::admin::{AdminState, DivergedSetHandle, DivergedVolume};
+use twinsite_api::admin::{DivergedSetHandle, DivergedVolume};
 use twinsite_api::sync::DivergedSetStatus;
-use twinsite_protocol::types::ids::{NodeId, VolumeId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 
-use crate::catalog::Group;
+use crate::catalog::{Group, LastKnown};
 use crate::state::State;
 
 /// Lists the diverged extents by volume and node, from the latest reports, however old those are.
@@ -64,9 +64,21 @@ pub(crate) fn unheard_keepers(state: &State, group: &Group) -> impl Iterator<Ite
     })
 }
 
-/// The nodes that a promotion left out, that may have yet to save, and that have not been removed.
+/// The nodes that a promotion may have left out, that may have yet to save, and that have not been
+/// removed. The catalog may have forgotten one, so every node counts until it has been heard.
 pub(crate) fn left_out(state: &State, group: &Group) -> impl Iterator<Item = NodeId> {
-    let last_known = state.last_known_states.get(&group.id);
-    let nodes = last_known.into_iter().flat_map(|it| it.left_out.iter().copied());
-    nodes.filter(|node| state.fleet.duty(*node) != AdminState::Removed)
+    let known = state.last_known_states.get(&group.id);
+    state.fleet.present().map(|node| node.id).filter(move |node| {
+        known.is_some_and(|known| {
+            is_left_out(state, group.id, known, *node)
+                || known.config.id.timeline.promotions > 0 && !state.reports.has_heard(*node)
+        })
+    })
+}
+
+/// Whether the catalog, or the node's own copy, shows that a promotion has left it out.
+pub(crate) fn is_left_out(state: &State, group: GroupId, known: &LastKnown, node: NodeId) -> bool {
+    let own = state.reports.all_copies(group).filter(|(at, _)| *at == node);
+    let mut configs = own.filter_map(|(_, copy)| copy.config.as_ref());
+    known.left_out.contains(&node) || configs.any(|it| it.id.timeline < known.config.id.timeline)
 }

@@ -4,7 +4,7 @@ use twinsite_api::Name;
 use twinsite_protocol::types::ids::NodeId;
 
 use super::health::GroupHealth;
-use super::{diverged, names, unlisted};
+use super::{diverged, unlisted};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::state::{Moment, State};
@@ -17,18 +17,6 @@ pub(crate) fn require_spare(
     node: &Name,
     moment: Moment,
 ) -> Result<(), Error> {
-    // The catalog may be old, so somebody must have said what the node holds.
-    // The nodes that are heard may have lost their disks, so a witness is needed too.
-    let mut others = state.fleet.present().filter(|other| other.id != id);
-    let has_heard_enough = state.reports.has_heard_a_witness()
-        || others.all(|other| state.reports.has_heard(other.id));
-    let is_known = state.reports.has_heard(id)
-        || has_heard_enough
-            && names::unheard_at_both_sites(state).is_none()
-            && names::unheard_in_directories(state).all(|node| node != id);
-    if !is_known {
-        return Err(Error::HoldingsUnknown(node.clone()));
-    }
     let check = |group: &Group, health: GroupHealth| {
         if state.reports.unsaved(group.id).any(|(at, _)| at == id) {
             let (node, group) = (node.to_string(), group.name.clone());
@@ -71,17 +59,23 @@ pub(crate) fn require_spare(
     for group in state.wanted.groups().filter(|group| group.founded) {
         check(group, GroupHealth::gathered_after(state, group, moment))?;
     }
-    unlisted::groups(state).iter().try_for_each(|it| check(&it.group, it.health(state, moment)))
+    unlisted::groups(state).iter().try_for_each(|it| check(&it.group, it.health(state, moment)))?;
+    require_not_left_out(state, id, node)?;
+    // Every other record may be old or lost, so only the node itself can say what its disk holds.
+    match state.reports.has_heard(id) {
+        true => Ok(()),
+        false => Err(Error::HoldingsUnknown(node.clone())),
+    }
 }
 
 /// Fails if the node may have diverged data that it has yet to save.
-pub(crate) fn require_not_left_out(state: &State, id: NodeId, node: &Name) -> Result<(), Error> {
-    let has_left_out = |group: &&Group| {
-        state.last_known_states.get(&group.id).is_some_and(|it| it.left_out.contains(&id))
-    };
+fn require_not_left_out(state: &State, id: NodeId, node: &Name) -> Result<(), Error> {
     let unlisted = unlisted::groups(state);
-    let unlisted = unlisted.iter().find(|it| it.last_known.left_out.contains(&id));
-    match state.wanted.groups().find(has_left_out).or(unlisted.map(|it| &it.group)) {
+    let listed =
+        state.wanted.groups().filter_map(|it| Some((it, state.last_known_states.get(&it.id)?)));
+    let mut groups = listed.chain(unlisted.iter().map(|it| (&it.group, &it.last_known)));
+    let found = groups.find(|(group, known)| diverged::is_left_out(state, group.id, known, id));
+    match found.map(|(group, _)| group) {
         Some(group) => Err(Error::NodeWasLeftOut { node: node.clone(), group: group.name.clone() }),
         None => Ok(()),
     }

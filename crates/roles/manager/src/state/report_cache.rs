@@ -117,10 +117,6 @@ impl<Status> ReportCache<Status> {
         Ok(changed)
     }
 
-    pub(super) fn has_a_report(&self) -> bool {
-        self.run.is_some()
-    }
-
     pub(super) fn is_fresh(&self, now: Moment) -> bool {
         self.run.is_some() && is_recent(self.gathered_after, now)
     }

@@ -195,11 +195,6 @@ impl Reports {
         self.all_copies(group).filter_map(|(node, copy)| Some((node, copy.unsaved?)))
     }
 
-    /// Whether a witness has reported its groups, at any time since this manager started.
-    pub(crate) fn has_heard_a_witness(&self) -> bool {
-        self.witnesses.values().any(ReportCache::has_a_report)
-    }
-
     pub(crate) fn hears_a_witness(&self, now: Moment) -> bool {
         self.witnesses(now).any(|(_, heard)| heard)
     }

@@ -16,7 +16,7 @@ use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::{Placement, Resume};
 use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::status::{
-    Exposure, ImageAge, PromotedImage, ResyncState, ResyncStatus, Rule, VerifyStatus,
+    Exposure, ImageAge, PromotedImage, ReplicaState, ResyncState, ResyncStatus, Rule, VerifyStatus,
 };
 use twinsite_protocol::types::time::WallTime;
 use twinsite_protocol::witness::PromotionRefused;
@@ -627,6 +627,47 @@ fn accepting_the_loss_of_a_disk_does_not_remove_a_node_that_serves_the_only_curr
     assert_refused(lab.client.remove_node_with_its_data(&name("a-node-0")), "is not lost");
 }
 
+fn hear_once(lab: &mut Deployment, node: NodeId) {
+    lab.start_node(node);
+    lab.await_roles();
+    lab.nodes.remove(&node);
+}
+
+#[test]
+fn a_replaced_survivor_that_the_catalog_has_forgotten_is_kept_and_awaited() {
+    let mut lab = Deployment::new(2);
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    let member = lab.world().only_group().config.members[0].node;
+    let survivor = NodeId(member.0 ^ 2);
+    let mut old_copy = lab.world().node_status(member).remove(0);
+    (old_copy.placement.node, old_copy.state) = (survivor, ReplicaState::Out);
+    lab.nodes.remove(&survivor);
+    lab.manager = None;
+    lab.world().only_group().config.id.timeline.promotions += 1;
+    lab.lose_catalog(SHORT);
+    lab.await_roles();
+    lab.client.adopt_unlisted().unwrap();
+    lab.client.wait_in_sync(LONG).unwrap();
+    let group = lab.client.status().unwrap().groups.remove(0).name;
+    let node = name(&format!("a-node-{}", survivor.0 / 2));
+    let expect_to_be_kept = |lab: &Deployment, why| {
+        assert!(!lab.client.diverged(&group).unwrap().complete);
+        assert_refused(lab.client.check_node(&node), why);
+        assert_refused(lab.client.remove_node(&node), why);
+    };
+    expect_to_be_kept(&lab, "cannot know what");
+
+    let copies = vec![old_copy].into();
+    let status = NodeStatus { copies, diverged: Vec::new(), disk: None };
+    let contact = lab.contact(Role::Node(A, survivor));
+    lab.nodes.insert(survivor, sync::node(&contact, survivor, move || Some(status.clone()), drop));
+    lab.await_roles();
+    lab.nodes.remove(&survivor);
+    lab.await_roles();
+    expect_to_be_kept(&lab, "that a promotion of group");
+}
+
 #[test]
 fn a_disk_may_be_emptied_only_if_its_node_is_stopped_and_its_groups_serve_without_it() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
@@ -641,6 +682,7 @@ fn a_disk_may_be_emptied_only_if_its_node_is_stopped_and_its_groups_serve_withou
 
     lab.start_node(A0);
     lab.restart_manager(LONG);
+    hear_once(&mut lab, B0);
     lab.client.check_node(&name("b-node-0")).unwrap();
 }
 
@@ -766,6 +808,7 @@ fn an_absent_copy_is_kept_while_the_members_have_lost_blocks() {
 
     lab.world().scrub = None;
     lab.restart_manager(LONG);
+    hear_once(&mut lab, B0);
     lab.client.check_node(&name("b-node-0")).unwrap();
 }
 

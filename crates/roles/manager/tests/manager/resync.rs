@@ -510,8 +510,7 @@ fn a_restore_brings_back_which_nodes_keep_diverged_data() {
 
 /// To the manager this is the history in which the node never had diverged data.
 #[test]
-#[should_panic(expected = "the node is kept")]
-fn known_issue_an_old_catalog_does_not_know_of_the_diverged_data_of_an_unheard_node() {
+fn an_unheard_node_is_kept_although_an_old_catalog_does_not_know_of_its_diverged_data() {
     let mut lab = Deployment::new(2);
     lab.create_group("g", GroupOptions::default()).unwrap();
     lab.manager = None;
@@ -526,7 +525,7 @@ fn known_issue_an_old_catalog_does_not_know_of_the_diverged_data_of_an_unheard_n
     let keeper = name_of(&lab, keeper);
     eventually(true, || match lab.client.check_node(&keeper) {
         Ok(_) => panic!("the node is kept"),
-        Err(error) => error.to_string().contains("keeps extents"),
+        Err(error) => error.to_string().contains("cannot know what"),
     });
 }
 

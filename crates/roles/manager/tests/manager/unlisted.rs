@@ -381,8 +381,7 @@ fn an_unheard_node_is_kept_if_only_a_gateway_remembers_its_group() {
 
 /// Every process that the manager hears is as it would be if the group had never existed.
 #[test]
-#[should_panic(expected = "the node is kept")]
-fn known_issue_an_unheard_node_is_let_go_if_all_that_are_heard_have_forgotten_its_group() {
+fn an_unheard_node_is_kept_even_if_all_that_are_heard_have_forgotten_its_group() {
     let (mut lab, [survivor, emptied]) = with_a_rebuilt_third_site();
     lab.start_node(emptied);
     lab.await_roles();
