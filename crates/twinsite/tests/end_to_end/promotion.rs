@@ -102,7 +102,9 @@ fn an_ex_survivor_never_serves_what_it_gave_up_and_keeps_it_for_export() {
     scene.expect_diverged(&kept["volumes"][0], "a-node-0");
     lab.expect_status_says(&["33.0 MiB given up, see `group diverged g`"]);
 
+    lab.admin("group diverged g --discard").fails_saying("no export has all that a-node-0 keeps");
     let exported = lab.report("group diverged g --export out");
+    assert_eq!(exported["volumes"][0]["exported"], true);
     assert!(exported["volumes"][0]["path"].as_str().unwrap().contains("/out/a-node-0/"));
     lab.admin("group diverged g --export out").fails_saying("not empty");
     lab.admin("group diverged g --discard").succeeds();
@@ -131,6 +133,32 @@ fn what_is_diverged_outlives_power_losses_on_the_way() {
     lab.admin("resync cap none").succeeds();
     lab.expect_mirrored("g", "v", &scene.promoted);
     scene.expect_diverged(&lab.report("group diverged g --export out")["volumes"][0], "a-node-0");
+}
+
+#[test]
+fn what_is_diverged_outlives_the_loss_of_a_file_and_goes_unexported_only_by_consent() {
+    let scene = Scene::start();
+    let lab = &scene.lab;
+    lab.admin("resync cap none").succeeds();
+    lab.control("start a-node-0").succeeds();
+    lab.expect_mirrored("g", "v", &scene.promoted);
+    let kept = lab.report("group diverged g");
+    let list = Path::new(kept["volumes"][0]["path"].as_str().unwrap());
+    fs::remove_file(list.with_extension("raw")).unwrap();
+    scene.expect_diverged(&lab.report("group diverged g --export out")["volumes"][0], "a-node-0");
+
+    lab.control("kill a-node-0").succeeds();
+    fs::remove_file(list.with_extension("exported")).unwrap();
+    fs::remove_dir_all(list.with_file_name("copy")).unwrap();
+    lab.control("start a-node-0").succeeds();
+    eventually("the mark is gone", || {
+        lab.report("group diverged g")["volumes"][0]["exported"] == false
+    });
+    lab.expect_mirrored("g", "v", &scene.promoted);
+    lab.admin("group diverged g --export failed").fails_saying("incomplete");
+    lab.admin("group diverged g --discard").fails_saying("--accept-data-loss");
+    lab.admin("group diverged g --discard --accept-data-loss").succeeds();
+    assert_eq!(fs::read_dir(lab.path("lab/a-node-0/diverged")).unwrap().count(), 0);
 }
 
 #[test]
@@ -184,7 +212,9 @@ fn a_group_that_cannot_save_keeps_what_is_diverged_while_another_saves() {
     fs::remove_file(obstacle).unwrap();
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &promoted);
+    lab.admin("group diverged g --discard").fails_saying("no export has all that a-node-0 keeps");
     let exported = lab.report("group diverged g --export out");
+    assert_eq!(exported["volumes"][0]["exported"], true);
     Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "a-node-0");
 }
 
@@ -212,7 +242,9 @@ fn an_ex_survivor_keeps_its_writes_though_its_sibling_was_admitted_first() {
     eventually("the sibling is admitted", || lab.group("g")["state"] == "degraded");
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &promoted);
+    lab.admin("group diverged g --discard").fails_saying("no export has all that a-node-0 keeps");
     let exported = lab.report("group diverged g --export out");
+    assert_eq!(exported["volumes"][0]["exported"], true);
     Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "a-node-0");
 }
 
@@ -249,7 +281,9 @@ fn a_copy_that_left_early_can_be_promoted_and_its_sibling_keeps_the_rest() {
         lab.control(&format!("start {node}")).succeeds();
     }
     lab.expect_mirrored("g", "v", &promoted);
+    lab.admin("group diverged g --discard").fails_saying("no export has all that b-node-0 keeps");
     let exported = lab.report("group diverged g --export out");
+    assert_eq!(exported["volumes"][0]["exported"], true);
     Scene { lab, diverged, promoted }.expect_diverged(&exported["volumes"][0], "b-node-0");
 }
 

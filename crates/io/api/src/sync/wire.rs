@@ -167,6 +167,8 @@ pub enum NodeOrder {
     DiscardDiverged(GroupId, u64),
     /// Gives up the sectors that the copy of a group has reported as unsaved, with this `below`.
     GiveUpUnsaved(GroupId, KeptId),
+    /// Marks a group's diverged data as exported, if [`DivergedStatus::revision`] is still this one.
+    NoteExported(GroupId, u64),
 }
 
 /// A change to a gateway's directory.

@@ -249,7 +249,13 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     (copy.placement.node, copy.state) = (former, ReplicaState::Out);
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at: None, volume, part: 0 };
-    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let sets = vec![DivergedSetStatus {
+        set,
+        bytes: 4096,
+        extents: 1,
+        path: String::new(),
+        exported: true,
+    }];
     let diverged = vec![DivergedStatus { group, key: copy.key, sets, revision: 7, trouble: None }];
 
     let holds_copy = Arc::new(AtomicBool::new(true));
@@ -280,7 +286,13 @@ fn with_a_full_former_copy() -> (Deployment, ReplicaStatus, Vec<DivergedStatus>)
     (copy.placement.node, copy.state) = (former, ReplicaState::Out);
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at: None, volume, part: 0 };
-    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let sets = vec![DivergedSetStatus {
+        set,
+        bytes: 4096,
+        extents: 1,
+        path: String::new(),
+        exported: true,
+    }];
     let diverged = vec![DivergedStatus {
         group,
         key: copy.key,
@@ -359,7 +371,13 @@ fn report_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
     let copy = lab.world().node_status(member.node).remove(0);
     let (group, timeline, volume) = (copy.group, Default::default(), VolumeId(1));
     let set = DivergedSetId { group, timeline, salvaged_at, volume, part: 0 };
-    let sets = vec![DivergedSetStatus { set, bytes: 4096, extents: 1, path: String::new() }];
+    let sets = vec![DivergedSetStatus {
+        set,
+        bytes: 4096,
+        extents: 1,
+        path: String::new(),
+        exported: true,
+    }];
     let diverged = vec![DivergedStatus { group, key: copy.key, sets, revision: 7, trouble: None }];
     let status = move || {
         Some(NodeStatus { copies: Vec::new().into(), diverged: diverged.clone(), disk: None })
@@ -492,8 +510,7 @@ fn a_restore_brings_back_which_nodes_keep_diverged_data() {
 
 /// To the manager this is the history in which the node never had diverged data.
 #[test]
-#[should_panic(expected = "the node is kept")]
-fn known_issue_an_old_catalog_does_not_know_of_the_diverged_data_of_an_unheard_node() {
+fn an_unheard_node_is_kept_although_an_old_catalog_does_not_know_of_its_diverged_data() {
     let mut lab = Deployment::new(2);
     lab.create_group("g", GroupOptions::default()).unwrap();
     lab.manager = None;
@@ -508,7 +525,7 @@ fn known_issue_an_old_catalog_does_not_know_of_the_diverged_data_of_an_unheard_n
     let keeper = name_of(&lab, keeper);
     eventually(true, || match lab.client.check_node(&keeper) {
         Ok(_) => panic!("the node is kept"),
-        Err(error) => error.to_string().contains("keeps extents"),
+        Err(error) => error.to_string().contains("cannot know what"),
     });
 }
 
