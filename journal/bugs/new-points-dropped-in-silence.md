@@ -11,4 +11,8 @@ The nodes' folders have changed since 721f0590, so the tester's case was run aga
 
 **Cost.** The file's layout changed in b81f69ee. A build from before it ignores the new file, with a warning.
 
-**What remains.** The file is converted in place, so a crash during that one save can lose points. A damaged slot's point is lost, as in [L12](L12-survivor-loses-newest-writes.md). A slot that has been zeroed looks free, and is not logged.
+**In 0.4.** A zeroed slot looked free, and was not logged. A free slot now has checksums too, so a zeroed one counts as damaged
+(`a_slot_that_has_been_zeroed_counts_as_damaged`). That costs no further write. The reader of the unreleased layout is gone, and with it
+the conversion that a crash could tear. The slots of 0.3 are rewritten where they lie (`a_file_of_0_3_keeps_its_points_wherever_its_first_save_is_torn`).
+
+**What remains.** A damaged slot's point is lost, as in [L12](L12-survivor-loses-newest-writes.md). A file of 0.3 with no point at all is all zeros, so it is logged as damaged until its first save.

@@ -4,7 +4,7 @@
 //! bytes. `schemas/current` has the schema of every type that is stored or sent, and `schemas/0.3`
 //! those of that release, which never change.
 //!
-//! - Tests call [`pin_stored`] and [`pin_message`], which fail when a format changes.
+//! - Tests call [`pin_stored`], [`pin_json`] and [`pin_message`], which fail when a format changes.
 //! - An [`Upgrade`] reads a release's bytes by that release's schema. So whoever changes a stored
 //!   type lists a [`Conversion`] for that type alone, and for none of those that contain it.
 
@@ -15,7 +15,7 @@ mod tests;
 mod trace;
 mod upgrade;
 
-pub use pin::{pin_message, pin_stored};
+pub use pin::{pin_json, pin_message, pin_stored};
 pub use upgrade::{Conversion, Released, Upgrade, decode_exactly};
 
 /// The schemas of 0.3 that an [`Upgrade`] starts from.

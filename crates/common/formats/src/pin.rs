@@ -37,6 +37,12 @@ fn pin_converted<T: DeserializeOwned>(name: &str, conversions: &[Conversion]) {
     pin(name, &current);
 }
 
+/// Pins a type that is stored as JSON, where names matter too. Only the fixtures show that it reads
+/// the release's.
+pub fn pin_json<T: DeserializeOwned>(name: &str) {
+    pin(name, &trace::<T>());
+}
+
 /// Pins a message. `version` is what makes a peer refuse another format.
 pub fn pin_message<T: DeserializeOwned>(name: &str, version: impl ToString) {
     let current = Schema { version: version.to_string(), ..trace::<T>() };

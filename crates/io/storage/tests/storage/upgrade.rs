@@ -244,3 +244,21 @@ fn a_journal_gives_the_same_state_and_images_whichever_release_replays_it() {
     }
     assert!(count >= 40);
 }
+
+/// Outside an upgrade it would, since the other member has the records. That may fail in the same way.
+#[test]
+fn an_upgrade_gives_up_no_record_that_it_cannot_decode() {
+    #[derive(Default, serde::Serialize, Deserialize)]
+    struct Misfit;
+    impl twinsite_storage::Fold for Misfit {
+        type Record = bool;
+        fn damaged() -> bool {
+            true
+        }
+        fn apply(&mut self, _: &bool, _: &mut Vec<Change>) {}
+    }
+    let (mut disk, geometry) = (Fixture::unpack("stopped").disk(B), Geometry::TINY);
+    let outcome = twinsite_storage::recover_as::<Misfit>(&mut disk, geometry, B, 1);
+    assert!(matches!(outcome, Err(OpenError::SenselessJournal { .. })));
+    assert!(contents(&mut disk, FileId::Marker).starts_with(b"twinsite format 12 "));
+}

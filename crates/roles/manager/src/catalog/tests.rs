@@ -181,12 +181,15 @@ fn a_catalog_of_0_3_in_etcd_is_converted_whole_even_after_an_interrupted_attempt
                 true => ("shared", json!([])),
                 false => ("exclusive", json!([{"gateway": 1000, "host": null}])),
             };
+            let last = &volume["fence"]["takeover"]["number"];
+            let takeover = ["promotions", "view", "count"].map(|it| last[it].as_u64().unwrap_or(0));
             volume["fence"] = json!({
                 "revoked": volume["fence"]["revoked"],
                 "access": {"epoch": volume["fence"]["access"], "access": access},
                 "has_detached_host": false,
                 "release": {"serial": 0, "grants": []},
                 "barred": barred,
+                "barred_as_of": {"takeover": takeover, "is_from_log": false},
             });
         }
         let new: Record = serde_json::from_value(new).unwrap();
@@ -410,4 +413,27 @@ fn a_commit_that_took_too_long_is_undone() {
     catalog.commit(&[put(1, "late")]).unwrap_err();
     drop(catalog);
     assert!(contents(&mut Embedded::open(folder.path()).unwrap()).is_empty());
+}
+
+#[test]
+fn the_format_is_pinned() {
+    use serde_json::json;
+    use twinsite_api::admin::GroupOptions;
+    type Parts = (Volume, GroupOptions, Disregard, LastKnown, Event, ResyncControl, Node);
+    twinsite_formats::pin_json::<Parts>("catalog");
+
+    // These two have a flattened field, so no schema describes them.
+    let copies = json!([{"node": 1, "shard": 0, "site": "a"}]);
+    let group = json!({"group": {
+        "id": 1, "id_high": 2, "key": vec![3; 16], "name": "g", "revision": 4, "prefer": "b",
+        "options": {"copies_per_site": 1, "resume": "auto", "shards": 1, "when_stale": "forward"},
+        "placements": copies, "vacating": copies, "cancelled": copies, "founded": true,
+        "volumes": [], "deleted_volumes": [[5, "v"]], "given_up": [6], "ignored": [7],
+        "acknowledged": [8, 9], "verify": 10, "priority": -1, "resync_paused": true,
+        "scrub_period_seconds": 600,
+    }});
+    let tombstone = json!({"tombstone": {"id": 1, "id_high": 2, "placements": copies, "deleted_volumes": [[5, "v"]]}});
+    for record in [group, tombstone] {
+        assert_eq!(json!(Record::deserialize(&record).unwrap()), record);
+    }
 }

@@ -38,13 +38,20 @@ struct Session {
     gateway: GatewayId,
 }
 
-/// Brings a record up to date, and returns whether it was old. Only a volume's fence policy differs.
+/// Brings a record up to date, and returns whether it was old.
 pub(crate) fn convert(record: &mut Value) -> bool {
     let volumes = record.pointer_mut("/group/volumes").and_then(Value::as_array_mut);
     let mut was_old = false;
     for fence in volumes.into_iter().flatten().filter_map(|volume| volume.get_mut("fence")) {
         if let Ok(old) = OldPolicy::deserialize(&*fence) {
             (*fence, was_old) = (json!(FencePolicy::from(old)), true);
+        }
+    }
+    let limits = record.pointer_mut("/memory/1/tail_limits").and_then(Value::as_array_mut);
+    for view in limits.into_iter().flatten().filter_map(|it| it.get_mut("view")?.as_object_mut()) {
+        if let Some(promotions) = view.remove("promotions") {
+            view.insert("era".into(), promotions);
+            was_old = true;
         }
     }
     was_old
