@@ -186,7 +186,7 @@ fn each_stops_at_a_file_of_an_unknown_format_and_touches_nothing() {
     // The CRC-32C of this text is well known.
     let intact = [&b"123456789"[..], &0xe306_9283_u32.to_le_bytes()].concat();
     let of_all = ROLES.map(|role| (role, "removed-nodes"));
-    let of_gateways = ["directory-6", "sessions-2", "cuts-1"].map(|file| ("gateway", file));
+    let of_gateways = ["directory-6", "cuts-1"].map(|file| ("gateway", file));
     for (role, file) in [of_all, of_gateways].concat() {
         let setup = Setup::new(role);
         drop(setup.start().unwrap());

@@ -209,7 +209,7 @@ fn a_gateway_whose_disk_hangs_goes_on_hearing_the_manager() {
     lab.wait_in_sync();
     control(&lab, "kill", &["a-gateway-0"]);
     // A save never ends if its draft is a pipe that nobody reads.
-    for file in ["directory-6", "removed-nodes", "sessions-2", "cuts-1"] {
+    for file in ["directory-6", "removed-nodes", "cuts-1"] {
         let draft = format!("{}/{file}.draft", folder(&lab, "a-gateway-0"));
         lab.run("rm", &format!("-f {draft}")).succeeds();
         lab.run("mkfifo", &draft).succeeds();

@@ -28,7 +28,7 @@ mod tests {
     fn a_cache_comes_back_whole_or_not_at_all() {
         let dir = tempfile::tempdir().unwrap();
         assert_eq!(load(dir.path()).unwrap(), Directory::default());
-        let directory = directory_of(&[("v", 1, 4096)]);
+        let directory = directory_of(&[("v", 1)]);
         save(dir.path(), &directory).unwrap();
         assert_eq!(load(dir.path()).unwrap(), directory);
 

@@ -1,5 +1,4 @@
-//! Keeps on disk the cuts that the gateway has yet to report, and the sessions that their clients
-//! have not closed.
+//! Keeps on disk the cuts that the gateway has yet to report.
 
 use std::path::Path;
 use std::time::Duration;
@@ -12,7 +11,6 @@ use tokio::time::sleep;
 use crate::checksummed;
 
 pub(super) const CUTS: &str = "cuts-1";
-pub(super) const SESSIONS: &str = "sessions-2";
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
