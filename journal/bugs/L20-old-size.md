@@ -21,3 +21,8 @@ The tests are `known_issue_a_handshake_during_an_outage_names_the_size_in_an_old
 **Review.** An independent review read the question to the shard and reran both cases, and found nothing. A second found, with real processes, that a manager which had restarted during the outage
 vouched for the old size, because it [withheld the listing](X8-detachment-goes-back.md). It now sends the size (`a_manager_that_has_heard_no_node_still_tells_the_gateways_of_a_growth`). That review also ran the promise check's isolations and its scenario with QEMU, which passed.
 The full tests then showed that the fix had [made handshakes slow](new-slow-handshakes-during-an-outage.md).
+
+## Only the shard names a size
+Release 0.4 drops the manager's word, and with it both remainders and [the closed connection](new-growth-closes-a-connection.md). A grant needs the shard in the handshake anyway, and the directory no longer has a size.
+A handshake waits out a failover as a request does, and is refused when a request would be. So **no client can connect while no current copy serves its site**, even if the manager answers. QEMU tries again by itself, and open connections stay open.
+The tests are `a_handshake_names_the_shards_size_or_none` and `a_handshake_names_the_shards_size_or_fails_although_the_volume_is_listed`. They replace those above.

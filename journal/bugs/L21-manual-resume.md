@@ -31,3 +31,7 @@ It notes that a gateway notices a silent cut only after 0.8 s, so it reports one
 
 A third review ran real gateways whose saves of cuts hung, failed or found no space. Each served, stopped and started as usual, and the cut still held the site. Three restarts of the gateway during the maintenance held nothing.
 By reading, a gateway that cannot replace its file reports an old cut again at each start, which can cost a site that is under maintenance a needless `group resume`.
+
+## With grants
+A cut that nobody saw still holds no site, but that no longer lets a replaced guest write: its successor has taken the seat in the log. `a_guest_that_was_replaced_during_a_cut_that_nobody_saw_stays_fenced` shows that.
+What remains needs a writer that has no seat: an anonymous TCP client, or a process on a shared volume that names none.

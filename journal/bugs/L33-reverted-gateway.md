@@ -8,7 +8,7 @@
 fingerprint, which is a hash of the contents and of a node's clock when the request was first sent, and it refuses an id that comes with another. A gateway that gets such a refusal fails the request, and skips far ahead in its ids for that shard. It does not exit, or one node could stop any gateway.
 Having the nodes tell a gateway its highest id when it connects would have missed the requests that were still on their way to the log.
 
-**Test.** `a_gateway_whose_memory_has_gone_back_acknowledges_no_write_that_is_not_applied` in `crates/protocol/src/gateway/tests.rs`.
+**Test.** `a_gateway_whose_memory_has_gone_back_acknowledges_no_write_that_is_not_applied` in `crates/protocol/src/gateway/router/tests.rs`.
 
 **Cost.** Up to 5 bytes for each write, on the wire and in the journal, and one pass of XXH3 over its data at the gateway. After a revert, the first writes to each shard get `EIO`.
 

@@ -21,7 +21,7 @@ Both need to know whether a client is there. A Unix socket shows that. Over TCP 
 | Let the first write itself change the stamp | Under load, first writes are spread over seconds, and each would make all others cross the link again. |
 
 **Test.** `a_close_abandons_the_writes_before_it_even_after_a_disconnect` and `a_client_that_waits_after_a_disconnect_has_its_requests_carried_out` in `crates/io/nbd/tests/server/hangups.rs`,
-`a_write_that_a_new_writer_has_overtaken_lands_only_if_its_host_is_confirmed` in `crates/protocol/src/gateway/tests.rs`, and `a_write_with_an_old_stamp_is_sent_again_only_while_its_client_is_there` in the gateway's backend.
+`a_write_that_a_new_writer_has_overtaken_lands_only_if_its_host_is_confirmed` in `crates/protocol/src/gateway/router/tests.rs`, and `a_write_with_an_old_stamp_is_sent_again_only_while_its_client_is_there` in the gateway's backend.
 In the simulator's `failovers` hosts leave writes behind and change the stamp, which catches the planted bug `IgnoreStamp`. They put no holds on it.
 
 **Cost.**

@@ -9,7 +9,7 @@ The manager gives the placement back to the new copy within a report, but until 
 **Fix.** A gateway also waits if the copies that are not connected were gone already while a route was open. Their absence does not explain why it has closed.
 And it waits if the route closes no later than 2 s after it was told to drop a copy, whatever has become of the others.
 
-**Test.** `a_replica_that_has_long_been_silent_does_not_shorten_the_grace_period`, in `crates/protocol/src/gateway/tests.rs`. `a_route_that_closes_as_a_replica_is_dropped_has_its_whole_grace_period` has the other copy go just before. The script now gets no error.
+**Test.** `a_replica_that_has_long_been_silent_does_not_shorten_the_grace_period`, in `crates/protocol/src/gateway/router/tests.rs`. `a_route_that_closes_as_a_replica_is_dropped_has_its_whole_grace_period` has the other copy go just before. The script now gets no error.
 
 **Cost.** If a survivor stops serving, errors begin up to 2 s later. Those at a site that loses a split begin as before, unless a copy has just been dropped.
 

@@ -20,3 +20,5 @@ The connection stays open if a manager has answered a call that began after the 
 `known_issue_a_growth_closes_a_connection_whose_gateway_has_not_heard_the_manager_since` shows it, and so does the promise check's `growth_among_faults`.
 
 **Review.** An independent tester found that the first version, `b6ddebb5`, served the second history: it trusted a word that could be a second older than the handshake. `a_growth_that_may_have_come_before_the_handshake_closes_the_connection` tests that.
+
+**Since 0.4** [only the shard names a size](L20-old-size.md#only-the-shard-names-a-size), so this code, its tests and what remained are gone.

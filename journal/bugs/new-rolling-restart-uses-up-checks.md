@@ -27,7 +27,7 @@ and a small write whose connection had used three bytes would stall for 3 s in a
 | Go on with the bytes of a successful reply, which allows 19 checks | Not built, and left to try. A write that then failed could only close its connection, and the host would send it again. The connection's other replies would wait behind it. |
 | Check with an empty TLS record | Not built, and left to try. It would not help a host without TLS. |
 
-**Test.** `known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer` in `crates/protocol/src/gateway/tests.rs` counts the checks. `rolling_restart_fails_a_long_write` in `checks/known-issues` stages the tester's case.
+**Test.** `known_issue_a_rolling_restart_needs_more_checks_than_a_host_can_answer` in `crates/protocol/src/gateway/router/tests.rs` counts the checks. `rolling_restart_fails_a_long_write` in `checks/known-issues` stages the tester's case.
 
 **How to avoid it.** Wait 10 s between restarts, so that no write meets two, or connect over a Unix socket. A connection that gets other replies meanwhile has new bytes after each.
 

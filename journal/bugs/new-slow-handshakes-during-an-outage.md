@@ -14,3 +14,5 @@
 
 **Review.** An independent review read the fix against the manager's wait for gateways, and ran nothing. A `volume grow` that times out does not wait for them, so its growth can take effect within that second too. No request is served under the old size.
 The older test of the handshake still begins just as the manager's word ends, and the new one bounds that word to 1.1 s.
+
+**Since 0.4** [only the shard names a size](L20-old-size.md#only-the-shard-names-a-size), so this code, its tests and what remained are gone.
