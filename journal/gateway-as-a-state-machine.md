@@ -24,7 +24,7 @@ which would have made many new processes wait for each other's round trips. A pr
 On one volume guests start twice, are replaced while they go on writing, migrate, reconnect and are detached. The check of P10 uses only the order of requests and answers. It also requires that no guest reads data older than its own
 acknowledged write after a promotion, and that a new guest can write after the storm.
 
-@MUTANTS@
+Every planted bug is still caught. Those of grants took these numbers of seeds: `SpareFormerWriter`, `OutlivePromotion` and `ReadUnchecked` at most 6, `KeepOldPath` 35, `AnonymousBypass` 93, `ReviveAttachment` 1,055 and `TakeAfterStaleRead` 1,498.
 
 Its first runs found [a stall that 0.3 had too](bugs/new-requests-wait-at-a-closed-route.md). Two other failures were wrong guesses in the simulator: a host that sent a write before its handshake had ended, and an answer that was credited to the node of an earlier save.
 

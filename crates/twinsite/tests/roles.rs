@@ -187,7 +187,7 @@ fn each_stops_at_a_file_of_an_unknown_format_and_touches_nothing() {
     let intact = [&b"123456789"[..], &0xe306_9283_u32.to_le_bytes()].concat();
     let of_all = ROLES.map(|role| (role, "removed-nodes"));
     let of_gateways = ["directory-6", "cuts-1"].map(|file| ("gateway", file));
-    for (role, file) in [of_all, of_gateways].concat() {
+    for (role, file) in of_all.into_iter().chain(of_gateways) {
         let setup = Setup::new(role);
         drop(setup.start().unwrap());
         std::fs::write(setup.dir().join(file), &intact).unwrap();
