@@ -8,7 +8,7 @@ use twinsite_protocol::types::layout::Resume;
 
 use crate::cluster::{A, B, Cluster, SPARE_A, WITNESS};
 
-fn under_maintenance(at_a: &[NodeId]) -> Cluster {
+pub(crate) fn under_maintenance(at_a: &[NodeId]) -> Cluster {
     let (mut cluster, all) = (Cluster::in_sync(), [at_a, &[B]].concat());
     cluster.change_layout(|layout| layout.resume = Resume::Manual { acknowledged: [0; 2] });
     cluster.place(&all, &[]);

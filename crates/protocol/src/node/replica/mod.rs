@@ -6,6 +6,7 @@
 //! has changed. It serves nothing while that flag is set.
 
 mod access;
+mod laps;
 mod omission;
 mod opening;
 mod peer_status;
@@ -15,6 +16,7 @@ mod space;
 mod trust;
 mod watermark;
 
+use self::laps::Laps;
 use self::omission::Omission;
 use self::set_aside::SetAside;
 use self::slowness::Dispute;
@@ -88,8 +90,6 @@ pub(super) struct Replica {
     /// This run's claim, while it is a member of a shard whose members lie in one site.
     claim: Option<Claim>,
     watermark_answers: Answers,
-    /// As a stale copy, the last count of writes at risk that a member sent with its position.
-    recorded_count: Option<Progress>,
     /// See [`Report::cleared_by`](crate::membership::Report::cleared_by).
     cleared_by: SmallVec<WitnessId>,
     /// The furthest write that any gateway has said was acknowledged.
@@ -123,6 +123,7 @@ pub(super) struct Replica {
     sources: Sources,
     allowances: Allowances,
     joiner: Joiner,
+    laps: Laps,
     /// The damage that earlier views had no time to repair.
     unrepaired: Vec<Damage>,
     /// Whether this copy may need another member's sectors, so that no member must be retired.
@@ -145,7 +146,6 @@ impl Replica {
             recorders: Recorders::default(),
             claim: None,
             watermark_answers: Answers::default(),
-            recorded_count: None,
             cleared_by: SmallVec::new(),
             acknowledged: None,
             omission: Omission::default(),
@@ -166,6 +166,7 @@ impl Replica {
             sources: Sources::default(),
             allowances: Allowances::default(),
             joiner: Joiner::default(),
+            laps: Laps::default(),
             unrepaired: Vec::new(),
             repairing: false,
             reconciled_lack: (Completeness::Whole, 0),
@@ -191,6 +192,7 @@ impl Replica {
             }
             self.advance_view(cx);
             self.needs_reconcile |= self.sources.advance(cx);
+            self.needs_reconcile |= self.laps.advance(cx.durable);
             self.needs_reconcile |= self.lack(cx.durable) != self.reconciled_lack;
             if !self.needs_reconcile {
                 break;
@@ -203,8 +205,10 @@ impl Replica {
         let at_risk = self.at_risk(cx.durable);
         self.proposer_client.report_progress(cx, self.trust == Fitness::Trusted, at_risk);
         self.proposer_client.report_tail_limits(cx, self.tail_limits(cx));
-        if let Some(progress) = self.recorded_count.filter(|_| cx.membership().is_none()) {
-            self.proposer_client.pass_on_count(cx, progress);
+        if let Some((config, at_risk)) =
+            cx.durable.recorded_count.filter(|_| cx.membership().is_none())
+        {
+            self.proposer_client.pass_on_count(cx, Progress { config, committed: None, at_risk });
         }
         self.ask_recorders(cx);
         self.send_watermarks(cx);
@@ -257,6 +261,7 @@ impl Replica {
         self.publish_peer_status(cx);
         self.open_view_if_newest(cx);
         self.follow_witnesses(cx);
+        self.laps.follow(cx, self.proposer_client.announcement().map_or(&[], |it| &it.laps));
         self.reconciled_lack = self.lack(cx.durable);
         self.report(cx);
         self.update_routes(cx);
@@ -306,7 +311,7 @@ impl Replica {
         if may_serve {
             view.follow_layout(cx);
         }
-        view.verify(cx, may_serve);
+        view.verify(cx, may_serve, self.laps.is_running());
         if may_serve && view.has_no_small_write_in_flight() && !cx.shared.writes.small.has_room() {
             self.admit_writes(cx, Class::Small);
         }
