@@ -26,7 +26,7 @@ fn killed_survivor() -> (Lab, Vec<u8>) {
 }
 
 fn write(lab: &Lab, offset: u64, data: &[u8]) {
-    let mut host = lab.connect("a", "v");
+    let mut host = lab.await_connection("a", "v");
     eventually("site a takes a write", || host.write(offset, data).is_ok());
 }
 
@@ -49,7 +49,9 @@ fn an_index_page_that_a_checkpoint_could_not_read_is_served_and_copied_later() {
     let (lab, data) = killed_survivor();
     // Recovery ends with a checkpoint, after which the journal can restore nothing.
     start_survivor(&lab);
-    eventually("site a serves", || lab.connect("a", "v").read(0, 4096).is_ok());
+    eventually("site a serves", || {
+        lab.try_connect("a", "v").and_then(|mut it| it.read(0, 4096)).is_ok()
+    });
     set_unreadable(&lab, "index.0", 0..MIB);
     write(&lab, 0, &data[..4096]);
     // No host reads, so only a checkpoint can have found the blocks.

@@ -287,7 +287,7 @@ fn stop_a_former_survivor_by_a_restore() -> (Lab, Vec<u8>, Vec<u8>) {
         lab.admin("catalog restore saved").output().unwrap().status.success()
     });
     eventually("the former survivor has stopped", || {
-        lab.connect("a", "v").read(0, 4 * KIB).is_err()
+        lab.try_connect("a", "v").and_then(|mut it| it.read(0, 4 * KIB)).is_err()
     });
     (lab, given_up, promoted)
 }

@@ -142,7 +142,7 @@ fn a_crossed_group_with_the_link_cut_is_promoted_only_where_that_helps() {
     eventually("site a is promoted", || lab.admin(PROMOTE).output().unwrap().status.success());
     lab.expect_contents("a", "v", &scene.v);
     lab.expect_contents("a", "w", &scene.w);
-    assert!(lab.connect("b", "v").read(0, 4 * KIB).is_err());
+    assert!(lab.try_connect("b", "v").and_then(|mut it| it.read(0, 4 * KIB)).is_err());
 }
 
 #[test]
@@ -200,13 +200,13 @@ fn a_promotion_that_borrows_an_image_says_which_volumes_go_back() {
 fn a_shard_whose_disks_were_both_replaced_is_diverged_only_on_request() {
     let scene = Scene::start("--nodes-per-site 2");
     let lab = &scene.lab;
+    let mut host = lab.connect("a", "v");
     for verb in ["kill", "wipe", "start"] {
         scene.control(verb, &[("a", 0), ("b", 0)]);
     }
     lab.expect_status_says(&["no image within reach (volumes: v)", "group promote g --site a"]);
     scene.expect_preview(&["volume v has no image", "w stays current", "--give-up-lost-volumes"]);
     lab.admin(&format!("{PROMOTE} --accept-older-image")).fails_saying("volume v has no image");
-    let mut host = lab.connect("a", "v");
     assert!(host.read(0, 4 * KIB).is_err());
 
     scene.give_up_v();

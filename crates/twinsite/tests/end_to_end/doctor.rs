@@ -104,7 +104,9 @@ fn a_survivor_needs_the_witness_only_while_the_sites_are_out_of_touch() {
     expect_failures(&lab, &["reporting", "reachability", "losing-a", "losing-b"]);
     lab.fill("a", "v", 0, 4 * KIB);
     lab.control("cut a b").succeeds();
-    eventually("it stops", || lab.connect("a", "v").write(0, &[1; 512]).is_err());
+    eventually("it stops", || {
+        lab.try_connect("a", "v").and_then(|mut it| it.write(0, &[1; 512])).is_err()
+    });
 }
 
 #[test]
@@ -149,7 +151,7 @@ fn a_gateway_that_lacks_its_nodes_addresses_is_reported() {
     std::fs::write(file, kept.join("[[nodes]]")).unwrap();
     lab.control("start a-gateway-0").succeeds();
 
-    assert!(lab.connect("a", "v").write(0, &[1; 512]).is_err());
+    assert!(lab.try_connect("a", "v").and_then(|mut it| it.write(0, &[1; 512])).is_err());
     assert!(finding(&expect_failures(&lab, &["hosts"]), "hosts").contains("a-gateway-0"));
     assert_ne!(lab.report("status")["summary"]["health"], "ok");
 }

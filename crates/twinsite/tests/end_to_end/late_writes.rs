@@ -95,7 +95,9 @@ fn beside_a_running_connection(
     new.write(0, &noise(2, PART)).unwrap();
     release(&lab, &mut old);
     // A gateway that has taken the old write carries it out before it can answer this read.
-    eventually("the gateway works again", || lab.connect("a", "v").read(0, PART).is_ok());
+    eventually("the gateway works again", || {
+        lab.try_connect("a", "v").and_then(|mut it| it.read(0, PART)).is_ok()
+    });
     old.socket.shutdown(Shutdown::Both).unwrap();
     let mut next = lab.connect("a", "v");
     eventually("the old write has ended", || next.write(SPAN, &noise(3, PART)).is_ok());

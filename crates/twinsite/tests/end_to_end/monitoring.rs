@@ -140,9 +140,10 @@ fn metrics_count_what_happened_and_name_no_group_or_volume() {
             && (0.04..0.05).contains(&metric(r#"twinsite_round_trip_seconds{from="a",to="b"}"#))
     });
 
+    let mut at_b = lab.connect("b", "needle-volume");
     lab.split(&[("needle-group", "a")]);
     lab.fill("a", "needle-volume", 0, 3 * MIB);
-    assert!(lab.connect("b", "needle-volume").read(0, 512).is_err());
+    assert!(at_b.read(0, 512).is_err());
     lab.wait_for_metric("manager-0", r#"twinsite_at_risk_bytes{site="a"}"#, 3 * MIB);
     lab.wait_for_metric("manager-0", r#"twinsite_groups{state="single-site"}"#, 1);
     eventually("the error and the arbitration are counted", || {

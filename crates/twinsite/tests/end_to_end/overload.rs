@@ -138,7 +138,9 @@ fn mirrors_that_fill_together_refuse_writes_and_let_space_be_freed() {
     lab.expect_status_says(&["WARNING", "Free space on a-node-0", "b-node-0: writes there get"]);
     lab.admin("volume delete junk").succeeds();
     lab.control("disk-fault a none").succeeds();
-    eventually("writes are taken again", || lab.connect("a", "v").write(0, &data).is_ok());
+    eventually("writes are taken again", || {
+        lab.try_connect("a", "v").and_then(|mut it| it.write(0, &data)).is_ok()
+    });
     lab.expect_mirrored("g", "v", &data);
     lab.control("disk-fault b none").succeeds();
     lab.expect_status_says(&["health: OK"]);

@@ -38,7 +38,10 @@ impl Scene {
         lab.wait_for_resync("g", |resync| copied(resync) >= 256 * KIB);
         lab.control("kill a-node-0").succeeds();
         eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
-        assert!(lab.connect("b", "v").read(0, 4 * KIB).is_err(), "it served without a promotion");
+        assert!(
+            lab.try_connect("b", "v").and_then(|mut it| it.read(0, 4 * KIB)).is_err(),
+            "it served without a promotion"
+        );
 
         let preview = lab.admin("group promote g --site b").output().unwrap();
         let stakes = String::from_utf8_lossy(&preview.stdout);
@@ -335,7 +338,9 @@ fn a_promoted_copy_saves_the_staged_block_that_its_image_has_lost() {
     let raw = Path::new(kept["volumes"][0]["path"].as_str().unwrap()).with_extension("raw");
     assert!(fs::read(raw).unwrap()[..4096] == new[..4096]);
     eventually("site b serves its old image", || {
-        lab.connect("b", "v").read(4 * KIB, 4 * KIB).is_ok_and(|read| read == old[4096..8192])
+        lab.try_connect("b", "v")
+            .and_then(|mut it| it.read(4 * KIB, 4 * KIB))
+            .is_ok_and(|read| read == old[4096..8192])
     });
     assert!(lab.connect("b", "v").read(0, 4 * KIB).is_err(), "a staged block was served");
 }

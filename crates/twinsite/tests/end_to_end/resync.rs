@@ -58,7 +58,9 @@ fn a_pause_holds_across_a_restart_without_the_manager() {
     for order in ["kill manager", "kill a-node-0", "start a-node-0", "heal"] {
         lab.control(order).succeeds();
     }
-    eventually("b forwards to a", || lab.connect("b", "v").read(0, 512).is_ok());
+    eventually("b forwards to a", || {
+        lab.try_connect("b", "v").and_then(|mut it| it.read(0, 512)).is_ok()
+    });
     lab.control("start manager").succeeds();
     assert_eq!(copied(&lab.wait_for_resync_state("g", "paused")), 0);
     lab.admin("resync resume").succeeds();
@@ -129,7 +131,10 @@ fn a_survivor_that_dies_midway_goes_on_where_it_was() {
     let before = copied(&lab.wait_for_resync_state("g", "copying"));
     lab.control("power-loss a-node-0").succeeds();
     eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
-    assert!(lab.connect("b", "v").read(0, 4 * KIB).is_err(), "a half-copied site served");
+    assert!(
+        lab.try_connect("b", "v").and_then(|mut it| it.read(0, 4 * KIB)).is_err(),
+        "a half-copied site served"
+    );
 
     let carried = lab.bytes_from_a_to_b();
     lab.control("start a-node-0").succeeds();

@@ -150,7 +150,7 @@ fn set_gateway_fault(lab: &Lab, fault: &str) {
 
 /// The members must not have logged as many entries again by the time that the gateway connects.
 fn write_many(lab: &Lab) {
-    let mut host = lab.connect("a", "v");
+    let mut host = lab.await_connection("a", "v");
     for _ in 0..20 {
         eventually("a write is taken", || host.write(0, &[7; BLOCK as usize]).is_ok());
     }

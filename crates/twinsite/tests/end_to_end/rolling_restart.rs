@@ -85,7 +85,7 @@ fn a_site_that_is_cut_off_during_its_maintenance_is_held_each_time() {
     lab.admin("volume create v --group g --size 1MiB").succeeds();
     lab.admin("wait witness").succeeds();
     stop_cleanly(&lab, "b-node-0");
-    let mut host = lab.connect("b", "v");
+    let mut host = lab.await_connection("b", "v");
     for _ in 0..2 {
         eventually("the host is forwarded", || host.write(0, &[1; 512]).is_ok());
         lab.control("cut a b").succeeds();
@@ -105,7 +105,7 @@ fn a_gateway_that_restarts_during_maintenance_holds_its_site_only_after_a_cut() 
     stop_cleanly(&lab, "b-node-0");
     stop_cleanly_now(&lab, "b-gateway-0");
     lab.control("start b-gateway-0").succeeds();
-    let mut host = lab.connect("b", "v");
+    let mut host = lab.await_connection("b", "v");
     eventually("the host is forwarded", || host.write(0, &[1; 512]).is_ok());
     assert_eq!(lab.group("g")["held_sites"], json!([]));
 
@@ -119,7 +119,7 @@ fn a_gateway_that_restarts_during_maintenance_holds_its_site_only_after_a_cut() 
     lab.fill("a", "v", 0, 4 * KIB);
     lab.control("start b-gateway-0").succeeds();
     eventually("the site is held", || {
-        assert!(lab.connect("b", "v").write(0, &[2; 512]).is_err());
+        assert!(lab.try_connect("b", "v").and_then(|mut it| it.write(0, &[2; 512])).is_err());
         lab.group("g")["held_sites"] == json!(["b"])
     });
 }

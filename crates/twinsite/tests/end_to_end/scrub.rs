@@ -44,7 +44,7 @@ fn verify_repairs_all_that_a_rotten_index_has_lost() {
     assert!(found["blocks_repaired"].as_u64().unwrap() > 1 << 17, "{found}");
     lab.control("kill a-node-0").succeeds();
     lab.wait_alone_at("g", "b");
-    let mut host = lab.connect("b", "v");
+    let mut host = lab.await_connection("b", "v");
     eventually("site b serves", || host.read(1023 * MIB, 4096).is_ok());
     for offset in offsets() {
         assert!(host.read(offset, 4096).is_ok_and(|read| read == noise(offset, 4096)), "{offset}");
@@ -106,7 +106,7 @@ fn blocks_that_a_checkpoint_finds_lost_are_repaired_without_being_asked() {
     ruin_the_index_at_site_b(&lab);
     let passes = || lab.group("g")["scrub"]["passes"].as_u64().unwrap();
     let before = passes();
-    let mut host = lab.connect("a", "v");
+    let mut host = lab.await_connection("a", "v");
     eventually("site a serves", || host.write(0, &data[..4096]).is_ok());
     eventually("a pass has ended", || passes() > before);
     lab.control("kill a-node-0").succeeds();

@@ -147,7 +147,9 @@ fn the_witness_believes_only_nodes_that_have_been_given_a_placement() {
     to_holders("start");
     for site in SITES {
         eventually("the volume is served", || {
-            lab.connect(site, "v").read(0, 4 * KIB).is_ok_and(|read| read == data)
+            lab.try_connect(site, "v")
+                .and_then(|mut it| it.read(0, 4 * KIB))
+                .is_ok_and(|read| read == data)
         });
     }
     lab.control("start manager").succeeds();

@@ -18,7 +18,7 @@ impl Lab {
 
     /// Writes noise from an offset on, and returns it.
     pub(crate) fn fill(&self, site: &str, volume: &str, offset: u64, len: u64) -> Vec<u8> {
-        let (data, mut host) = (noise(rand::random(), len), self.connect(site, volume));
+        let (data, mut host) = (noise(rand::random(), len), self.await_connection(site, volume));
         for (index, part) in (0..).zip(data.chunks(MIB as usize)) {
             // The gateway may be the last to learn who serves.
             eventually("a write is taken", || host.write(offset + index * MIB, part).is_ok());
@@ -28,7 +28,7 @@ impl Lab {
 
     #[track_caller]
     pub(crate) fn expect_contents(&self, site: &str, volume: &str, expected: &[u8]) {
-        let mut host = self.connect(site, volume);
+        let mut host = self.await_connection(site, volume);
         for (index, part) in (0..).zip(expected.chunks(MIB as usize)) {
             let mut read = None;
             eventually("a read is served", || {

@@ -8,7 +8,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use twinsite_audit::cores::{Cores, PER_LAB};
 
-use super::nbd::Connection;
+use super::nbd::{Connection, Failure};
 use super::{Expect, PATIENCE, command, eventually};
 
 pub(crate) const TWINSITE: &str = env!("CARGO_BIN_EXE_twinsite");
@@ -113,7 +113,22 @@ impl Lab {
 
     #[track_caller]
     pub(crate) fn connect(&self, site: &str, volume: &str) -> Connection {
-        Connection::open(&self.gateway(site), volume).unwrap()
+        self.try_connect(site, volume).unwrap()
+    }
+
+    /// A site that does not serve refuses the handshake.
+    pub(crate) fn try_connect(&self, site: &str, volume: &str) -> Result<Connection, Failure> {
+        Connection::open(&self.gateway(site), volume)
+    }
+
+    #[track_caller]
+    pub(crate) fn await_connection(&self, site: &str, volume: &str) -> Connection {
+        let mut connection = None;
+        eventually("a handshake succeeds", || {
+            connection = self.try_connect(site, volume).ok();
+            connection.is_some()
+        });
+        connection.unwrap()
     }
 
     fn print_logs(&self) {

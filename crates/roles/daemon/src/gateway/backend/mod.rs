@@ -270,7 +270,11 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
         let if_open =
             |act: &dyn Fn(&Rc<Connection>)| self.connections.borrow().get(&id).map_or((), act);
         match effect {
-            HostEffect::Greet(greeting) => if_open(&|it| it.greet(greeting)),
+            HostEffect::Greet(greeting) => if_open(&|it| {
+                let is_unserved = greeting == Err(Failure::Unavailable);
+                self.monitor.borrow_mut().vitals.unserved += u64::from(is_unserved);
+                it.greet(greeting);
+            }),
             HostEffect::Record(record) => if_open(&|it| it.record(record)),
             HostEffect::Admitted => if_open(&|it| it.admitted.notify_waiters()),
             HostEffect::Check(check, proof) => if_open(&|it| it.start_check(check, proof)),

@@ -188,6 +188,7 @@ async fn failures_are_eio_and_the_connection_goes_on() {
 async fn a_handshake_names_the_shards_size_or_fails_although_the_volume_is_listed() {
     with_scene(async |mut scene| {
         assert!(scene.connect(Err(Failure::Unavailable)).await.is_none());
+        assert_eq!(scene.backend.monitor.borrow().vitals.unserved, 1);
         assert_eq!(scene.connect(described(8192)).await.unwrap().size, 8192);
     })
     .await;
