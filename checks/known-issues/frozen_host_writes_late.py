@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""L7. A host's write is held up on a connection that stays open. The host is replaced, the block of a shared volume is rewritten,
-and the old write then arrives. CONTROL=1 makes the volume exclusive."""
+"""L7. The write of a host without a grant is held up on a connection that stays open. The host is replaced, the block is rewritten,
+and the old write then arrives. The script of the same name in ../guests is its control."""
 from hosts import *
 
 def stage():
     lab = Lab(); lab.make()
-    if control(): lab.ts("volume", "set", "v", "--access", "exclusive")
     relay = Relay(gateway(lab, "a"))
     old = Nbd(relay.address, "v"); assert old.write(0, FIRST) == 0
     relay.held = True; old.send(1, 0, 4096, OLD)

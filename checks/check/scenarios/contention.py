@@ -75,8 +75,7 @@ async def growth_among_faults(s):
     for _ in rounds(s):
         mix = Mix(s)
         mix.take("manager-0")  # One that has just started does not wait for the gateways that its last run had answered.
-        with s.open_bug():
-            await (await mix.run(s.rng.uniform(5, 10), [grow], [connect], [connect], [connect]))
+        await (await mix.run(s.rng.uniform(5, 10), [grow], [connect], [connect], [connect]))
         if not await s.recover():
             return
     s.measure("handshakes", handshakes, least=1)

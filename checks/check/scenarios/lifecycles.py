@@ -352,8 +352,8 @@ async def life_of_groups(s, options):
 class Guests:
     """Guests of one volume, each at a gateway of its own. One that has been replaced goes on writing, and reconnects as it likes."""
 
-    def __init__(self, s, volume):
-        self.s, self.volume = s, volume
+    def __init__(self, s, volume, has_seats=False):
+        self.s, self.volume, self._has_seats = s, volume, has_seats
         self._numbers, self._running, self._writer, self._free = itertools.count(), {}, None, []
         self.replaced = 0
 
@@ -376,7 +376,8 @@ class Guests:
     async def _begin(self):
         """Starts a guest at the next gateway. Returns it with its first write that was acknowledged, or None."""
         site, index = self._free.pop()
-        guest, deadline = self.s.host(f"guest-{next(self._numbers)}", site, self.volume, gateway=index), self.s.recorder.now() + 6
+        name, deadline = f"guest-{next(self._numbers)}", self.s.recorder.now() + 6
+        guest = self.s.guest(name, site, self.volume, index, starts_cold=True, seat=name if self._has_seats else None)
         while self.s.recorder.now() < deadline:
             with contextlib.suppress(ConnectionError):
                 request = await (await guest.connect(patience=0)).submit("write", *blocks(0)[0])
@@ -420,7 +421,7 @@ class Guests:
 async def life_of_guests(s, options):
     """Guests replace one another by takeovers and detachments, while witnesses, gateways and the manager also lose their disks."""
     exclusive = Guests(s, await s.create_volume("x", "g", "--access", "exclusive", size=16 * MIB))
-    shared = Guests(s, await s.create_volume("y", "g", size=16 * MIB))
+    shared = Guests(s, await s.create_volume("y", "g", "--access", "shared", size=16 * MIB), has_seats=True)
     operator = await set_up(s, options, second_group=False)
 
     for _ in rounds(s):
@@ -440,7 +441,6 @@ async def life_of_guests(s, options):
         await gather(exclusive.end_round(), shared.end_round())
         await sleep(2.5)  # Until writes that have failed can no longer land.
         await s.read_everything(s.rng.choice("ab"), "final")
-        await insist(s, "volume", "unfence", "x")
     s.measure("guests that were replaced", exclusive.replaced + shared.replaced, least=1)
 
 

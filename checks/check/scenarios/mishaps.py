@@ -10,7 +10,7 @@ from recorder.sectors import MIB, SECTOR
 from recorder.shim import CALLS
 from recorder.stage import other
 
-from . import TWO_COPIES, TWO_NODES, TWO_SHARDS, scenario
+from . import TWO_COPIES, TWO_NODES, TWO_SHARDS, guest_scenario, scenario
 from .catalog import back_up, empty_catalog
 from .hosts import TWO_GATEWAYS, begin_writing, blocks, cut_off, read_back, send, take_over, write
 from .rot import must_keep, rot_write, write_old_blocks
@@ -264,12 +264,12 @@ async def mishap_rot_and_moves(s):
         await s.command("group", "diverged", "g", "--discard", expect=None)
 
 
-@scenario(lab=TWO_GATEWAYS)
+@guest_scenario(also_without=True, lab=TWO_GATEWAYS)
 async def mishap_name_used_again(s):
     """A volume is deleted and made again while a site or a gateway misses both. No host may be given the other's data."""
-    volume = await s.create_volume("x", "g", size=16 * MIB)
+    volume = await s.create_volume("x", "g", "--access", "shared", size=16 * MIB)
     for round in range(1, 7):
-        old = [s.host(f"old-{round}-{site}", site, volume, gateway=1) for site in "ab"]
+        old = [s.guest(f"old-{round}-{site}", site, volume, gateway=1, seat=site) for site in "ab"]
         for host in old:
             await begin_writing(s, host, blocks(0))
         await (s.lab.cut("a", "b") if round % 2 else s.lab.power_loss("b-node-0"))
@@ -277,8 +277,8 @@ async def mishap_name_used_again(s):
         await (s.lab.pause("b-gateway-1") if round % 3 else s.lab.cut("b-gateway-1", "manager-0"))
         held_up = await send(old[1], blocks(1))
         del s.volumes[volume.name]
-        await s.command("volume", "delete", "x")
-        await s.command("volume", "create", "x", "--group", "g", "--size", 16 * MIB * SECTOR)
+        await s.command("volume", "delete", "x", "--force")
+        await s.command("volume", "create", "x", "--group", "g", "--size", 16 * MIB * SECTOR, "--access", "shared")
         volume = s.track_volume(f"x-{round}", "g", 16 * MIB, loaded=False)
         volume.export = "x"
         new = s.host(f"new-{round}", "a", volume, gateway=1)
@@ -286,8 +286,10 @@ async def mishap_name_used_again(s):
         await s.recover()
         await held_up
         for host in old:
-            if host.is_connected:  # A new connection would rightly reach the new volume.
-                await write(host, blocks(2))
+            if host.is_connected or s.kind_of_guest:  # Without a grant, a new connection would reach the new volume.
+                with contextlib.suppress(ConnectionError):
+                    await host.connect(patience=1)
+                    await write(host, blocks(2))
             host.drop()
         await sleep(1)
         for site in "ab":
@@ -362,35 +364,33 @@ async def shard_lost_at_both_sites(s):
     await s.promote("a", "--give-up-lost-volumes", lossless=True)
 
 
-@scenario(lab=TWO_GATEWAYS)
-async def exclusive_unfence_spares_no_connection(s):
-    """`volume unfence` lets new connections in. A fenced one stays fenced, with the writes that are held up in its gateway."""
+@guest_scenario(lab=TWO_GATEWAYS)
+async def exclusive_release_spares_no_connection(s):
+    """`volume release` leaves the volume without a holder. A fenced host stays fenced, with the writes that are held up in its gateway."""
     volume = await s.create_volume("x", "g", "--access", "exclusive")
     for round in range(2):
-        old, new = s.host(f"old-{round}", "b", volume, gateway=1), s.host(f"new-{round}", "a", volume, gateway=1)
+        old, new = s.guest(f"old-{round}", "b", volume, gateway=1), s.guest(f"new-{round}", "a", volume, gateway=1)
         await begin_writing(s, old, blocks(round))
         await (cut_off(s, "b-gateway-1") if round else s.lab.pause("b-gateway-1"))
         held_up = await send(old, blocks(round))
         await take_over(s, old, new, blocks(round))
-        await s.command("volume", "unfence", "x")
+        await s.command("volume", "release", "x")
         await s.recover()
         await held_up
         await write(old, blocks(round))
         await read_back(new)
         old.drop()
-        new.drop("goodbye")  # A writer that is lost would be fenced by the next round's first write.
-        await sleep(0.5)
-        await s.command("volume", "unfence", "x")
+        new.drop()
 
 
-@scenario(lab=TWO_GATEWAYS)
+@guest_scenario(lab=TWO_GATEWAYS)
 async def fences_outlive_disks(s):
     """A takeover and a detachment are made at a survivor. Then the catalog goes back, and each node is refilled in turn."""
-    exclusive, shared = await s.create_volume("x", "g", "--access", "exclusive"), await s.create_volume("y", "g")
+    exclusive, shared = await s.create_volume("x", "g", "--access", "exclusive"), await s.create_volume("y", "g", "--access", "shared")
     await s.command("volume", "attach", "y", "--host", "b-gateway-1")
     await sleep(2)
-    olds = [s.host(f"old-{volume.name}", "b", volume, gateway=1) for volume in (exclusive, shared)]
-    news = [s.host(f"new-{volume.name}", "a", volume, gateway=1) for volume in (exclusive, shared)]
+    olds = [s.guest(f"old-{volume.name}", "b", volume, gateway=1, seat=seat) for volume, seat in ((exclusive, None), (shared, "old"))]
+    news = [s.guest(f"new-{volume.name}", "a", volume, gateway=1, seat=seat) for volume, seat in ((exclusive, None), (shared, "new"))]
     for old in olds:
         await begin_writing(s, old, blocks(0))
     saved = await s.lab.save_disk("manager-0")

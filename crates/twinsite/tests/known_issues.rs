@@ -69,8 +69,6 @@ macro_rules! expected_to_fail {
 expected_to_fail! {
     frozen_host_writes_late: ByTiming,
     resent_write_applied_twice: ByTiming,
-    hosts_without_certificates_are_one_writer: Always,
-    replaced_client_reconnects: ByTiming,
     borrowed_image_breaks_write_order: Always,
     survivor_and_witness_both_go_back: Always,
     split_is_forgotten_without_the_manager: ByTiming,
@@ -82,7 +80,6 @@ expected_to_fail! {
     new_authority_and_lost_catalog_forget_a_removal: ByTiming,
     overload_gives_eio: ByTiming,
     connections_at_once_get_eio: ByTiming,
-    unfence_lets_no_new_client_in: ByTiming,
     rolling_restart_fails_a_long_write: ByTiming,
     rolling_restart_on_a_full_link: ByTiming,
     both_sites_dip_one_returns: Always,

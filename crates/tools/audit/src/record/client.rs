@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use super::nbd::{Command, Connection};
-use super::{Recorder, SECTOR};
+use super::{Recorder, Route, SECTOR};
 use crate::history::{Action, GuestId, Op, Outcome, Site, Time, Value, Values, VolumeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +21,7 @@ pub struct Client<'r> {
     recorder: &'r Recorder,
     site: Site,
     guest: Option<GuestId>,
+    route: Route,
     volume: VolumeId,
     connection: Option<(Connection, Time)>,
     requests_sent: u64,
@@ -43,12 +44,13 @@ struct Pending {
 
 impl<'r> Client<'r> {
     pub fn new(recorder: &'r Recorder, site: Site, volume: VolumeId) -> Self {
-        Client { recorder, site, guest: None, volume, connection: None, requests_sent: 0 }
+        let route = Route::over_tcp(recorder.volume(volume).name.clone());
+        Client { recorder, site, guest: None, route, volume, connection: None, requests_sent: 0 }
     }
 
     /// Records its requests as those of `guest`.
-    pub fn of_guest(self, guest: GuestId) -> Self {
-        Client { guest: Some(guest), ..self }
+    pub fn of_guest(self, guest: GuestId, route: Route) -> Self {
+        Client { guest: Some(guest), route, ..self }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -58,8 +60,7 @@ impl<'r> Client<'r> {
     pub fn connect(&mut self) -> io::Result<()> {
         if self.connection.is_none() {
             let opened = self.recorder.now();
-            let export = &self.recorder.volume(self.volume).name;
-            let connection = Connection::open(self.recorder.gateway(self.site), export)?;
+            let connection = self.route.open(self.recorder.gateway(self.site))?;
             self.connection = Some((connection, opened));
         }
         Ok(())

@@ -1,17 +1,18 @@
 //! A virtual machine's client of one volume, which goes on writing after it has been fenced.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::{Client, Recorder, Request, eventually};
-use crate::history::{GuestId, Op, Site, Time, VolumeId};
+use super::{Client, Recorder, Request, Route, eventually};
+use crate::history::{GuestId, Site, Time, VolumeId};
 
 /// So few that all guests keep writing and reading the same ones.
 const SECTORS: u64 = 256;
@@ -19,17 +20,14 @@ const QUEUE_DEPTH: usize = 8;
 const THINK_TIME: Duration = Duration::from_millis(10);
 const BACK_OFF: Duration = Duration::from_millis(100);
 
-/// Whether a guest connects again by itself when its connection breaks, as QEMU can.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reconnects {
-    Yes,
-    No,
-}
-
+/// It connects again by itself when its connection breaks, as QEMU can.
 /// Dropping it stops the guest, once its last requests are answered.
 pub struct Guest {
     pub id: GuestId,
     recorder: Arc<Recorder>,
+    pub site: Site,
+    /// How often its gateway has answered a whole queue of requests, or refused its handshake.
+    attempts: Arc<AtomicU64>,
     stop: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
@@ -39,46 +37,48 @@ impl Guest {
         recorder: &Arc<Recorder>,
         id: GuestId,
         (site, volume): (Site, VolumeId),
-        reconnects: Reconnects,
+        route: Route,
         seed: u64,
     ) -> Guest {
         let stop = Arc::<AtomicBool>::default();
-        let (shared, stopped) = (recorder.clone(), stop.clone());
+        let attempts = Arc::<AtomicU64>::default();
+        let (shared, stopped, count) = (recorder.clone(), stop.clone(), attempts.clone());
         let thread = thread::spawn(move || {
             let mut rng = StdRng::seed_from_u64(seed ^ id.0 as u64);
-            let mut client = Client::new(&shared, site, volume).of_guest(id);
-            let mut has_connected = false;
+            let mut client = Client::new(&shared, site, volume).of_guest(id, route);
             while !stopped.load(Ordering::Relaxed) {
-                has_connected |= client.connect().is_ok();
+                let is_refused =
+                    client.connect().is_err_and(|it| it.kind() == ErrorKind::PermissionDenied);
                 let requests = (0..QUEUE_DEPTH).map(|_| any_request(&mut rng)).collect();
                 let succeeded = client.is_connected() && client.ask_at_once(requests);
-                if has_connected && !client.is_connected() && reconnects == Reconnects::No {
-                    return;
-                }
+                count.fetch_add((is_refused || client.is_connected()).into(), Ordering::Relaxed);
                 thread::sleep(if succeeded { THINK_TIME } else { BACK_OFF });
             }
         });
-        Guest { id, recorder: recorder.clone(), stop, thread: Some(thread) }
+        Guest { id, recorder: recorder.clone(), site, attempts, stop, thread: Some(thread) }
     }
 
     /// Waits until a write issued after this call has been acknowledged, and returns when it was.
     pub fn await_write(&self) -> Result<Time> {
-        self.await_op("a write to be acknowledged", Op::is_acknowledged_write)
-    }
-
-    /// Waits until a read issued after this call has succeeded. A guest that is fenced can read, so
-    /// this shows that its writes reach a site that serves.
-    pub fn await_read(&self) -> Result<Time> {
-        self.await_op("a read to succeed", |op| op.succeeded() && op.written().is_none())
-    }
-
-    fn await_op(&self, what: &str, wanted: impl Fn(&Op) -> bool) -> Result<Time> {
         let (since, recorded) = (self.recorder.now(), self.recorder.history().ops.len());
-        eventually(what, || {
+        eventually("a write to be acknowledged", || {
             let history = self.recorder.history();
             let mut ours = history.ops[recorded..].iter().filter(|op| op.guest == Some(self.id));
-            let found = ours.find(|op| op.start > since && wanted(op));
+            let found = ours.find(|op| op.start > since && op.is_acknowledged_write());
             found.map(|op| op.end).with_context(|| format!("{:?} has had none", self.id))
+        })
+    }
+
+    /// Waits until its gateway has answered an attempt that began after this call.
+    pub fn await_attempt(&self) -> Result<()> {
+        let before = self.attempts.load(Ordering::Relaxed);
+        eventually("a guest to be answered", || {
+            ensure!(
+                self.attempts.load(Ordering::Relaxed) > before + 1,
+                "{:?} has not been",
+                self.id
+            );
+            Ok(())
         })
     }
 }

@@ -4,6 +4,7 @@ mod client;
 mod guest;
 mod load;
 mod nbd;
+mod route;
 mod sector;
 
 use std::collections::HashMap;
@@ -17,8 +18,9 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, bail};
 
 pub use self::client::{Client, InFlight, Request};
-pub use self::guest::{Guest, Reconnects};
+pub use self::guest::Guest;
 pub use self::load::{BUSY_SECTORS, Load, Pattern};
+pub use self::route::Route;
 use self::sector::Place;
 pub use self::sector::SECTOR;
 use crate::history::{

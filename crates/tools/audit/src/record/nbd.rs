@@ -1,7 +1,9 @@
 //! Just enough of an NBD client: fixed newstyle, `NBD_OPT_GO` and simple replies.
 
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -31,20 +33,25 @@ pub(super) enum Command {
 }
 
 pub(super) struct Connection {
-    stream: TcpStream,
+    stream: File,
 }
 
 impl Connection {
     pub(super) fn open(address: SocketAddr, export: &str) -> io::Result<Connection> {
         let stream = TcpStream::connect_timeout(&address, GIVE_UP_AFTER)?;
         stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(GIVE_UP_AFTER))?;
-        stream.set_write_timeout(Some(GIVE_UP_AFTER))?;
         sockopt::set_tcp_keepidle(&stream, PROBE_EVERY)?;
         sockopt::set_tcp_keepintvl(&stream, PROBE_EVERY)?;
         sockopt::set_tcp_keepcnt(&stream, GIVE_UP_AFTER.div_duration_f32(PROBE_EVERY) as u32)?;
         sockopt::set_socket_keepalive(&stream, true)?;
-        let mut connection = Connection { stream };
+        Connection::over(stream.into(), export)
+    }
+
+    pub(super) fn over(socket: OwnedFd, export: &str) -> io::Result<Connection> {
+        for direction in [sockopt::Timeout::Recv, sockopt::Timeout::Send] {
+            sockopt::set_socket_timeout(&socket, direction, Some(GIVE_UP_AFTER))?;
+        }
+        let mut connection = Connection { stream: socket.into() };
         connection.negotiate(export)?;
         Ok(connection)
     }
@@ -68,7 +75,10 @@ impl Connection {
             let (kind, length) = (self.take_u32()?, self.take_u32()?);
             let mut body = Vec::new();
             (&self.stream).take(length.into()).read_to_end(&mut body)?;
-            expect(kind & REP_ERROR_BIT == 0, &String::from_utf8_lossy(&body))?;
+            if kind & REP_ERROR_BIT != 0 {
+                let reason = String::from_utf8_lossy(&body);
+                return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
+            }
             if kind == REP_ACK {
                 return Ok(());
             }

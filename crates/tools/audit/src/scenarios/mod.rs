@@ -17,6 +17,7 @@ mod witness;
 
 use anyhow::Result;
 
+use self::fences::Listener::{Socket, Tcp};
 pub use self::runner::{Options, Report};
 use crate::stage::{Fault, Plan, Stage};
 
@@ -151,9 +152,16 @@ pub const ALL: &[Scenario] = &[
     scenario!(two_faults::witness_and_node_lost_node_returns).on(TWO_COPIES),
     scenario!(two_faults::both_sites_dip_one_returns).on(TWO_COPIES),
     scenario!(two_faults::both_sites_dip_one_returns_on_an_old_disk).on(TWO_COPIES),
-    scenario!(fences::fenced_writers),
-    Scenario::new("fenced_writers_two_copies", fences::fenced_writers).on(TWO_COPIES),
-    scenario!(fences::fences_outlive_promotion),
+    Scenario::new("fenced_writers_socket", |it| fences::fenced_writers(it, Socket)),
+    Scenario::new("fenced_writers_tcp", |it| fences::fenced_writers(it, Tcp)),
+    Scenario::new("fenced_writers_two_copies_socket", |it| fences::fenced_writers(it, Socket))
+        .on(TWO_COPIES),
+    Scenario::new("fenced_writers_two_copies_tcp", |it| fences::fenced_writers(it, Tcp))
+        .on(TWO_COPIES),
+    Scenario::new("fences_outlive_promotion_socket", |it| {
+        fences::fences_outlive_promotion(it, Socket)
+    }),
+    Scenario::new("fences_outlive_promotion_tcp", |it| fences::fences_outlive_promotion(it, Tcp)),
     scenario!(soak::soak),
     Scenario::new("soak_two_copies", soak::soak).on(TWO_COPIES),
     Scenario::new("soak_two_witnesses", soak::soak).on(TWO_WITNESSES),

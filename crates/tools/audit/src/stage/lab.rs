@@ -25,6 +25,7 @@ pub(crate) struct Process {
     pub(crate) site: Option<String>,
     pub(crate) pid: Option<i32>,
     nbd: Option<SocketAddr>,
+    nbd_socket: Option<PathBuf>,
 }
 
 impl Process {
@@ -79,6 +80,18 @@ impl Lab {
     /// Runs `twinsite --lab D ARGS`.
     pub(crate) fn admin(&self, args: &[&str]) -> Result<String> {
         run(Command::new(&self.binary).arg("--lab").arg(&self.dir).args(args))
+    }
+
+    /// Returns the export name that carries the new grant.
+    pub(crate) fn claim(&self, site: Site, export: &str, options: &[&str]) -> Result<String> {
+        let gateway = self.gateways()?[site as usize].to_string();
+        let mut command = Command::new(&self.binary);
+        command.args(["claim", export, "--gateway", &gateway]).args(options);
+        Ok(eventually("a claim to be granted", || run(&mut command))?.trim().to_owned())
+    }
+
+    pub(crate) fn socket_of(&self, name: &str) -> Result<PathBuf> {
+        self.process(name)?.nbd_socket.with_context(|| format!("{name} has no Unix socket"))
     }
 
     pub(crate) fn status(&self) -> Result<Vec<GroupStatus>> {
