@@ -23,10 +23,10 @@ use super::{
 use crate::Name;
 
 // Bodies are postcard, which cannot skip unknown fields, so any change needs a new version here.
-pub const NODE_PATH: &str = "/sync/11/node";
+pub const NODE_PATH: &str = "/sync/12/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/13/gateway";
-pub const WITNESS_PATH: &str = "/sync/8/witness";
+pub const WITNESS_PATH: &str = "/sync/9/witness";
 
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);
@@ -188,4 +188,16 @@ pub enum WitnessOrder {
     /// witness gets from a manager, and is repeated after a restore, before a promotion, and for
     /// an unavailable group of which the witness has missed a change.
     Recall(Vec<Recollection>),
+}
+
+#[test]
+fn the_format_is_pinned() {
+    use twinsite_formats::pin_message;
+    use twinsite_protocol::types::ids::{GatewayId, NodeId, WitnessId};
+
+    type Exchange<Id, Body, Order> = (Call<Id, Body>, Reply<Order>);
+    pin_message::<Exchange<NodeId, NodeReport, NodeOrder>>("sync-node", NODE_PATH);
+    pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway", GATEWAY_PATH);
+    pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness", WITNESS_PATH);
+    pin_message::<super::Upload>("sync-excerpt", EXPORT_CHUNK_PATH);
 }

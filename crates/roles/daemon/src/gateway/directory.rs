@@ -1,11 +1,15 @@
 //! The gateway's copy of the manager's directory of volumes.
 
+use std::collections::HashMap;
 use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use twinsite_api::sync::{self, Contact, Directory, Listing, SyncThread};
+use twinsite_api::sync::{self, Contact, Directory, GatewayStatus, Listing, SyncThread};
+use twinsite_protocol::gateway::ConnectionId;
+use twinsite_protocol::types::ids::VolumeId;
 use twinsite_settings::GatewaySettings;
 
 use super::cache;
@@ -24,6 +28,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Volumes {
     directory: watch::Receiver<Directory>,
     refresh_wait_until: Instant,
+    /// The volume of each connection, which the thread reports to the manager.
+    open: Arc<Mutex<HashMap<ConnectionId, VolumeId>>>,
 }
 
 impl Volumes {
@@ -33,7 +39,7 @@ impl Volumes {
         manager: &Contact,
     ) -> io::Result<(Volumes, SyncThread)> {
         let (dir, saver) = (settings.dir.clone(), Saver::start("save-directory")?);
-        let cached = cache::load(&dir);
+        let cached = cache::load(&dir)?;
         let (publisher, directory) = watch::channel(cached.clone());
         let publish = move |directory: &Directory| {
             publisher.send_replace(directory.clone());
@@ -42,12 +48,27 @@ impl Volumes {
                 tracing::warn!(%error, "cannot cache the directory");
             }
         };
-        let thread = sync::gateway(manager, settings.id, cached, publish, |_| {});
-        Ok((Volumes::new(directory), thread))
+        let volumes = Volumes::new(directory);
+        let (has_socket, serves_unattached) =
+            (settings.socket().is_some(), settings.serve_unattached);
+        let reported = volumes.clone();
+        let status = move || {
+            let open = reported.open().values().copied().collect();
+            Some(GatewayStatus { open, has_socket, serves_unattached })
+        };
+        Ok((volumes, sync::gateway(manager, settings.id, cached, publish, status)))
     }
 
     pub(super) fn new(directory: watch::Receiver<Directory>) -> Volumes {
-        Volumes { directory, refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT }
+        Volumes {
+            directory,
+            refresh_wait_until: Instant::now() + CACHE_REFRESH_WAIT,
+            open: Arc::default(),
+        }
+    }
+
+    pub(super) fn open(&self) -> MutexGuard<'_, HashMap<ConnectionId, VolumeId>> {
+        self.open.lock().expect("no thread panics with the lock")
     }
 
     pub(super) fn current(&self) -> watch::Ref<'_, Directory> {
@@ -84,21 +105,18 @@ pub(super) mod tests {
     use super::*;
 
     /// From names, ids and sizes, all in one group.
-    pub(in crate::gateway) fn directory_of(volumes: &[(&str, u64, u64)]) -> Directory {
-        let listed = |&(name, id, size): &(&str, u64, u64)| {
+    pub(in crate::gateway) fn directory_of(volumes: &[(&str, u64)]) -> Directory {
+        let listed = |&(name, id): &(&str, u64)| {
             let address =
                 VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(id) };
             (
                 name.parse().unwrap(),
                 Listing {
                     address,
-                    size,
                     placements: Vec::new(),
                     revision: 1,
                     hosts: [].into(),
-                    access: Default::default(),
                     revoked: Default::default(),
-                    growth: None,
                 },
             )
         };
@@ -107,20 +125,22 @@ pub(super) mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lookup_gives_the_manager_a_moment_but_works_without_it() {
-        let (publisher, directory) = watch::channel(directory_of(&[("v", 1, 512)]));
+        let (publisher, directory) = watch::channel(directory_of(&[("v", 1)]));
         let volumes = Volumes::new(directory);
-        let size_after = async |name, news| {
+        let id_after = async |name, news| {
             let publish = async {
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 publisher.send_replace(directory_of(news));
             };
-            tokio::join!(volumes.find(name, |_| true), publish).0.map(|listing| listing.size)
+            tokio::join!(volumes.find(name, |_| true), publish)
+                .0
+                .map(|listing| listing.address.volume.0)
         };
-        assert_eq!(size_after("v", &[("v", 1, 1024)]).await, Some(1024));
-        assert_eq!(size_after("w", &[("w", 2, 2048)]).await, Some(2048));
+        assert_eq!(id_after("v", &[("v", 2)]).await, Some(2));
+        assert_eq!(id_after("w", &[("w", 3)]).await, Some(3));
         assert_eq!(volumes.find("v", |_| true).await, None);
 
-        let (_silent, cached) = watch::channel(directory_of(&[("v", 1, 512)]));
+        let (_silent, cached) = watch::channel(directory_of(&[("v", 1)]));
         assert!(Volumes::new(cached).find("v", |_| true).await.is_some());
     }
 }

@@ -10,13 +10,15 @@
 //! 5. Two other threads write and sync the `points` at which writes have committed.
 //! 6. The backend answers the NBD request.
 //!
-//! The `directory` says which nodes hold each volume, and `listen` which hosts may use it.
+//! The `directory` says which nodes hold each volume, `listen` which hosts may use it, and `records`
+//! which grant each local process has.
 
 mod backend;
 mod cache;
 mod directory;
 mod listen;
 mod points;
+mod records;
 mod saved;
 mod saver;
 mod translate;
@@ -40,9 +42,10 @@ use self::backend::NbdBackend;
 use self::directory::Volumes;
 use self::listen::ExportAcl;
 use self::points::PointsFile;
+use self::records::Records;
 use self::saver::Saver;
 use crate::monitor::Monitor;
-use crate::{Args, process, removals};
+use crate::{Args, checksummed, format_12, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let backend = Rc::new(OnceCell::new());
@@ -62,16 +65,24 @@ async fn serve(
 ) -> anyhow::Result<Infallible> {
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
+    let has_run_before = settings.dir.read_dir().is_ok_and(|mut files| files.next().is_some());
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
-    let listener = listen::listen(&settings).await?;
+    // Every file is read before any is written, in case one has an unknown format.
+    let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
+    let (points_file, points) = PointsFile::open(&settings.dir)?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let saver = Saver::start("save-removals")?;
     let (removals, revocations) =
-        removals::load_with(&settings.dir, &credential, move |save| saver.run(save));
+        removals::load_with(&settings.dir, &credential, move |save| saver.run(save))?;
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
     let (volumes, _manager) = Volumes::follow(&settings, &manager)?;
+    let listener = listen::listen(&settings).await?;
+    let records = settings
+        .socket()
+        .map(|socket| Records::open(socket, &settings.dir, has_run_before))
+        .transpose()?;
     let revoked = revocations.subscribe();
     let network = Network::start(Options {
         credential,
@@ -86,22 +97,26 @@ async fn serve(
     }));
     tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
 
-    let (cuts, (points_file, points)) =
-        (watch::Sender::default(), PointsFile::open(&settings.dir)?);
-    let saved = Saved {
-        points: points.clone(),
-        cuts: saved::keep(&settings.dir, saved::CUTS, cuts.subscribe()),
-    };
+    let (saved, cuts) = (Saved { points: points.clone(), cuts }, watch::Sender::default());
+    saved::keep(&settings.dir, saved::CUTS, cuts.subscribe());
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now(), saved);
     let busy_poll = process::busy_poll(settings.poll);
     let backend = Rc::new(NbdBackend::new(gateway, cuts, volumes, acl, monitor, busy_poll));
     started.get_or_init(|| backend.clone());
     backend.keep_points(points_file);
     backend.follow_groups_of(&points);
+    if let Some(records) = records.map(Rc::new) {
+        backend.keep_records(records.clone());
+        spawn_local(records.keep_swept());
+    }
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
     spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
+    // systemd then starts the guests.
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot tell systemd that the gateway is up");
+    }
     match drive(backend.machine(), network, &*backend).await? {}
 }
 
