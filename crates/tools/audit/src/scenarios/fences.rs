@@ -168,6 +168,9 @@ impl Guests {
     fn await_reconnections(self, stage: &Stage) -> Result<()> {
         self.carry_on(stage)?;
         stage.hold(PAST_ANY_LEASE);
+        self.await_service(stage)?;
+        // The copies are compared through both gateways, and a detached one cannot read.
+        attach(stage, self.attached, self.site.other())?;
         self.await_service(stage)
     }
 
@@ -187,10 +190,7 @@ fn start_pair(
     first: usize,
     (listener, takeover): (Listener, Takeover),
 ) -> Result<[Guest; 2]> {
-    // `volume attach` waits only for the gateways that the manager hears.
-    await_listed(stage, &["status"], "gateways", &gateway(site), ("reachable", true.into()))?;
-    let attached = &stage.recorder.volume(volumes[1]).name;
-    stage.lab.admin(&["volume", "attach", attached, "--host", &gateway(site)])?;
+    attach(stage, volumes[1], site)?;
     let start = |n: usize, export: String| -> Result<Guest> {
         let claim = |options| stage.lab.claim(site, &export, options);
         let route = match (listener, takeover) {
@@ -205,8 +205,15 @@ fn start_pair(
         };
         Ok(Guest::start(&stage.recorder, GuestId(first + n), (site, volumes[n]), route, stage.seed))
     };
-    let exclusive = stage.recorder.volume(volumes[0]).name.clone();
+    let [exclusive, attached] = volumes.map(|it| stage.recorder.volume(it).name.clone());
     Ok([start(0, exclusive)?, start(1, format!("{attached}/guest-{first}"))?])
+}
+
+fn attach(stage: &Stage, volume: VolumeId, site: Site) -> Result<()> {
+    // `volume attach` waits only for the gateways that the manager hears.
+    await_listed(stage, &["status"], "gateways", &gateway(site), ("reachable", true.into()))?;
+    let name = &stage.recorder.volume(volume).name;
+    stage.lab.admin(&["volume", "attach", name, "--host", &gateway(site)]).map(drop)
 }
 
 fn gateway(site: Site) -> String {
