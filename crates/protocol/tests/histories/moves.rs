@@ -25,6 +25,46 @@ fn a_replaced_copy_saves_what_the_members_have_lost_before_it_is_dropped() {
     assert_eq!(cluster.diverged(B), Vec::from_iter((8..16).map(|sector| (sector, Some(1)))));
 }
 
+/// Node b has been replaced while it was away. Then both members lost sectors, which neither has read.
+fn replaced_before_unread_rot() -> Cluster {
+    let mut cluster = Cluster::in_sync();
+    cluster.write(Site::A, 0..16_384, 1);
+    cluster.run_for(100);
+    cluster.stop(B);
+    cluster.place(&[A, SPARE_B], &[]);
+    cluster.await_whole(&[A, SPARE_B]);
+    for node in [A, SPARE_B] {
+        cluster.rot(node, 0..8);
+        cluster.rot(node, 16_376..16_384);
+    }
+    cluster.query_time = std::time::Duration::from_millis(200);
+    cluster.restart(B);
+    cluster
+}
+
+fn expect_unread_rot_saved(mut cluster: Cluster) {
+    cluster.run_until("the copy is dropped", |it| it.status(B).is_none());
+    let saved = (0..8).chain(16_376..16_384).map(|sector| (sector, Some(1)));
+    assert_eq!(cluster.diverged(B), Vec::from_iter(saved));
+    cluster.run_for(2000);
+    assert!(cluster.query_backlog(A).is_zero(), "the scrub is still at full speed");
+}
+
+#[test]
+fn a_replaced_copy_is_asked_for_rot_that_no_member_had_read() {
+    expect_unread_rot_saved(replaced_before_unread_rot());
+}
+
+#[test]
+fn no_restart_cuts_short_the_search_for_that_rot() {
+    for node in [A, B, SPARE_B] {
+        let mut cluster = replaced_before_unread_rot();
+        cluster.run_until("the first block is found", |it| it.status(A).unwrap().lost_blocks == 1);
+        cluster.restart(node);
+        expect_unread_rot_saved(cluster);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the block is not served")]
 fn known_issue_a_block_that_only_a_replaced_copy_has_is_saved_and_not_served() {
@@ -348,6 +388,31 @@ fn a_comparison_keeps_the_joiners_blocks_that_have_the_checksums_of_rotten_ones_
         assert_eq!(cluster.status(node).unwrap().lost_blocks, 1);
     }
     assert_eq!(cluster.diverged(B), Vec::from_iter((0..8).map(|sector| (sector, Some(1)))));
+}
+
+/// Node a has lost a block but not its checksum, and for 3 s node b has failed to read its own.
+fn searching_a_failing_disk() -> Cluster {
+    let mut cluster = away_with_one_stale_block();
+    cluster.rot_data(A, 1..2);
+    cluster.fail_reads(B, 8..16);
+    begin_anew(&mut cluster);
+    cluster.run_for(3000);
+    cluster
+}
+
+#[test]
+fn a_search_for_a_checksum_is_repeated_if_its_read_fails() {
+    let mut cluster = searching_a_failing_disk();
+    cluster.mend(B, 8..16, 1);
+    cluster.await_whole(&[A, B]);
+    assert!(cluster.holds(A, 8..16, 1) && cluster.holds(B, 8..16, 1));
+}
+
+#[test]
+fn a_search_that_goes_on_failing_ends_and_the_block_is_kept() {
+    let mut cluster = searching_a_failing_disk();
+    cluster.await_members(&[A, B]);
+    assert_eq!(cluster.kept_sectors(B), 8);
 }
 
 /// Each block has other sectors written, and all the others rot. In the last, a written one rots too.

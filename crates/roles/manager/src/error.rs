@@ -166,8 +166,8 @@ pub(crate) enum Error {
     NodeMayHaveLostBlocks { node: Name, group: Name },
     #[error(
         "this manager cannot know what {0} holds, because that node has not reported since it \
-         started, and the others' reports do not rule out a group that the catalog has forgotten; \
-         keep its disk, start the nodes and witnesses that are down, and try again"
+         started; keep its disk, and start the node on it once. If that disk is dead, start the node \
+         on another, or remove it with --accept-data-loss once it counts as lost"
     )]
     HoldingsUnknown(Name),
     #[error(
@@ -232,6 +232,11 @@ pub(crate) enum Error {
          and this may be their last copy; export it, and write or trim those blocks first"
     )]
     DivergedMayHaveLostBlocks(Name),
+    #[error(
+        "nothing was discarded: no export has all that {node} keeps of volume {volume}; run \
+         `twinsite group diverged {group} --export DIR` first, or add --accept-data-loss"
+    )]
+    DivergedNotExported { group: Name, node: String, volume: Name },
 
     #[error(
         "nothing was created: a new group needs all its nodes and a witness, and is waiting for \
