@@ -83,6 +83,26 @@ fn a_lab_that_lost_power_resumes() {
 }
 
 #[test]
+fn doctor_warns_of_old_shared_volumes_until_their_access_is_set() {
+    let lab = unpacked("power-loss");
+    resume(&lab);
+    lab.wait_in_sync();
+    let finding = || {
+        let report = lab.admin("doctor --json").output().unwrap().stdout;
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        let mut checks = report["checks"].as_array().unwrap().iter();
+        checks.find(|it| it["name"] == "shared-volumes").unwrap().clone()
+    };
+    for volume in ["detached", "diverged", "grown", "plain"] {
+        let found = finding();
+        assert_eq!(found["verdict"], "warning");
+        assert!(found["detail"].as_str().unwrap().contains(&format!("0.4: {volume}")), "{found}");
+        lab.admin(&format!("volume set {volume} --access shared")).succeeds();
+    }
+    assert_eq!(finding()["verdict"], "ok");
+}
+
+#[test]
 fn a_lab_in_mid_resync_finishes_it() {
     let lab = unpacked("mid-resync");
     resume(&lab);

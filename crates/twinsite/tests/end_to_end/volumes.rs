@@ -1,7 +1,7 @@
 //! Volumes are created, grown and deleted online.
 
 use crate::harness::nbd::{Connection, Failure};
-use crate::harness::{Expect, KIB, Lab, Load, MIB, SITES, eventually, noise};
+use crate::harness::{Expect, KIB, Lab, Load, MIB, SITES, TWINSITE, eventually, noise};
 
 const TIB: u64 = 1 << 40;
 
@@ -50,7 +50,8 @@ fn a_deleted_volume_is_gone_even_if_its_name_comes_back() {
     let mut old = lab.connect("b", "v");
     old.write(0, &noise(2, MIB)).unwrap();
 
-    lab.admin("volume delete v").succeeds();
+    lab.admin("volume delete v").fails_saying("has it open at b-gateway-0; add --force");
+    lab.admin("volume delete v --force").succeeds();
     assert!(old.read(0, 512).is_err());
     for site in SITES {
         eventually("the export is gone", || {
@@ -85,4 +86,43 @@ fn an_import_creates_groups_and_volumes_across_several_nodes() {
         Connection::open(&second_gateway, &volume).unwrap().write(512, &data).unwrap();
         assert_eq!(lab.connect("a", &volume).read(512, 8 * KIB).unwrap(), data);
     }
+}
+
+#[test]
+fn a_volume_is_auto_unless_a_flag_or_a_column_says_otherwise() {
+    let lab = Lab::with_volume("1MiB");
+    let csv = "group,volume,size_bytes,prefer_site,access\ng,w,512,a,shared\ng,x,512,a,\n";
+    std::fs::write(lab.path("flag.csv"), csv).unwrap();
+    lab.admin("volume import flag.csv --access exclusive").succeeds();
+    std::fs::write(lab.path("plain.csv"), "group,volume,size_bytes,prefer_site\ng,y,512,a")
+        .unwrap();
+    lab.admin("volume import plain.csv").succeeds();
+    let list = lab.report("volume list");
+    let found = list["volumes"].as_array().unwrap().iter().map(|it| it["access"].as_str().unwrap());
+    assert_eq!(Vec::from_iter(found), ["auto", "shared", "exclusive", "auto"]);
+}
+
+#[test]
+fn a_release_ends_one_holder_s_writes_and_opens_an_auto_volume() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume create journal --group g --size 1MiB --access shared").succeeds();
+    let mut guests = ["v", "journal/db1", "journal/db2"].map(|seat| {
+        let claim = format!("claim {seat} --gateway {}", lab.gateway("a"));
+        lab.connect("a", lab.run(TWINSITE, &claim).succeeds().trim())
+    });
+    let mut can_write = || guests.each_mut().map(|guest| guest.write(0, &[1; 512]).is_ok());
+    assert_eq!(can_write(), [true, true, true]);
+    assert!(lab.admin("volume list").succeeds().contains("seat db2 held"));
+
+    assert!(lab.connect("b", "v").write(0, &[2; 512]).is_err());
+    eventually("status tells of it", || lab.group("g")["fenced_volumes"][0] == "v");
+    lab.admin("volume set v --access auto").succeeds();
+    eventually("the warning has ended", || lab.group("g")["fenced_volumes"][0].is_null());
+
+    lab.admin("volume release journal/db3").fails_saying("nobody holds a seat");
+    lab.admin("volume release journal/db1").succeeds();
+    assert_eq!(can_write(), [true, false, true]);
+    lab.admin("volume release v").succeeds();
+    assert_eq!(can_write(), [false, false, true]);
+    lab.connect("b", "v").write(0, &[2; 512]).unwrap();
 }
