@@ -112,7 +112,7 @@ fn a_release_ends_one_holder_s_writes_and_opens_an_auto_volume() {
     });
     let mut can_write = || guests.each_mut().map(|guest| guest.write(0, &[1; 512]).is_ok());
     assert_eq!(can_write(), [true, true, true]);
-    assert!(lab.admin("volume list").succeeds().contains("seat db2 held"));
+    eventually("it is listed", || lab.admin("volume list").succeeds().contains("seat db2 held"));
 
     assert!(lab.connect("b", "v").write(0, &[2; 512]).is_err());
     eventually("status tells of it", || lab.group("g")["fenced_volumes"][0] == "v");
