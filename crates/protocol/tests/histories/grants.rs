@@ -130,3 +130,18 @@ fn the_promotion_of_a_member_that_has_every_write_ends_no_grant() {
     assert_eq!(cluster.newest_config().id.timeline.promotions, 1);
     assert_eq!(verdicts(&mut cluster, Site::B, token), [None; 2]);
 }
+
+/// No site is held, although the group resumes only by hand.
+#[test]
+fn a_guest_that_was_replaced_during_a_cut_that_nobody_saw_stays_fenced() {
+    let mut cluster = crate::maintenance::under_maintenance(&[A]);
+    cluster.change_layout(|layout| layout.fences = vec![(VolumeId(1), auto())]);
+    let old = claim(&mut cluster, Site::B, false);
+    cluster.reset_link();
+    cluster.run_for(2000);
+    claim(&mut cluster, Site::A, false);
+    cluster.gateway_disks[Site::B.index()].clear();
+    cluster.restart_gateway(Site::B);
+    cluster.heal_link();
+    assert_eq!(verdicts(&mut cluster, Site::B, old), [None, Some(Fenced::Replaced.into())]);
+}
