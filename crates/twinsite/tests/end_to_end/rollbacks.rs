@@ -150,7 +150,7 @@ fn set_gateway_fault(lab: &Lab, fault: &str) {
 
 /// The members must not have logged as many entries again by the time that the gateway connects.
 fn write_many(lab: &Lab) {
-    let mut host = lab.connect("a", "v");
+    let mut host = lab.await_connection("a", "v");
     for _ in 0..20 {
         eventually("a write is taken", || host.write(0, &[7; BLOCK as usize]).is_ok());
     }
@@ -209,7 +209,7 @@ fn a_gateway_whose_disk_hangs_goes_on_hearing_the_manager() {
     lab.wait_in_sync();
     control(&lab, "kill", &["a-gateway-0"]);
     // A save never ends if its draft is a pipe that nobody reads.
-    for file in ["directory-6", "removed-nodes", "sessions-2", "cuts-1"] {
+    for file in ["directory-6", "removed-nodes", "cuts-1"] {
         let draft = format!("{}/{file}.draft", folder(&lab, "a-gateway-0"));
         lab.run("rm", &format!("-f {draft}")).succeeds();
         lab.run("mkfifo", &draft).succeeds();

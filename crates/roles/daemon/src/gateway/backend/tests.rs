@@ -188,6 +188,7 @@ async fn failures_are_eio_and_the_connection_goes_on() {
 async fn a_handshake_names_the_shards_size_or_fails_although_the_volume_is_listed() {
     with_scene(async |mut scene| {
         assert!(scene.connect(Err(Failure::Unavailable)).await.is_none());
+        assert_eq!(scene.backend.monitor.borrow().vitals.unserved, 1);
         assert_eq!(scene.connect(described(8192)).await.unwrap().size, 8192);
     })
     .await;
@@ -211,7 +212,7 @@ async fn a_deletion_fails_old_connections_although_another_volume_has_the_name()
 
 #[tokio::test]
 async fn a_handshake_fails_if_its_volume_loses_its_name_meanwhile() {
-    for news in [&[("v", 2)][..], &[]] {
+    for news in [&[("v", 2)], &[("w", 2)]] {
         with_scene(async |mut scene| {
             let backend = scene.backend.clone();
             let (client, ()) = tokio::join!(Client::connect(&backend), async {
