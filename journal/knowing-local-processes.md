@@ -25,3 +25,8 @@ A claim is a private option of the NBD handshake, so it has the address, the TLS
 
 libvirt runs `prepare` at a migration's destination too, where a claim would fence the source. The hook keeps no state for that: `migrate` runs first and writes grants into the XML, and `prepare` skips a disk that has one.
 So a migrated guest uses a claimed name until its next cold start.
+
+**Tried with libvirt 9.0 and QEMU 7.2**, as two hypervisors in namespaces, with a raw and a qcow2 disk that were written through the monitor. A start, migrations both ways, and a managed save before and after a migration all worked.
+`--persistent` kept the plain names in the definition. A second start fenced the first guest on both disks before it wrote. The tests call the packaged hook in that order, without libvirt. The rule for AppArmor has not been run.
+
+**What is left.** A process is not a guest. If a fenced guest is migrated, or its saved memory is restored, the new process gets a new grant and the old caches. Nothing in NBD links it to its source.

@@ -17,5 +17,5 @@ repeated bytes for the rest of the payload. Its checksums are computed afterward
 **Test.** `a_host_is_never_asked_to_update_its_keys` sends 2^24 + 16 records and looks for any extra one. `with_tls_required_only_the_attached_host_gets_in` shows that a real QEMU
 gets no other cipher. The corruption itself takes eight minutes and some luck to provoke, so no test does that.
 
-**Cost.** A host in FIPS mode cannot use NBD over TLS. OpenSSL encrypts records of 16 KiB at 4.2 GB/s a core with either cipher on the test machine. ring and GnuTLS were not timed, and on most
-processors AES-GCM is the faster. Traffic between twinsite's own processes still uses AES-GCM.
+**Cost.** A host in FIPS mode cannot use NBD over TLS. And GnuTLS 3.7.9 is slow at this cipher: one QEMU read about 0.2 GB/s for each core, on a busy machine.
+The review's 256 GiB had taken under eight minutes with AES-GCM, which is over 0.5 GB/s. Traffic between twinsite's own processes still uses AES-GCM.

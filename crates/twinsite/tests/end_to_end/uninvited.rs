@@ -92,7 +92,8 @@ fn a_gateway_serves_only_what_is_attached() {
     assert_eq!(host.read(0, 4 * KIB), Err(Failure::Refused(EIO)));
     lab.admin("volume detach v --host a-gateway-0").fails_saying("not attached");
     lab.admin("volume attach v --host a-gateway-0").succeeds();
-    assert_eq!(host.read(0, 4 * KIB).unwrap(), data);
+    assert_eq!(lab.connect("a", "v").read(0, 4 * KIB).unwrap(), data);
+    assert_eq!(host.read(0, 4 * KIB), Err(Failure::Refused(EIO)));
 
     // With no manager, a gateway that starts goes by what it last heard.
     lab.admin("volume create w --group g --size 1MiB").succeeds();

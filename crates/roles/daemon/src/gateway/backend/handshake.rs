@@ -5,6 +5,7 @@ use std::rc::Rc;
 use twinsite_api::{BadExportName, ExportName, Name};
 use twinsite_nbd::{Caller, Export, Origin, Refusal};
 use twinsite_protocol::gateway::{Accepted, Identity};
+use twinsite_protocol::types::fence::Fenced;
 use twinsite_protocol::types::outcome::Failure;
 
 use super::NbdBackend;
@@ -28,6 +29,20 @@ fn refusal(failure: Failure) -> Refusal {
         )),
         _ => Refusal::Other(reason.into()),
     }
+}
+
+/// A restart does not help a client that has its grant in its settings.
+fn refusal_of_grant(failure: Failure) -> Refusal {
+    let reason = match failure {
+        Failure::OutOfRange => "it is another volume's, or its volume has been deleted",
+        Failure::Fenced(Fenced::Promoted) => "a promotion has ended it, or it was never issued",
+        Failure::Fenced(Fenced::Replaced) => "it has been replaced or released",
+        _ => return refusal(failure),
+    };
+    Refusal::Other(format!(
+        "the grant in this name is not valid: {reason}; restart the client with a new name from \
+         `twinsite claim`"
+    ))
 }
 
 impl NbdBackend {
@@ -67,7 +82,10 @@ impl NbdBackend {
         let (name, target) = self.resolve(text, caller).await?;
         let seat = name.seat.as_ref().map(Name::to_string);
         let connected = match (name.grant, caller.origin) {
-            (Some(grant), _) => self.connect_as(&target, Identity::Token { seat, grant }).await,
+            (Some(grant), _) => self
+                .connect(&target, Identity::Token { seat, grant }, None)
+                .await
+                .map_err(refusal_of_grant),
             (None, Origin::Unix(Some(process))) => {
                 self.connect_process(&target, seat, (process, text.into())).await
             }
