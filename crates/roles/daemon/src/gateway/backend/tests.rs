@@ -211,7 +211,7 @@ async fn a_deletion_fails_old_connections_although_another_volume_has_the_name()
 
 #[tokio::test]
 async fn a_handshake_fails_if_its_volume_loses_its_name_meanwhile() {
-    for news in [&[("v", 2)][..], &[]] {
+    for news in [&[("v", 2)], &[("w", 2)]] {
         with_scene(async |mut scene| {
             let backend = scene.backend.clone();
             let (client, ()) = tokio::join!(Client::connect(&backend), async {
