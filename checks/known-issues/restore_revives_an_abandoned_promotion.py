@@ -29,6 +29,7 @@ def stage():
     for name in "witness-0", "manager-0", "a", "b":
         lab.lab("start", name)
     time.sleep(3)
+    lab.run("witness", "vouch", "--config", lab.dir + "/config/witness-0.toml", "--all", "--accept-data-loss")
     lab.ts("catalog", "adopt")
     lab.sync()
     assert put(lab, "a", "newest")

@@ -24,3 +24,5 @@ An ex-survivor also returns beside the promoted site if the witness's disk is fr
 `known_issue_a_former_survivor_returns_with_a_witness_from_before_the_promotion` shows it.
 
 **Review.** An independent review read the fix and reran both scripts, and found nothing. A second could not refute the three histories, but found that an ex-survivor ignored such a gateway.
+
+**Later.** In 0.4 [a witness waits when it is unsure](../waiting-when-unsure.md). That entry says what still remains.

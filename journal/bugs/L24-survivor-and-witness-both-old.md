@@ -37,3 +37,5 @@ Any gateway may speak of any group, so a thief with a gateway's credential can s
 A third review found that a restarted gateway, at its first save, dropped the points of every group that no host had used yet. It now drops only those of a group that it has seen lose its last volume,
 so the few bytes of one that was deleted while it was unused stay. See `the_saved_point_of_a_group_that_no_host_has_used_since_a_restart_is_kept`. The saving also made [a forged point](new-forgery-outlasts-removal.md) last.
 A fourth found [two more gaps in the use of the saved points](new-saved-points-go-unused.md). It only read what a hung, full or rotten gateway disk does: one save at a time runs on another thread, and a file that fails its checksum counts as empty.
+
+**Later.** In 0.4 [a witness waits when it is unsure](../waiting-when-unsure.md). That entry says what still remains.

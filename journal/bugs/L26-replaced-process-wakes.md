@@ -42,3 +42,5 @@ That answer no longer counts once its connection has closed. The test is `a_repl
 Or the copy hears the first process again, and its own status is lost. So if a run is already trusted when it takes another's place, the copy now reports both runs until a view with that one is established, or has seen it lose its trust.
 The test is `a_replaced_process_does_not_go_on_alone_after_its_peer_has_heard_it_again`. Another review read these two changes, and saw their tests fail without them.
 The first history still ends well if the first witness restarts on its own disk. If it returns on an empty one, the replaced process serves, as described under what remains.
+
+**Later.** In 0.4 [a witness waits when it is unsure](../waiting-when-unsure.md). That entry says what still remains.

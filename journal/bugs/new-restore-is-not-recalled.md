@@ -44,3 +44,5 @@ And a promotion was brought back over members that only the witness had reported
 A sixth found that a restore stopped a rebuilt group that was serving at one site, if the backup lacked the inherited admissions and the manager had restarted since the other site went down.
 `a_restore_does_not_stop_a_rebuilt_group_if_the_backup_lacks_the_fork_from_its_timeline` tests that. With such a backup, a former survivor is taken for a rebuilt group too, if a copy at the promoted site has been admitted again since the promotion.
 `known_issue_a_backup_without_the_fork_takes_a_former_survivor_for_a_rebuilt_group` shows that.
+
+**Later.** In 0.4 [a witness waits when it is unsure](../waiting-when-unsure.md). That entry says what still remains.

@@ -67,6 +67,7 @@ impl Pair {
     /// Returns how many announcements it sent.
     fn poll_witness(&mut self) -> usize {
         let mut announcements = 0;
+        self.witness.handle(self.now, Event::Local(WitnessInput::Vouch(layout().group)));
         for effect in poll(&mut self.witness, self.now) {
             match effect {
                 Effect::Send(_, message) => {

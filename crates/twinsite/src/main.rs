@@ -33,8 +33,8 @@ enum Command {
     Node(NodeArgs),
     /// Run a gateway, which serves volumes over NBD.
     Gateway(twinsite_daemon::Args),
-    /// Run a witness, which decides who goes on after a failure.
-    Witness(twinsite_daemon::Args),
+    /// Run a witness, which decides who goes on after a failure, or end its wait.
+    Witness(WitnessArgs),
     /// Measure latency under a verified load, beside the floor: a bare remote durable write.
     Bench(Box<twinsite_bench::BenchArgs>),
     /// Run the manager, which keeps the catalog and serves the API.
@@ -64,6 +64,15 @@ struct NodeArgs {
     manage: Option<twinsite_cli::node::Command>,
 }
 
+#[derive(clap::Args)]
+#[command(subcommand_negates_reqs = true, arg_required_else_help = true)]
+struct WitnessArgs {
+    #[command(flatten)]
+    run: Option<twinsite_daemon::Args>,
+    #[command(subcommand)]
+    manage: Option<twinsite_daemon::witness::Command>,
+}
+
 fn main() -> ExitCode {
     let cli = Cli::parse();
     // The log has a thread, so the allocator comes first.
@@ -76,7 +85,9 @@ fn main() -> ExitCode {
             memory::tune_for_gateway();
             Log::queued(cli.log_format)
         }
-        Command::Witness(_) | Command::Manager(_) => Log::queued(cli.log_format),
+        Command::Witness(WitnessArgs { manage: None, .. }) | Command::Manager(_) => {
+            Log::queued(cli.log_format)
+        }
         _ => Log::direct(cli.log_format),
     };
     match run(cli) {
@@ -100,10 +111,14 @@ fn run(cli: Cli) -> anyhow::Result<()> {
             memory::tend_gateway()?;
             twinsite_daemon::gateway::run(&args)
         }
-        Command::Witness(args) => {
-            memory::tune_for_bursts();
-            twinsite_daemon::witness::run(&args)
-        }
+        Command::Witness(WitnessArgs { run, manage }) => match (run, manage) {
+            (Some(args), None) => {
+                memory::tune_for_bursts();
+                twinsite_daemon::witness::run(&args)
+            }
+            (None, Some(command)) => command.run(),
+            _ => anyhow::bail!("give either --config FILE, to run a witness, or a command"),
+        },
         Command::Bench(args) => twinsite_bench::run(&args, cli.target.lab.as_deref()),
         Command::Manager(args) => {
             memory::tune_for_bursts();

@@ -28,9 +28,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::acceptor::{Acceptor, AcceptorStep, Image};
 pub use self::group_backlog::{Backlog, GroupBacklog};
+pub(crate) use self::proposer::Voucher;
 pub use self::proposer::{Promotion, PromotionRefused, Proposer, StepContext, Timeout, Watermarks};
 pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
+use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term};
 use crate::types::ids::{Incarnation, NodeId, Site, WitnessId, newtype};
 use crate::types::layout::Placement;
@@ -98,6 +100,8 @@ pub struct Report {
     pub sealed: Option<(Seal, LogPoint)>,
     /// Whether the copy [has ever had a seal](Acceptor::was_sealed).
     pub was_sealed: bool,
+    /// Whether the copy has never been trusted, and no earlier run of its node has promised anything.
+    pub is_founding: bool,
     pub answered: HealthCheck,
     /// The members of the copy's shard that it cannot work with.
     pub suspects: SmallVec<NodeId>,
@@ -186,6 +190,14 @@ impl Report {
     /// to another removal.
     fn is_fully_connected(&self) -> bool {
         self.suspects.is_empty() && !self.shutting_down
+    }
+
+    /// Whether one of `members` has last met another run of this copy's node. That may be a clone, which may
+    /// have gone on alone while this run slept.
+    fn may_have_been_replaced<'a>(&self, members: impl Iterator<Item = &'a Report>) -> bool {
+        let mut met = members.flat_map(|it| &it.met);
+        met.any(|(node, run)| *node == self.placement.node && *run != self.incarnation)
+            && !mutants::active(Mutant::IgnoreOtherRun)
     }
 
     fn is_out(&self) -> bool {

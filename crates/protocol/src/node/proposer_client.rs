@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use super::durable_state::Step;
 use super::shared::Cx;
-use crate::membership::{AcceptorStep, Announcement, HealthCheck, Report};
+use crate::membership::{AcceptorStep, Announcement, HealthCheck, Image, Report};
 use crate::mutants::{self, Mutant};
-use crate::types::config::{Config, LogPoint, TailLimit, Term, Timeline};
+use crate::types::config::{Config, ConfigId, LogPoint, TailLimit, Term, Timeline};
 use crate::types::ids::{Lsn, NodeId, Peer, WitnessId};
 use crate::types::position::Index;
 use crate::types::status::Exposure;
@@ -36,6 +36,8 @@ pub(super) struct ProposerClient {
     /// Whether the copy has learnt since it started that its configuration is the newest, from a
     /// witness that can decide or from all the other members.
     confirmed: bool,
+    /// Whether this run made the copy's first promise, and has yet to be trusted.
+    is_founding: bool,
     /// A newer active configuration, which the copy cannot come under until some leases have run out.
     pub(super) postponed: Option<Config>,
     /// Whether the copy has made a promise since it was last confirmed.
@@ -60,6 +62,8 @@ pub(super) struct ProposerClient {
     acceptor_lsn: Lsn,
     reported: SmallMap<WitnessId, Report, 1>,
     progress: Option<Progress>,
+    /// The configuration under which this copy, being out, has last vouched at the witnesses.
+    vouched: Option<ConfigId>,
     next_progress: Instant,
     /// What the witnesses were last sent after the active configuration.
     tail_limits: Vec<TailLimit>,
@@ -70,6 +74,7 @@ impl ProposerClient {
         ProposerClient {
             announcement: None,
             confirmed: false,
+            is_founding: false,
             postponed: None,
             has_promised_since: false,
             witness_has_decided: false,
@@ -83,6 +88,7 @@ impl ProposerClient {
             acceptor_lsn: Lsn(0),
             reported: SmallMap::default(),
             progress: None,
+            vouched: None,
             next_progress: Instant(0),
             tail_limits: Vec::new(),
         }
@@ -99,6 +105,10 @@ impl ProposerClient {
             announcement.active_config.as_ref().is_some_and(|c| c.id == config.id)
         };
         self.announcement().filter(|announcement| announcement.decides && agrees(announcement))
+    }
+
+    pub(super) fn is_founding(&self) -> bool {
+        self.is_founding
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
@@ -159,6 +169,7 @@ impl ProposerClient {
 
     pub(super) fn persist(&mut self, cx: &mut Cx, step: AcceptorStep) {
         if let AcceptorStep::Promise(term) = step {
+            self.is_founding |= cx.durable.acceptor.promised.is_none();
             self.witness_has_decided &=
                 cx.durable.acceptor.promised.is_some_and(|last| last.witness == term.witness);
             (self.announcement, self.undecided_since, self.answered) = (None, None, HealthCheck(0));
@@ -283,7 +294,7 @@ impl ProposerClient {
 
     /// Makes the next progress report go out at once, for a witness that has just connected.
     pub(super) fn repeat_progress(&mut self) {
-        self.progress = None;
+        (self.progress, self.vouched) = (None, None);
     }
 
     /// As a stale copy, tells the witnesses a member's count, which the member may not live to do.
@@ -303,7 +314,8 @@ impl ProposerClient {
     /// lower bound, and a survivor whose witness has lost the count may not be trusted for a long
     /// time.
     pub(super) fn report_progress(&mut self, cx: &mut Cx, trusted: bool, at_risk: Exposure) {
-        let Some(config) = cx.membership() else { return };
+        self.is_founding &= !trusted;
+        let Some(config) = cx.membership() else { return self.vouch_for_survivor(cx) };
         // A witness can save a survivor's claim only once it has been told the configuration.
         let is_exposed = config.exposure_of(cx.durable.placement.shard).is_some();
         if !trusted && !is_exposed && at_risk == Exposure::default() {
@@ -331,6 +343,24 @@ impl ProposerClient {
                 for message in news.iter().cloned().chain([GroupMessage::Progress(progress)]) {
                     cx.shared.connections.send(Peer::Witness(*witness), cx.group, message);
                 }
+            }
+        }
+    }
+
+    /// As an intact copy that is out, tells the witnesses that it has not been promoted. A survivor that has
+    /// restarted needs them all, and only one gets this copy's reports.
+    fn vouch_for_survivor(&mut self, cx: &mut Cx) {
+        let is_intact = cx.durable.acceptor.image != Image::Blank && !cx.durable.damage.exists();
+        if let Some(config) = &cx.durable.acceptor.active_config
+            && cx.shared.witnesses.len() > 1
+            && is_intact
+            && config.sole_site() == Some(cx.durable.placement.site.other())
+            && self.vouched.replace(config.id) != Some(config.id)
+        {
+            for witness in cx.shared.witnesses.iter().copied().map(Peer::Witness) {
+                let (key, config) = (cx.durable.layout.key, config.clone());
+                let message = GroupMessage::Active { key, config, promised: None };
+                cx.shared.connections.send(witness, cx.group, message);
             }
         }
     }

@@ -189,6 +189,8 @@ pub struct GroupStatus {
     pub waiting_for: Vec<NodeId>,
     /// Whether it can decide nothing until the members have heard a witness that they have turned from.
     pub awaits_witness: bool,
+    /// Whether nobody has vouched for the witness since it started, so that it does nothing for the group.
+    pub is_unsure: bool,
     /// The members that are connected to the witness now.
     pub heard: Vec<NodeId>,
     /// What is too slow for the witness to arbitrate in time: its disk, or the path to a member.
@@ -206,7 +208,10 @@ pub struct GroupStatus {
 impl GroupStatus {
     /// Whether the witness could arbitrate now, and in time.
     pub fn is_ready(&self) -> bool {
-        self.waiting_for.is_empty() && !self.awaits_witness && self.slowness.is_none()
+        self.waiting_for.is_empty()
+            && !self.awaits_witness
+            && !self.is_unsure
+            && self.slowness.is_none()
     }
 }
 

@@ -92,7 +92,7 @@ pub enum GroupMessage {
     /// The copy's own witness decides, so this one should no longer try to take over.
     Withdraw,
     /// A member sends its active configuration to every witness, so that a standby is never far
-    /// behind.
+    /// behind. So does an intact copy at a site that is out, which thereby vouches for the survivor.
     Active {
         key: GroupKey,
         config: Config,

@@ -333,6 +333,7 @@ impl Validate for Report {
             offered_log_end,
             sealed,
             was_sealed: _,
+            is_founding: _,
             answered: _,
             suspects,
             trusted_members,

@@ -30,7 +30,7 @@ use self::saves::Saves;
 use self::state::GroupState;
 use crate::connections::{Change, Connections, Heard};
 use crate::machine::{GROUPS_PER_POLL, Rejection};
-use crate::membership::{Fitness, Proposer, StepContext, Timeout};
+use crate::membership::{Fitness, Proposer, StepContext, Timeout, Voucher};
 pub use crate::membership::{Promotion, PromotionRefused};
 use crate::mutants::{self, Mutant};
 use crate::timers::Timers;
@@ -43,7 +43,7 @@ use crate::types::validate::{self, Validate};
 use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::util::tables::{Map, Set};
-use crate::wire::message::{GroupMessage, Watermark};
+use crate::wire::message::GroupMessage;
 use crate::{Effect, Event, Machine};
 
 /// A save that takes this long marks the disk as slow. No admission then begins, and the copies
@@ -60,8 +60,8 @@ const PROBE_PERIOD: Duration = Duration::from_secs(1);
 /// How often the shards' progress is saved.
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
 
-/// How long a witness that has started waits for the manager's [`WitnessInput::Recall`]. The longer
-/// wait is for a group with no trusted member, whose nodes may be starting along with the manager.
+/// The manager's head start over the copies that vouch for a witness, since its catalog knows more than
+/// they do. It is longer if no member is running, because the manager may then be starting too.
 const RECALL_WAIT: Duration = Duration::from_millis(500);
 const RECALL_WAIT_UNTRUSTED: Duration = Duration::from_secs(3);
 
@@ -80,7 +80,10 @@ pub enum WitnessInput {
     /// The operator's order to promote a site. It is answered by one [`WitnessOutput::Promotion`].
     Promote(GroupId, Promotion),
     DeleteGroup(GroupId),
+    /// What the catalog knows of these groups, for which it thereby vouches.
     Recall(Vec<Recollection>),
+    /// The operator's word that the group's copies may be believed.
+    Vouch(GroupId),
 }
 
 /// The newest that the manager has heard of a group, which a witness's disk may lack.
@@ -92,6 +95,16 @@ pub struct Recollection {
     /// The highest watermarks that witnesses have reported in the timeline of `config`.
     pub watermarks: Vec<(ShardIndex, Index)>,
     pub tail_limits: Vec<TailLimit>,
+}
+
+/// A group for which the witness does nothing until somebody vouches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnsureGroup {
+    pub group: GroupId,
+    /// The members, as far as the witness knows.
+    pub members: Vec<NodeId>,
+    /// The nodes with a copy that are not connected.
+    pub unheard: Vec<NodeId>,
 }
 
 /// What a witness asks of its driver, apart from network operations.
@@ -175,6 +188,19 @@ impl Witness {
         self.groups.keys().filter_map(|group| self.status_of(*group)).collect()
     }
 
+    pub fn unsure_groups(&self) -> Vec<UnsureGroup> {
+        let unsure = self.groups.iter().filter(|(_, state)| state.proposer.is_unsure());
+        let describe = |group, config: Option<&Config>| {
+            let copies = config.into_iter().flat_map(Config::placements).map(|it| it.node);
+            UnsureGroup {
+                group,
+                members: config.iter().flat_map(|it| &it.members).map(|it| it.node).collect(),
+                unheard: copies.filter(|it| !self.connections.is_up(Peer::Node(*it))).collect(),
+            }
+        };
+        unsure.map(|(group, state)| describe(*group, state.proposer.active_config())).collect()
+    }
+
     /// The statuses that may have changed since the last call, so that idle groups cost nothing.
     pub fn take_changes(&mut self) -> Changes<GroupStatus> {
         let mut changes = Changes::default();
@@ -198,6 +224,7 @@ impl Witness {
             group,
             config: group_record.active_config().clone(),
             waiting_for: state.proposer.waiting_for(),
+            is_unsure: state.proposer.is_unsure(),
             awaits_witness: state.proposer.awaits_witness(),
             heard: members.filter(|node| self.connections.is_up(Peer::Node(*node))).collect(),
             at_risk: group_record.at_risk(),
@@ -212,7 +239,7 @@ impl Witness {
             return;
         };
         for (group, state) in &mut self.groups {
-            if state.proposer.concerns(node) {
+            if state.proposer.concerns(node) || state.requests.get(node).is_some() {
                 state.lose(node);
                 self.pending.push(*group);
             }
@@ -250,6 +277,15 @@ impl Witness {
                     self.pending.push(group);
                 }
             }
+            // A copy that is out sends this only to vouch.
+            GroupMessage::Active { key, config, .. } if !config.has(node) => {
+                let Some(state) = self.admit(node, group, key, [&config]) else { return };
+                if state.proposer.is_unsure() {
+                    state.proposer.learn(&config);
+                    state.proposer.note_voucher(node, Voucher::Intact);
+                    self.pending.push(group);
+                }
+            }
             GroupMessage::Active { key, config, promised } => {
                 let Some(state) = self.admit(node, group, key, [&config]) else { return };
                 let proposer = &mut state.proposer;
@@ -265,26 +301,20 @@ impl Witness {
                     self.changed.insert(group);
                 }
             }
-            GroupMessage::AskWatermark(key, request) => match self.groups.get_mut(&group) {
-                Some(state) if state.key != key => {}
-                Some(state) => {
-                    state.proposer.forget_old_acceptance(node);
-                    state.requests.insert(node, *request);
+            GroupMessage::AskWatermark(key, request) => {
+                let Some(state) = self.admit(node, group, key, []) else { return };
+                state.proposer.forget_old_acceptance(node);
+                state.requests.insert(node, *request);
+                self.pending.push(group);
+            }
+            GroupMessage::Progress(progress) => {
+                let Some(state) = self.groups.get_mut(&group) else { return };
+                // Only a trusted member tells what it has committed. A standby gets no reports.
+                if progress.committed.is_some() && state.proposer.is_unsure() {
+                    state.proposer.note_voucher(node, Voucher::Running);
                     self.pending.push(group);
                 }
-                None => {
-                    let nothing = Box::new(Watermark { id: request.id, ..Watermark::default() });
-                    self.connections.send(
-                        Peer::Node(node),
-                        group,
-                        GroupMessage::Watermark(nothing),
-                    );
-                }
-            },
-            GroupMessage::Progress(progress) => {
-                let noted =
-                    self.groups.get_mut(&group).is_some_and(|state| state.note(node, progress));
-                if noted {
+                if state.note(node, progress) {
                     self.progressed.insert(group);
                     self.changed.insert(group);
                 }
@@ -375,7 +405,12 @@ impl Witness {
                 self.disk.outputs.push(WitnessOutput::Promotion(group, verdict));
                 self.pending.push(group);
             }
-            WitnessInput::Recall(_) if mutants::active(Mutant::IgnoreRecall) => {}
+            WitnessInput::Vouch(group) => {
+                if let Some(state) = self.groups.get_mut(&group) {
+                    state.proposer.vouch();
+                    self.pending.push(group);
+                }
+            }
             WitnessInput::Recall(recollections) => {
                 recollections.into_iter().for_each(|it| self.recall(now, it));
                 self.awaits_recall = None;
@@ -399,7 +434,12 @@ impl Witness {
             return;
         }
         let new = || Box::new(GroupState::new(key, Default::default()));
-        self.groups.entry(group).or_insert_with(new).proposer.learn(&config);
+        let proposer = &mut self.groups.entry(group).or_insert_with(new).proposer;
+        proposer.vouch();
+        if mutants::active(Mutant::IgnoreRecall) {
+            return;
+        }
+        proposer.learn(&config);
         self.save_group_record(now, group, None);
         let group_record = self.groups.get_mut(&group).and_then(|it| it.group_record.as_mut());
         let has_any = !watermarks.is_empty() || !tail_limits.is_empty();
@@ -436,6 +476,10 @@ impl Witness {
         }
         let DiskState { is_slow, has_hung, was_slow, .. } = self.disk_state;
         let state = self.groups.get_mut(&group)?;
+        if !state.proposer.seek_assurance() {
+            // Its answer about a watermark could mislead too. The record lets the status show the wait.
+            return self.save_group_record(now, group, None);
+        }
         state.proposer.hold_admissions(is_slow || has_hung);
         let is_mirrored = state.proposer.active_config().is_some_and(|it| it.exposed.is_empty());
         if is_mirrored && (is_slow || has_hung) {

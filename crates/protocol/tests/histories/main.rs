@@ -32,3 +32,4 @@ mod standby;
 mod stopped_clock;
 mod survivor;
 mod trust;
+mod unsure_witness;

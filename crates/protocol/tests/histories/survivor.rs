@@ -13,7 +13,7 @@ const A: Peer = Peer::Node(NodeId(0));
 const B: Peer = Peer::Node(NodeId(1));
 
 /// Site a has won a split, and will not resync site b.
-fn split(witnesses: u8) -> Cluster {
+pub(crate) fn split(witnesses: u8) -> Cluster {
     let mut cluster = Cluster::new(&layout(), witnesses);
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
     let paused = ResyncLimit { paused: true, bytes_per_second: None };
@@ -26,7 +26,7 @@ fn split(witnesses: u8) -> Cluster {
 
 /// Has site a log the creation of one more volume, and stops as soon as that has committed.
 #[track_caller]
-fn commit(cluster: &mut Cluster) {
+pub(crate) fn commit(cluster: &mut Cluster) {
     let count = |cluster: &Cluster| cluster.live_status(A).unwrap().volumes.len() as u64;
     let wanted = count(cluster) + 1;
     let volume = |id| VolumeSpec { id: VolumeId(id), shard: ShardIndex(0), size: 4096 };
@@ -449,12 +449,11 @@ fn a_replaced_process_does_not_serve_beside_a_peer_that_has_forgotten_its_clone(
     assert_never_serves(&mut wake_beside_a_peer_that_has_forgotten_the_clone(), A);
 }
 
-/// Every process that is left sees what it would if there had been no clone.
+/// Every process that is left sees what it would if there had been no clone, so the witness must wait.
 #[test]
-#[should_panic = "the replaced process serves"]
-fn known_issue_a_replaced_process_serves_once_the_witness_has_lost_its_disk_too() {
+fn a_replaced_process_does_not_serve_once_the_witness_has_lost_its_disk_too() {
     let mut cluster = wake_beside_a_peer_that_has_forgotten_the_clone();
-    cluster.restart_witness(WITNESS, Default::default());
+    cluster.restart_managed_witness(WITNESS, Default::default());
     cluster.heal(&[A, B], &[WITNESS]);
     cluster.run_for(8000);
     assert!(!cluster.serving_nodes().contains(&A), "the replaced process serves");
@@ -508,7 +507,7 @@ fn a_replaced_process_that_takes_its_disk_on_trust_settles() {
 }
 
 /// What the manager would tell a witness that starts, if it has heard all that the first one knows now.
-fn recall(cluster: &Cluster) -> WitnessInput {
+pub(crate) fn recall(cluster: &Cluster) -> WitnessInput {
     let GroupStatus { group, config, watermarks, tail_limits, .. } =
         cluster.witness_status(WITNESS);
     WitnessInput::Recall(vec![Recollection {
@@ -612,10 +611,9 @@ fn it_does_not_return_beside_a_site_that_the_standby_has_promoted() {
     assert_eq!(cluster.serving_nodes(), [B]);
 }
 
-/// See `journal/bugs/L23-promotion-does-not-stop-the-survivor.md`. No manager or gateway is heard.
+/// No manager or gateway is heard.
 #[test]
-#[should_panic(expected = "the former survivor serves")]
-fn known_issue_a_former_survivor_returns_with_a_witness_from_before_the_promotion() {
+fn a_former_survivor_does_not_return_with_a_witness_from_before_the_promotion() {
     let mut cluster = split(1);
     let old = cluster.witness_disk(WITNESS);
     cluster.stop(A);

@@ -47,6 +47,8 @@ pub(crate) enum Action {
         to: WitnessId,
     },
     Step(WitnessId, Wait),
+    /// A catalog that knows the newest configuration vouches for a witness that is unsure.
+    HearCatalog(WitnessId),
     Disconnect(WitnessId, NodeId),
     RestartWitness {
         witness: WitnessId,
@@ -136,6 +138,7 @@ pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
 fn of_witness(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
     let waits = [Wait::None, Wait::HeadStart, Wait::TooLong];
     let mut actions = waits.map(|wait| Action::Step(witness, wait)).to_vec();
+    actions.extend(scenario.waiting.map(|_| Action::HearCatalog(witness)));
     let indices =
         0..=scenario.bounds.terms.saturating_mul(scenario.bounds.proposals).min(OLD_DISKS_MAX);
     let old = indices

@@ -25,6 +25,7 @@ mod search;
 mod shared;
 mod trace;
 mod two_copies;
+mod unsure;
 mod view;
 mod walk;
 mod witness;

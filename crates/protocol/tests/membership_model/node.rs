@@ -316,6 +316,7 @@ impl Node {
             offered_log_end: self.log_end_to_offer().filter(|_| suspects != 0),
             sealed: None,
             was_sealed: self.acceptor().was_sealed,
+            is_founding: self.acceptor().promised.is_none(),
             answered: self.run.answered,
             suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
             has_sole_witness: self.run.witness_has_decided || !self.has_standby,

@@ -31,8 +31,19 @@ pub(crate) struct Scenario {
     /// Whether writes are counted, so that a member that has restarted can offer its log to the witness.
     /// Each write then leads to a new state, so only scripts and walks can do this.
     pub(crate) counts_writes: bool,
+    /// If this is `None`, the operator vouches for every witness as soon as it starts.
+    pub(crate) waiting: Option<Waiting>,
     pub(crate) restriction: Option<Restriction>,
     pub(crate) flaw: Option<Flaw>,
+}
+
+/// Which histories to include when witnesses wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Waiting {
+    /// A witness may lose its disk while a member that has been removed still takes itself for trusted.
+    pub(crate) loser_runs_on: bool,
+    /// A member may restart on its own disk. Otherwise only a removed node does, which makes a search much smaller.
+    pub(crate) members_restart: bool,
 }
 
 /// What makes a search of four nodes small enough. Each node also answers an announcement in the same step,
@@ -112,6 +123,7 @@ impl Scenario {
             watermark_lags: false,
             asks_witnesses: false,
             counts_writes: false,
+            waiting: None,
             restriction: None,
             flaw: None,
         }

@@ -6,7 +6,7 @@ use twinsite_protocol::types::ids::{NodeId, WitnessId};
 use twinsite_protocol::types::status::Rule;
 use twinsite_protocol::types::time::WallTime;
 
-use crate::scenario::NODES_MAX;
+use crate::scenario::{NODES_MAX, Waiting};
 use crate::shared::{Shared, memo};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,7 +35,15 @@ pub(crate) enum Wait {
 }
 
 impl Witness {
-    pub(crate) fn new(id: WitnessId, nonce: u8, proposer: Proposer) -> Witness {
+    pub(crate) fn new(
+        id: WitnessId,
+        nonce: u8,
+        mut proposer: Proposer,
+        waiting: Option<Waiting>,
+    ) -> Witness {
+        if waiting.is_none() {
+            proposer.vouch();
+        }
         Witness { id, nonce, links: [Link::Up; NODES_MAX], proposer: Shared::new(proposer) }
     }
 

@@ -11,7 +11,7 @@ use crate::action::{Action, Pace, Sequel, WitnessDisk};
 use crate::check::History;
 use crate::in_flight::InFlight;
 use crate::node::{Input, Node, NodeDisk};
-use crate::scenario::{Budget, Flaw, NODES_MAX, Scenario};
+use crate::scenario::{Budget, Flaw, NODES_MAX, Scenario, Waiting};
 use crate::shared::{Shared, memo};
 use crate::view::View;
 use crate::witness::{Link, Wait, Witness};
@@ -27,6 +27,7 @@ pub(crate) struct World {
     /// Known only to the checks.
     pub(crate) history: Shared<History>,
     pub(crate) budget: Budget,
+    waiting: Option<Waiting>,
 }
 
 /// `None` if the action is not possible. Otherwise why a configuration became active, if one did.
@@ -56,11 +57,13 @@ impl World {
         let founder = |placement: &_| Shared::new(Node::founder(*placement, &first, scenario));
         World {
             nodes: std::array::from_fn(|index| placements.get(index).map(founder)),
-            witnesses: [0, 1]
-                .map(|id| Witness::new(WitnessId(id), FIRST_NONCE, Proposer::default())),
+            witnesses: [0, 1].map(|id| {
+                Witness::new(WitnessId(id), FIRST_NONCE, Proposer::default(), scenario.waiting)
+            }),
             in_flight: Shared::new(InFlight::default()),
             history: Shared::new(History { chain: vec![first], forked: false }),
             budget: scenario.bounds.budget,
+            waiting: scenario.waiting,
         }
     }
 
@@ -94,6 +97,7 @@ impl World {
             Action::Announce { from, to } => return self.announce(from, to),
             Action::Ask { from, to } => return self.ask(from, to),
             Action::Step(witness, wait) => return Some(self.step(witness, wait)),
+            Action::HearCatalog(witness) => self.hear_catalog(witness)?,
             Action::Disconnect(witness, node) => return self.disconnect(witness, node),
             Action::DelayAnnouncement { from, to } => self.delay_announcement(from, to)?,
             Action::RestartWitness { witness, disk, higher_nonce } => {
@@ -379,7 +383,20 @@ impl World {
         Some(self.relink(witness, node, Link::Down))
     }
 
+    /// As `Witness::recall`.
+    fn hear_catalog(&mut self, id: WitnessId) -> Option<()> {
+        let newest = self.history.newest().clone();
+        let witness = self.witness(id);
+        require(witness.proposer.is_unsure())?;
+        witness.learn(&newest);
+        witness.proposer = witness.proposer.with(Proposer::vouch);
+        Some(())
+    }
+
     fn restart_witness(&mut self, id: WitnessId, disk: WitnessDisk, higher: bool) -> Option<()> {
+        if disk != WitnessDisk::Intact && self.waiting.is_some_and(|it| !it.loser_runs_on) {
+            require(self.nodes().all(|it| !it.is_trusted() || self.history.newest().has(it.id())))?;
+        }
         // An intact disk is the milder fault, so it may be paid for with either.
         match disk == WitnessDisk::Intact && self.budget.reboots > 0 {
             true => spend(&mut self.budget.reboots)?,
@@ -389,7 +406,7 @@ impl World {
         // The step shrinks with each restart, so no nonce comes twice.
         let step = 1 + self.budget.reboots + self.budget.amnesias;
         let nonce = if higher { FIRST_NONCE + step } else { FIRST_NONCE - step };
-        *self.witness(id) = Witness::new(id, nonce, proposer);
+        *self.witness(id) = Witness::new(id, nonce, proposer, self.waiting);
         self.in_flight = self.in_flight.without_reports_to(id);
         Some(())
     }
@@ -411,6 +428,9 @@ impl World {
     }
 
     fn restart_node(&mut self, node: NodeId, disk: NodeDisk) -> Option<()> {
+        if disk == NodeDisk::Intact && self.waiting.is_some_and(|it| !it.members_restart) {
+            require(!self.history.newest().has(node))?;
+        }
         require(disk != NodeDisk::Old || self.node(node).has_backup())?;
         spend(match disk {
             NodeDisk::Intact => &mut self.budget.restarts,

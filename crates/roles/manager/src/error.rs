@@ -81,6 +81,12 @@ pub(crate) enum Error {
     )]
     NotAdopted { groups: usize, volumes: usize, group: Name },
     #[error(
+        "group {0} was last on one site, and nobody can tell whether the other has been promoted \
+         since; restore a backup, or start the other site's nodes. If both are lost, use `twinsite \
+         witness vouch` on the witness's machine, and repeat the command"
+    )]
+    UnvouchedSurvivor(Name),
+    #[error(
         "a gateway serves another volume as {0}, which the catalog has forgotten or lists under its \
          id; choose another name, or start the nodes that are down and restore the newest backup"
     )]

@@ -416,6 +416,9 @@ impl Simulation {
                 self.manager.on_ghost(&mut self.world, witness, status.group);
                 continue;
             }
+            if status.is_unsure {
+                self.manager.on_unsure(self.world.now, witness, status.group);
+            }
             // What it has not saved yet, it may never tell a node.
             if self.world.has_saved_all(witness) {
                 self.take_config(status.group, &status.config)?;

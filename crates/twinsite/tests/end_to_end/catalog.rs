@@ -68,9 +68,23 @@ fn wait_until_settled(lab: &Lab) {
 }
 
 /// What a node is told at its start must do no harm either.
+/// The catalog lacks some group, so the operator vouches for the witness.
 fn restart_everything(lab: &Lab) {
     lab.control("down").succeeds();
-    lab.control("up --detach").succeeds();
+    // The lab is up only once etcd is, and the hosts' handshakes would not wait that long.
+    std::thread::scope(|scope| {
+        scope.spawn(|| vouch(lab));
+        lab.control("up --detach").succeeds();
+    });
+}
+
+/// Ends the wait of a witness that no catalog can vouch for.
+pub(crate) fn vouch(lab: &Lab) {
+    let witness = |args| lab.admin(&format!("witness {args} --config lab/config/witness-0.toml"));
+    eventually("the witness waits", || {
+        String::from_utf8_lossy(&witness("waiting").output().unwrap().stdout).contains("GROUP ID")
+    });
+    witness("vouch --all --accept-data-loss").succeeds();
 }
 
 fn an_empty_catalog_deletes_nothing_and_a_backup_restores_it(kind: Kind) {
@@ -256,8 +270,8 @@ fn an_ex_survivor_keeps_a_volume_that_the_site_promoted_after_a_restore_never_ha
     assert!(fs::read(list.with_extension("raw")).unwrap() == data);
 }
 
-/// Site b is promoted, and goes down. The witness and the catalog are lost, and the former survivor
-/// serves again until the backup is restored. Returns what it has, and what site b has.
+/// Site b is promoted, and goes down. The witness and the catalog are lost, and the operator vouches
+/// for the former survivor, which serves again until the backup is restored. Returns what it has, and what site b has.
 fn stop_a_former_survivor_by_a_restore() -> (Lab, Vec<u8>, Vec<u8>) {
     let lab = Lab::up(IN_MANAGER.flag);
     lab.add_volume("v", "g", "a", "1MiB");
@@ -281,6 +295,7 @@ fn stop_a_former_survivor_by_a_restore() -> (Lab, Vec<u8>, Vec<u8>) {
     for step in ["start witness-0", "start a"] {
         lab.control(step).succeeds();
     }
+    vouch(&lab);
     lab.expect_contents("a", "v", &given_up);
     // On a busy machine the command may end before it has heard the survivor stop.
     eventually("the backup is restored", || {

@@ -1,4 +1,9 @@
-//! Every disk that knew of a write goes back, but the gateway that acknowledged it remembers.
+//! Every disk that knew of a write goes back, but the gateway that acknowledged it remembers, or the witness waits.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
 
 use crate::harness::nbd::Connection;
 use crate::harness::{Expect, KIB, Lab, SITES, eventually};
@@ -99,6 +104,156 @@ fn both_sites_lose_a_write_that_the_witness_has_not_heard_of() {
     restore(&lab, &["a-node-0", "b-node-0"]);
     control(&lab, "start", &["witness-0"]);
     expect_a_wait_for_the_operator(&lab);
+}
+
+fn witness(lab: &Lab, args: &str) -> Command {
+    lab.admin(&format!("witness {args} --config lab/config/witness-0.toml"))
+}
+
+fn waiting_groups(lab: &Lab) -> Vec<Value> {
+    serde_json::from_str(&witness(lab, "waiting --json").succeeds()).unwrap()
+}
+
+/// Site `at` answers no read for much longer than the manager's head start.
+fn expect_the_witness_to_wait(lab: &Lab, at: &str) {
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(12) {
+        assert!(!serves(lab, at), "site {at} serves, although nobody has vouched for the witness");
+    }
+    assert_eq!(waiting_groups(lab).len(), 1);
+}
+
+#[test]
+fn the_witness_waits_if_it_goes_back_with_the_survivor_and_the_gateway() {
+    let lab = lab();
+    control(&lab, "kill", &["b-node-0"]);
+    lab.wait_alone_at("g", "a");
+    lab.fill("a", "v", 0, BLOCK);
+    let all = ["witness-0", "a-node-0", "a-gateway-0"];
+    back_up(&lab, &all);
+    control(&lab, "kill", &["manager-0"]);
+    lab.fill("a", "v", 0, BLOCK);
+    restore(&lab, &all);
+    expect_the_witness_to_wait(&lab, "a");
+}
+
+#[test]
+fn the_witness_waits_for_the_manager_to_tell_it_of_a_split_that_all_have_forgotten() {
+    let lab = lab();
+    control(&lab, "pause", &["witness-0"]);
+    back_up(&lab, &["a-node-0"]);
+    eventually("a read is served", || serves(&lab, "a"));
+    back_up(&lab, &["witness-0"]);
+    lab.wait_in_sync();
+    control(&lab, "kill", &["b-node-0"]);
+    lab.fill("a", "v", 0, BLOCK);
+    back_up_the_catalog_once(&lab, |config| config["members"].as_array().unwrap().len() == 1);
+    control(&lab, "kill", &["a-gateway-0", "manager-0"]);
+    restore(&lab, &["witness-0", "a-node-0"]);
+    control(&lab, "start", &["b-node-0"]);
+    expect_the_witness_to_wait(&lab, "b");
+    control(&lab, "start", &["manager-0"]);
+    expect_a_wait_for_the_operator(&lab);
+}
+
+/// Leaves a file `backup` in which the group's last known configuration is as wanted.
+fn back_up_the_catalog_once(lab: &Lab, is_wanted: fn(&Value) -> bool) {
+    fn has(value: &Value, is_wanted: fn(&Value) -> bool) -> bool {
+        match value {
+            Value::Object(it) if it.contains_key("members") => is_wanted(value),
+            Value::Object(it) => it.values().any(|it| has(it, is_wanted)),
+            Value::Array(it) => it.iter().any(|it| has(it, is_wanted)),
+            _ => false,
+        }
+    }
+    eventually("the catalog has saved the configuration", || {
+        lab.run("rm", "-f backup").succeeds();
+        lab.admin("catalog backup backup").succeeds();
+        has(
+            &serde_json::from_slice(&std::fs::read(lab.path("backup")).unwrap()).unwrap(),
+            is_wanted,
+        )
+    });
+}
+
+/// Site b is promoted, and is down when the third site is lost. The former survivor then starts.
+fn a_former_survivor_beside_an_empty_third_site() -> (Lab, Vec<u8>) {
+    let lab = lab();
+    control(&lab, "power-loss", &["b"]);
+    lab.wait_alone_at("g", "a");
+    lab.fill("a", "v", 0, BLOCK);
+    control(&lab, "power-loss", &["a"]);
+    control(&lab, "start", &["b"]);
+    eventually("site b is promoted", || {
+        lab.admin("group promote g --site b --accept-data-loss").output().unwrap().status.success()
+    });
+    let promoted = lab.fill("b", "v", 0, BLOCK);
+    back_up_the_catalog_once(&lab, |config| {
+        config["id"]["timeline"]["promotions"].as_u64() > Some(0)
+    });
+    control(&lab, "power-loss", &["b"]);
+    for verb in ["kill", "wipe", "start"] {
+        control(&lab, verb, &["witness-0", "manager-0"]);
+    }
+    control(&lab, "start", &["a"]);
+    (lab, promoted)
+}
+
+#[test]
+fn the_witness_waits_for_the_restore_of_a_lost_catalog() {
+    let (lab, promoted) = a_former_survivor_beside_an_empty_third_site();
+    expect_the_witness_to_wait(&lab, "a");
+    lab.expect_status_says(&["waits for a catalog", "catalog restore", "witness waiting"]);
+    let doctor = lab.admin("doctor").output().unwrap();
+    assert!(String::from_utf8_lossy(&doctor.stdout).contains("FAIL  witness-wait"));
+    lab.admin("catalog restore backup").succeeds();
+    assert!(waiting_groups(&lab).is_empty());
+    expect_no_read(&lab);
+    control(&lab, "start", &["b"]);
+    eventually("site b serves", || serves(&lab, "b"));
+    lab.expect_contents("b", "v", &promoted);
+}
+
+/// The promoted copy may have moved from the empty node to one that nobody knows.
+#[test]
+fn the_witness_waits_for_the_operator_before_a_group_is_rebuilt_around_a_survivor() {
+    let (lab, _) = a_former_survivor_beside_an_empty_third_site();
+    for verb in ["wipe", "start"] {
+        control(&lab, verb, &["b-node-0"]);
+    }
+    expect_the_witness_to_wait(&lab, "a");
+    lab.admin("catalog adopt").fails_saying("witness vouch");
+    assert!(!serves(&lab, "a"));
+    witness(&lab, "vouch --all --accept-data-loss").succeeds();
+    eventually("site a serves", || serves(&lab, "a"));
+    lab.admin("catalog adopt").succeeds();
+    lab.wait_in_sync();
+}
+
+#[test]
+fn the_witness_waits_after_a_total_loss_of_power_until_a_command_or_the_manager_ends_that() {
+    let lab = lab();
+    let written = lab.fill("a", "v", 0, BLOCK);
+    let lose_power = || {
+        control(&lab, "power-loss", &["witness", "a", "b"]);
+        witness(&lab, "waiting").fails_saying("not running");
+        control(&lab, "start", &["witness-0", "a", "b"]);
+    };
+    lose_power();
+    expect_the_witness_to_wait(&lab, "a");
+    let id = waiting_groups(&lab)[0]["group"].as_str().unwrap().to_owned();
+    assert!(witness(&lab, "waiting").succeeds().contains(&id));
+    witness(&lab, &format!("vouch {id}")).fails_saying("--accept-data-loss");
+    witness(&lab, &format!("vouch {id} {:032x} --accept-data-loss", 1)).fails_saying("no group");
+    assert_eq!(waiting_groups(&lab).len(), 1);
+    witness(&lab, &format!("vouch {id} --accept-data-loss")).succeeds();
+    eventually("site b serves", || serves(&lab, "b"));
+    lab.expect_contents("b", "v", &written);
+
+    lose_power();
+    control(&lab, "start", &["manager-0"]);
+    lab.wait_in_sync();
+    lab.expect_contents("a", "v", &written);
 }
 
 /// The gateway restarts, and its hosts then use only another group.

@@ -144,6 +144,7 @@ fn the_witness_believes_only_nodes_that_have_been_given_a_placement() {
     }
     attack(GroupKey::default());
     to_holders("start");
+    crate::catalog::vouch(&lab);
     for site in SITES {
         eventually("the volume is served", || {
             lab.connect(site, "v").read(0, 4 * KIB).is_ok_and(|read| read == data)

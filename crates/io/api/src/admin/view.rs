@@ -159,7 +159,7 @@ pub struct GroupView {
     pub resync: Option<Resync>,
     /// A description of why the group is not in sync, or of what is being changed.
     pub reason: Option<String>,
-    /// What an unavailable group waits for: names of nodes, `witness`, `link` or `operator`.
+    /// What an unavailable group waits for: names of nodes, `witness`, `catalog`, `link` or `operator`.
     pub waiting_for: Vec<String>,
     /// For an unavailable group, what a promotion would do, for each site that could be promoted.
     pub promotions: Vec<PromotionPlan>,

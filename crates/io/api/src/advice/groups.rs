@@ -18,6 +18,8 @@ pub(super) enum Problem {
     NoCopy,
     /// The witness cannot save a decision, so it can neither arbitrate nor promote.
     WitnessDisk,
+    /// The witness has restarted, and nobody has vouched for it.
+    NeedsCatalog,
     /// The current copies are silent, and the given site has an older image.
     SurvivorLost(Site),
     /// Some shard has no image at either site, and the others could go on at this site.
@@ -130,6 +132,8 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
         Problem::Unseen
     } else if any(&|copy| copy.missing) {
         Problem::NoCopy
+    } else if awaits("catalog") {
+        Problem::NeedsCatalog
     } else if let Some(plan) = incomplete.filter(|_| !lacks_witness) {
         Problem::LostVolumes(plan.site)
     } else if awaits("operator") {
@@ -155,6 +159,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
     match problem {
         Problem::Unseen => Advice::urgent(format!("The manager has lost sight of {them}"), text),
         Problem::NoCopy
+        | Problem::NeedsCatalog
         | Problem::SurvivorLost(_)
         | Problem::LostVolumes(_)
         | Problem::NoCurrentCopy(_)
@@ -210,6 +215,11 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
              copy, as after a deletion, `twinsite group delete {name}` takes the record out.",
             nodes_of(&|copy| copy.missing)
         ),
+        Problem::NeedsCatalog => format!(
+            "The witness has restarted, and waits for a catalog that knows {them}. Restore the \
+             newest backup with `twinsite catalog restore FILE`. If there is none, `twinsite witness \
+             waiting --config FILE` on the witness's machine shows how to end the wait."
+        ),
         Problem::SurvivorLost(site) => format!(
             "Bring back {} for {them}, and nothing is lost. Failing that, `twinsite group promote \
              {name} --site {site}` shows what going on from site {site}'s image would cost.",
@@ -259,7 +269,8 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         ),
         Problem::NeedsWitness => format!(
             "Get the witness, or the other site, within reach of {}: until then nobody may serve \
-             {them}.",
+             {them}. A witness that has restarted may also need to reach the manager, as \
+             `twinsite witness waiting --config FILE` shows on its machine.",
             nodes(Condition::Waiting)
         ),
         Problem::NeedsNodes => format!(

@@ -25,7 +25,7 @@ use crate::Name;
 pub const NODE_PATH: &str = "/sync/12/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/3/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/12/gateway";
-pub const WITNESS_PATH: &str = "/sync/8/witness";
+pub const WITNESS_PATH: &str = "/sync/9/witness";
 
 /// The longest time for which the manager holds a reply.
 pub const LONG_POLL_MAX: Duration = Duration::from_millis(400);

@@ -19,8 +19,10 @@
 //!
 //! `Preparing` is implemented in [`term`], `Stable` in [`stable`], `Checking` in [`health_check`]
 //! and `Proposed` in [`proposal`]. [`choice`] picks the members to keep after a health check. A
-//! [`promotion`] goes straight to `Proposed`, with the site's [`candidates`].
+//! [`promotion`] goes straight to `Proposed`, with the site's [`candidates`]. No term starts before
+//! the witness has [`assurance`].
 
+mod assurance;
 mod candidates;
 mod choice;
 mod health_check;
@@ -29,6 +31,8 @@ mod proposal;
 mod stable;
 mod term;
 
+use self::assurance::Assurance;
+pub(crate) use self::assurance::Voucher;
 pub use self::promotion::{Promotion, PromotionRefused};
 use super::{Announcement, Fitness, HealthCheck, Report};
 use crate::mutants::{self, Mutant};
@@ -99,6 +103,7 @@ pub struct Proposer {
     active_config: Option<Config>,
     /// Whether this witness has ever been able to decide for the group.
     has_decided: bool,
+    assurance: Assurance,
     term: Option<Term>,
     standing: Standing,
     phase: Phase,
@@ -217,7 +222,9 @@ impl Proposer {
         {
             self.standing = Standing::Used;
         }
+        let voucher = Voucher::of(&report);
         self.replicas.insert(node, ReplicaRecord { report, live: true, promises });
+        self.note_voucher(node, voucher);
     }
 
     /// Called before `node` is told what is active. An acceptance from an earlier connection no longer
@@ -242,7 +249,7 @@ impl Proposer {
     /// Advances as far as the reports allow. If a configuration became active, returns why it was
     /// chosen.
     pub fn step(&mut self, context: &StepContext) -> Option<Rule> {
-        if self.deposed {
+        if !self.seek_assurance() || self.deposed {
             return None;
         }
         if self.needs_term(context) {

@@ -236,7 +236,7 @@ impl Proposer {
             let is_cleared = |node| {
                 self.promise(node).is_some_and(|report| match report.fitness {
                     _ if !self.is_rechecked(report) => false,
-                    Fitness::Trusted => !self.may_have_been_replaced(report),
+                    Fitness::Trusted => !report.may_have_been_replaced(self.members_promises()),
                     _ => report.cleared_by.contains(witness),
                 })
             };
@@ -252,14 +252,6 @@ impl Proposer {
         let reports = self.members_promises().filter(knows_best);
         reports.flat_map(|report| &report.unheard_witnesses).any(may_have_gone_on)
             && !mutants::active(Mutant::IgnoreFormerWitness)
-    }
-
-    /// Whether a member has last met another run of this copy's node. That may be a clone, which may
-    /// have gone on alone while this run slept.
-    fn may_have_been_replaced(&self, report: &Report) -> bool {
-        let mut met = self.members_promises().flat_map(|it| &it.met);
-        met.any(|(node, run)| *node == report.placement.node && *run != report.incarnation)
-            && !mutants::active(Mutant::IgnoreOtherRun)
     }
 
     /// Whether the term cannot begin to decide until some other witness has been heard.

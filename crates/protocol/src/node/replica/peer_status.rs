@@ -330,6 +330,7 @@ impl Replica {
             offered_log_end: self.log_end_to_offer(cx).filter(|_| self.suspects_a_peer),
             sealed: cx.durable.sealed_log_point().filter(|_| acceptor.accepted.is_some()),
             was_sealed: acceptor.was_sealed,
+            is_founding: acceptor.promised.is_none() || self.proposer_client.is_founding(),
             damaged: cx.durable.damage.exists(),
             completeness: self.completeness(cx.durable),
             // A pass finds lost sectors all the time, and nothing relies on them until it has ended.

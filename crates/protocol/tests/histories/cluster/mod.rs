@@ -123,6 +123,8 @@ pub(crate) struct Cluster {
     saved_points: [Acknowledged; 2],
     /// If this is set, saves of diverged data are listed here and are not acknowledged.
     pub(crate) held_saves: Option<Vec<GiveUpId>>,
+    /// Whether the operator ends every wait of a witness at once, so that no wait hides the failure of another rule.
+    operator_vouches: bool,
     /// What the nodes have answered, in a cluster without gateways.
     pub(crate) replies: Vec<Reply>,
     /// How long [`Cluster::run_until`] waits.
@@ -257,6 +259,7 @@ impl Cluster {
             saved_points: Default::default(),
             gateway_disks: Default::default(),
             held_saves: None,
+            operator_vouches: true,
             replies: Vec::new(),
             patience: Duration::from_secs(20),
             has_stores: false,

@@ -52,8 +52,9 @@ impl Cluster {
         self.restart_witness(WITNESS, WitnessDisk::new());
     }
 
-    /// Restarts a witness as its daemon does, so that it waits for the manager.
+    /// Restarts a witness as its daemon does, so that it waits for the manager. From now on no operator comes unasked.
     pub(crate) fn restart_managed_witness(&mut self, witness: Peer, disk: WitnessDisk) {
+        self.operator_vouches = false;
         self.restart_witness(witness, disk);
         let mut host = self.witnesses.remove(index(witness));
         host.witness = host.witness.awaiting_recall(self.now);
@@ -110,6 +111,11 @@ impl Cluster {
     }
 
     pub(super) fn poll_witness(&mut self, id: Peer) {
+        if self.operator_vouches {
+            for unsure in self.witnesses[index(id)].witness.unsure_groups() {
+                self.tell_witness_at(id, WitnessInput::Vouch(unsure.group));
+            }
+        }
         for effect in poll(&mut self.witnesses[index(id)].witness, self.now) {
             let output = self.carry_out(id, effect);
             let host = &mut self.witnesses[index(id)];

@@ -90,6 +90,7 @@ fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
         ("machines", survival::machines(&status.groups, &client.nodes()?.nodes)),
         ("certificates", resources::certificates(&client.certificates()?)),
         ("catalog", survival::catalog(&status)),
+        ("witness-wait", survival::witness_wait(&status.groups)),
         ("losing-a", survival::losing_site(Site::A, &status)),
         ("losing-b", survival::losing_site(Site::B, &status)),
         ("losing-witness", survival::losing_witness(&status.groups)),

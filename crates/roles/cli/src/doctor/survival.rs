@@ -74,6 +74,17 @@ pub(super) fn catalog(status: &Status) -> Finding {
     }
 }
 
+pub(super) fn witness_wait(groups: &[GroupView]) -> Finding {
+    let waiting = groups.iter().filter(|it| it.waiting_for.iter().any(|whom| whom == "catalog"));
+    match some_of(waiting.map(|group| group.name.as_str())) {
+        names if names.is_empty() => Ok.because("No group waits for the catalog."),
+        names => Failed.because(format!(
+            "The witness waits for a catalog that knows {names}. Restore a backup, or see \
+             `twinsite witness waiting --config FILE` on the witness's machine."
+        )),
+    }
+}
+
 /// A shard that is current at one site needs a lease from the witness, unless it reaches its own copy
 /// at the other site. That holds in a group that needs both sites too.
 pub(super) fn losing_witness(groups: &[GroupView]) -> Finding {

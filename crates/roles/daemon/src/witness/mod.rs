@@ -1,5 +1,7 @@
 //! `twinsite witness`: runs the [`Witness`] state machine, and saves its group records to disk.
 
+mod command;
+mod control;
 mod group_records;
 mod saver;
 
@@ -20,6 +22,8 @@ use twinsite_protocol::witness::{GroupRecord, Witness, WitnessInput, WitnessOutp
 use twinsite_settings::WitnessSettings;
 use twinsite_storage::{Folder, Owner};
 
+pub use self::command::Command;
+use self::control::{Control, Request};
 use self::group_records::GroupRecords;
 use self::saver::Saver;
 use crate::mailbox::{Mailbox, MailboxSender, mailbox};
@@ -56,7 +60,9 @@ async fn serve(settings: WitnessSettings) -> anyhow::Result<Infallible> {
     let saver = Saver::start(move |batch| group_records.save(batch))?;
     let (asked, promotions) = mpsc::channel();
     let manager = follow_manager(&manager, settings.id, sender, asked);
-    let environment = WitnessEnvironment { saver, mailbox, manager, promotions, monitor };
+    let (requests, commands) = tokio::sync::mpsc::channel(1);
+    tokio::task::spawn_local(Control::of(&settings.dir)?.serve(requests));
+    let environment = WitnessEnvironment { saver, mailbox, commands, manager, promotions, monitor };
     drive(
         Witness::new(settings.id, rand::random(), known, clock::now())
             .awaiting_recall(clock::now()),
@@ -92,6 +98,7 @@ fn follow_manager(
 struct WitnessEnvironment {
     saver: Saver<GroupRecord>,
     mailbox: Mailbox<WitnessInput, Update<GroupStatus>>,
+    commands: tokio::sync::mpsc::Receiver<Request>,
     manager: WitnessSync,
     /// The ids of the promotions in the mailbox, which bounds them. The witness answers each once, in order.
     promotions: mpsc::Receiver<OrderId>,
@@ -109,6 +116,14 @@ impl Environment<Witness> for WitnessEnvironment {
     ) -> anyhow::Result<()> {
         if let Poll::Ready(saved) = self.saver.poll_saved(cx) {
             inputs.push(WitnessInput::Saved(saved.context("cannot save the group records")?));
+        }
+        while let Poll::Ready(Some((groups, reply))) = self.commands.poll_recv(cx) {
+            // The command may have given up.
+            let _ = reply.send(witness.unsure_groups());
+            for group in groups {
+                tracing::warn!(%group, "the operator has vouched for the group");
+                inputs.push(WitnessInput::Vouch(group));
+            }
         }
         self.mailbox.poll(cx, inputs, || Update::Since(witness.take_changes()));
         Ok(())

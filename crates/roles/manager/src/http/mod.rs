@@ -102,6 +102,7 @@ fn status_of(error: &Error) -> StatusCode {
         | GatewayInUse(_)
         | UnlistedVolumes(_)
         | NotAdopted { .. }
+        | UnvouchedSurvivor(_)
         | NameAtGateway(_)
         | NamesUnknown
         | NameLost(_)

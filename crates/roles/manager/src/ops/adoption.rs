@@ -20,7 +20,11 @@ use crate::state::{REPORT_TTL, Recollections, State};
 pub(crate) async fn adopt(manager: Manager, options: Adopt) -> Result<Restored, Error> {
     let _fast_reports = manager.request_fast_reports();
     ask_gateways(&manager).await;
-    let (adopted, groups) = manager.edit(move |state| Ok(plan(state, options))).await?;
+    // The operator may have vouched just now.
+    manager.wait_until(REPORT_TTL, |state| require_vouched_survivors(state).ok()).await;
+    let (adopted, groups) = manager
+        .edit(move |state| require_vouched_survivors(state).map(|()| plan(state, options)))
+        .await?;
     manager.update(|state| groups.into_iter().for_each(|id| state.restore_last_known(id, None)));
     let Restored { groups, volumes, .. } = adopted;
     record(&manager, None, format!("adopted {groups} group(s) and {volumes} volume(s)"));
@@ -43,6 +47,17 @@ pub(crate) async fn adopt(manager: Manager, options: Adopt) -> Result<Restored, 
         Err(Error::UnlistedVolumes(group)) => Err(Error::NotAdopted { groups, volumes, group }),
         _ => Ok(adopted),
     }
+}
+
+/// The catalog vouches for every group that it lists, although an adoption tells it only what the nodes say.
+/// A group of both sites then still needs both, but a lone survivor would serve on its own word.
+fn require_vouched_survivors(state: &State) -> Result<(), Error> {
+    let waits = |group: &Group| {
+        let status = state.reports.witness_in_charge(group.id, state.now).and_then(|it| it.1);
+        status.is_some_and(|it| it.is_unsure && it.config.sole_site().is_some())
+    };
+    let waiting = unlisted::groups(state).into_iter().map(|it| it.group).find(waits);
+    waiting.map_or(Ok(()), |group| Err(Error::UnvouchedSurvivor(group.name)))
 }
 
 fn disregard_invented_groups(state: &State) -> (Vec<Edit>, usize) {

@@ -343,6 +343,14 @@ fn plan(
     restored_states
         .iter_mut()
         .for_each(|(group, last_known)| *last_known = last_known_states.remove(group));
+    // The catalog vouches for a group from the moment at which it lists it, so it must know its past by then.
+    for (group, last_known) in &restored_states {
+        if state.wanted.get(*group).is_none()
+            && state.reports.serving_copies(*group).next().is_none()
+        {
+            edits.extend(last_known.clone().map(|it| Edit::Put(Record::LastKnown(*group, it))));
+        }
+    }
     Ok((edits, (restored, restored_states)))
 }
 

@@ -267,10 +267,9 @@ fn square_if_large(copies: usize) -> usize {
 }
 
 impl State {
-    /// What a witness must know of a group, if that has had a change.
+    /// What a witness must know of a group. It ends that witness's wait.
     fn recollection(&self, group: GroupId) -> Option<Recollection> {
-        let known = self.last_known_states.get(&group);
-        let known = known.filter(|it| it.config.id != Default::default())?;
+        let known = self.last_known_states.get(&group)?;
         Some(Recollection {
             group,
             key: self.wanted.get(group)?.key,
@@ -281,7 +280,8 @@ impl State {
     }
 
     /// Has the witness told of the configurations that it has missed of groups that do not serve. It
-    /// can say what a promotion would lose only once it knows them.
+    /// can say what a promotion would lose only once it knows them. It is also told of the groups of
+    /// which it is unsure.
     fn remind(&mut self, witness: WitnessId) {
         let last = self.orders.reminders.entry(witness).or_default();
         if self.now < last.due {
@@ -292,7 +292,10 @@ impl State {
         let mut next = Reminders { due: self.now + REMINDER_PERIOD, ..Reminders::default() };
         for (group, known) in &self.last_known_states {
             let (reported, id) = (report.groups.get(group).map(|it| it.config.id), known.config.id);
-            if reported.unwrap_or_default() < id && !self.serves_every_shard(*group, &known.config)
+            let is_unsure = report.groups.get(group).is_some_and(|it| it.is_unsure);
+            if is_unsure
+                || reported.unwrap_or_default() < id
+                    && !self.serves_every_shard(*group, &known.config)
             {
                 let sent = last.get(group).copied().filter(|(sent, _)| *sent == id);
                 let reminder = sent.unwrap_or_else(|| (id, self.orders.witnesses.skip_version()));

@@ -156,6 +156,9 @@ impl State {
                 self.disregarded.insert(group, why);
             }
             Edit::Put(Record::LastKnown(group, last_known)) => {
+                if self.wanted.get(group).is_some() {
+                    self.last_known_states.entry(group).or_insert_with(|| last_known.clone());
+                }
                 self.saved_last_known_states.insert(group, last_known);
                 self.last_known_saved_at.insert(group, self.now);
             }

@@ -24,6 +24,9 @@ use crate::world::{Input, World};
 pub(crate) struct Manager {
     agenda: Agenda<Task>,
     burials: BTreeSet<(WitnessId, GroupId)>,
+    /// The waits that are about to be ended.
+    waits: BTreeSet<(WitnessId, GroupId)>,
+    has_node_restarted: bool,
 }
 
 enum Task {
@@ -33,6 +36,8 @@ enum Task {
     Bury(WitnessId, GroupId),
     /// Tell a witness that has started of the newest configurations.
     Recall(WitnessId),
+    /// End a witness's wait, by the manager's reminder or else by the operator's word.
+    Vouch(WitnessId, GroupId),
     /// Let the hosts of a site that lost use the group again.
     Acknowledge(GroupId),
     /// Create, grow or delete a volume, or have a group verified or deleted.
@@ -52,7 +57,12 @@ impl Manager {
         if scenario.moves {
             agenda.add(ms(3000), Task::Move);
         }
-        Manager { agenda, burials: BTreeSet::new() }
+        Manager {
+            agenda,
+            burials: BTreeSet::new(),
+            waits: BTreeSet::new(),
+            has_node_restarted: false,
+        }
     }
 
     pub(crate) fn next_at(&self) -> Time {
@@ -100,6 +110,14 @@ impl Manager {
                     Input::Witness(WitnessInput::Recall(configs.collect())),
                 );
             }
+            Some(Task::Vouch(witness, group)) => {
+                self.waits.remove(&(witness, group));
+                if evidence.scenario.recalls {
+                    return self.on_start(world, evidence, Peer::Witness(witness));
+                }
+                world.coverage.count(Mark::new("operator", "Vouched"));
+                world.tell(Peer::Witness(witness), Input::Witness(WitnessInput::Vouch(group)));
+            }
             Some(Task::Acknowledge(group)) if !evidence.is_deleted(group) => {
                 let losses = evidence.membership(group).newest().losses;
                 let resume = &mut evidence.layouts[group.0 as usize].resume;
@@ -120,7 +138,10 @@ impl Manager {
 
     pub(crate) fn on_start(&mut self, world: &mut World, evidence: &Evidence, peer: Peer) {
         match peer {
-            Peer::Node(node) => self.brief_soon(world, evidence, node),
+            Peer::Node(node) => {
+                self.has_node_restarted |= !world.now.is_zero();
+                self.brief_soon(world, evidence, node)
+            }
             Peer::Gateway(gateway) => direct(world, evidence, gateway),
             Peer::Witness(witness) if evidence.scenario.recalls => {
                 self.agenda
@@ -195,6 +216,14 @@ impl Manager {
         {
             let delay = world.rng.within(ms(100)..=ms(6000));
             self.agenda.add(world.now + delay, Task::Acknowledge(group));
+        }
+    }
+
+    /// A witness waits. Nobody comes unless a node has restarted too, so that a wait after a single fault
+    /// shows as an outage.
+    pub(crate) fn on_unsure(&mut self, now: Time, witness: WitnessId, group: GroupId) {
+        if self.has_node_restarted && self.waits.insert((witness, group)) {
+            self.agenda.add(now + ms(200), Task::Vouch(witness, group));
         }
     }
 

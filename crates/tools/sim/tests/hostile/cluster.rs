@@ -245,6 +245,10 @@ impl Cluster {
             Peer::Witness(id) => {
                 let records = self.witness_disk.clone().into_iter().collect();
                 self.witness = Witness::new(id, self.now.0, records, self.now);
+                // The nodes restart too, and there is no manager.
+                for group in self.witness_disk.keys() {
+                    self.witness.handle(self.now, Event::Local(WitnessInput::Vouch(*group)));
+                }
             }
             Peer::Gateway(_) => unreachable!("a gateway has no disk"),
         }

@@ -135,6 +135,7 @@ impl Proposer {
             }
         }
         let promotions = base.id.timeline.max(known).promotions.saturating_add(1);
+        self.vouch();
         self.start_term(context);
         promoted.id.timeline =
             Timeline { promotions, term: self.term.expect("a term has just begun") };

@@ -96,6 +96,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         is_replaced: false,
         laps: Default::default(),
         was_sealed: copy.was_sealed,
+        is_founding: false,
         joined_blank: copy.joined_blank,
         shutting_down: false,
         clean_exit: false,
@@ -395,6 +396,7 @@ fn two_unfinished_proposals_of_two_witnesses_do_not_stop_both() {
     let decides = |witness| {
         let context = StepContext { connected: &|_| true, ..context(witness, 0) };
         let mut proposer = Proposer::restored(active.clone());
+        proposer.vouch();
         let mut promised = accepted[3].as_ref().map(|it| it.id.term);
         for _ in 0..2 {
             for (node, accepted) in (0..4).zip(accepted.clone()) {

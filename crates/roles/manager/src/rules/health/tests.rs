@@ -103,6 +103,7 @@ impl Fixture {
             watermarks: Vec::new(),
             tail_limits: Vec::new(),
             awaits_witness: false,
+            is_unsure: false,
             at_risk: Exposure::default(),
         });
         self
