@@ -178,3 +178,17 @@ fn known_issue_sites_that_restart_without_the_link_wait_if_each_has_a_shorter_lo
     }
     assert!(!restart_all_without_the_link(&mut cluster).is_empty(), "a site goes on");
 }
+
+#[test]
+fn a_witness_that_has_just_started_removes_no_member_that_is_about_to_connect() {
+    let [late, lost] = [6, 7].map(|node| Peer::Node(NodeId(node)));
+    let mut cluster = Cluster::serving(2);
+    [STANDBY, WITNESS, lost].into_iter().for_each(|it| cluster.stop(it));
+    cluster.run_for(2000);
+    cluster.cut(&[late], &[WITNESS]);
+    cluster.restart_witness(WITNESS, cluster.witness_disk(WITNESS));
+    cluster.run_for(200);
+    cluster.heal(&[late], &[WITNESS]);
+    cluster.run_until("a node is removed", |it| it.newest_config().members.len() < 8);
+    assert_eq!(cluster.newest_config().members.len(), 7);
+}

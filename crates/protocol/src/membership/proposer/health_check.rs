@@ -3,7 +3,8 @@
 //! A copy answers a health check only after a write to its disk, so no group is left to a copy
 //! whose disk has hung. The witness waits for every member that is connected, but only briefly for
 //! one that another member suspects. After a split, that short wait is the time that the preferred
-//! site has to answer before the other site wins.
+//! site has to answer before the other site wins. A witness that has just started waits as briefly for a
+//! member that has yet to connect, if no other suspects it.
 
 use super::choice::{self, Choice};
 use super::{Phase, Proposer, StepContext, Timeout};
@@ -54,7 +55,12 @@ impl Proposer {
         };
         let mut members =
             self.active_config.iter().flat_map(|config| &config.members).map(|s| s.node);
-        let awaited = |node| (context.connected)(node) && !excused(node);
+        let is_on_its_way = |node| {
+            context.timeout == Timeout::None
+                && self.replicas.get(node).is_none()
+                && !suspected(node)
+        };
+        let awaited = |node| (context.connected)(node) && !excused(node) || is_on_its_way(node);
         if members.any(|node| !self.present(node).is_some_and(answered) && awaited(node)) {
             return;
         }

@@ -1,0 +1,13 @@
+# New: a witness that had just restarted removed the members that had yet to connect
+
+**How it showed.** In the simulator's seed 771048499 at `7fd818fd`, a write took 2.37 s where 2 s are allowed. One node of eight lost power, and 1.3 s later the witness restarted.
+
+**Cause.** The nodes dial again after a random pause. The witness had enough promises after 0.16 s, and its health check did not wait for two healthy members that were some milliseconds from reporting.
+One was its site's last copy of a shard, so that site left in two changes, 0.7 s apart, and returned in a third. The manager's head start does not prevent this, since it ends when the manager answers.
+
+**Fix.** A health check waits its short 0.7 s for a member that has never reported to this run of the witness, unless another member suspects it.
+A fixed pause after every start would instead have lengthened each failover that meets one.
+
+**Test.** `a_witness_that_has_just_started_removes_no_member_that_is_about_to_connect`.
+
+**Cost.** A removal takes 0.7 s longer if a further member, which its peers hear, has not reached the witness since that started.
