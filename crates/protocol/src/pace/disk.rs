@@ -61,6 +61,9 @@ pub(crate) struct DiskPace {
     unsynced: VecDeque<(Lsn, u64)>,
     /// How long the present sync has taken so far.
     spent: Duration,
+    /// How much of the next pause is no rest. A late sync holds the hosts up, so the pause that follows it
+    /// says nothing of the disk until it has lasted as long as that sync.
+    lull: Duration,
     /// For how long the latest records keep the disk busy.
     load: Duration,
     /// For how much longer the disk has been busy than not, since it last had no deficit.
@@ -105,6 +108,8 @@ impl DiskPace {
         let spent = std::mem::take(&mut self.spent);
         let allowed = earned.max(SYNC_MAX) - spent.min(SYNC_MAX);
         self.pace.account(now, Duration::ZERO, allowed, DEFICIT_MAX);
+        let was_late = spent > earned.max(SYNC_MAX);
+        self.lull = if was_late { spent.min(DEFICIT_MAX) } else { Duration::ZERO };
         self.lag = (self.lag + spent).saturating_sub(earned.max(SYNC_QUICK)).min(SLOW_DEFICIT);
         if self.lag == SLOW_DEFICIT {
             self.slow_until = now + SLOW_FOR;
@@ -126,8 +131,9 @@ impl DiskPace {
         let bytes = std::mem::take(&mut self.new_bytes);
         if self.awaited <= self.synced {
             if !self.pace.failed {
-                self.pace.rest(now, span);
+                self.pace.rest(now, span.saturating_sub(self.lull));
             }
+            self.lull = self.lull.saturating_sub(span);
             if self.pace.deficit.is_zero() {
                 self.late_for = Duration::ZERO;
             }
@@ -221,6 +227,22 @@ mod tests {
                 assert!(!disk.verdict(now).has_failed);
             }
         }
+    }
+
+    /// Every sync takes 1.5 s, and the hosts that it has held up write again after as long.
+    #[test]
+    fn the_lulls_that_a_slow_disk_causes_do_not_put_off_its_failure() {
+        let (mut disk, mut now) = (DiskPace::default(), Instant(0));
+        for tick in 0..320 {
+            match tick % 120 {
+                0 => disk.note_record(Lsn(tick + 1), 4096),
+                60 => disk.note_synced(now, disk.awaited),
+                _ => {}
+            }
+            now = now + TICK;
+            disk.tick(now, TICK);
+        }
+        assert!(disk.verdict(now).has_failed, "it has not failed after 8 s");
     }
 
     #[test]
