@@ -7,6 +7,6 @@
 **Fix.** After a late sync, a pause pays nothing back until it has lasted as long as that sync. A quick sync ends this at once.
 Skipping the witness's short wait for the slow copy would have gained 0.7 s, but left the cause.
 
-**Test.** `the_lulls_that_a_slow_disk_causes_do_not_put_off_its_failure`.
+**Test.** `the_lulls_that_a_slow_disk_causes_do_not_put_off_its_failure`. In the seed the disk is now removed after 8.75 s.
 
 **Cost.** A disk whose every sync is far too late now fails unless it is idle for three quarters of the time. Two thirds were enough.
