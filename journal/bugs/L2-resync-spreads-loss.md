@@ -53,7 +53,7 @@ A block that is set aside keeps its space until the checkpoint after it has been
 It still wants an eighth of it free, up to 1 GiB. A joiner that has less, or whose blocks are not staged again and leave too little, shows `no-room` until the operator frees space, where it used to free the layer.
 
 **What remains.** In a resync by comparison, a current sector is kept only as diverged data if the source has no checksum that a block of the joiner can match. Hosts get errors until the operator writes it back.
-That is so if the source has lost the page of its index, or has stored the block as lost, as it does with what it was sent as lost and once a volume has 1,024 rotten blocks that were written in part.
+That is so if the source has lost [both copies](../index-pages-twice.md) of the page of its index, or has stored the block as lost, as it does with what it was sent as lost and once a volume has 1,024 rotten blocks that were written in part.
 It is also so for the rest of a block that was written in part, if a written sector has then rotted, or the disk cannot read the block at all. Once the checksum is gone no fix is possible, because these histories cannot be told apart:
 
 1. The sites part, and the survivor then loses the index page that has block 7. The copies have no dirty map in common, so they compare.

@@ -51,6 +51,7 @@ fn an_index_page_that_a_checkpoint_could_not_read_is_served_and_copied_later() {
     start_survivor(&lab);
     eventually("site a serves", || lab.connect("a", "v").read(0, 4096).is_ok());
     set_unreadable(&lab, "index.0", 0..MIB);
+    set_unreadable(&lab, "index-copy.0", 0..MIB);
     write(&lab, 0, &data[..4096]);
     // No host reads, so only a checkpoint can have found the blocks.
     eventually("blocks are reported as lost", || {
@@ -59,6 +60,7 @@ fn an_index_page_that_a_checkpoint_could_not_read_is_served_and_copied_later() {
     std::thread::sleep(Duration::from_secs(10));
 
     set_unreadable(&lab, "index.0", 0..0);
+    set_unreadable(&lab, "index-copy.0", 0..0);
     write(&lab, 600 * MIB, &data[..4096]);
     lab.expect_contents("a", "v", &data);
     lab.control("start b-node-0").succeeds();

@@ -23,7 +23,9 @@ fn ruin_the_index_at_site_b(lab: &Lab) {
     // The commit of the last write is recorded lazily. If a kill lost that record, the next recovery
     // but one would apply the write, find the rot and have it repaired. A pass writes the record.
     lab.admin("group verify g").succeeds();
-    harm_site_b(lab, |folder| overwrite(&folder.join("index.0")));
+    harm_site_b(lab, |folder| {
+        ["index.0", "index-copy.0"].iter().for_each(|it| overwrite(&folder.join(it)))
+    });
 }
 
 fn overwrite(path: &Path) {

@@ -12,7 +12,7 @@ use twinsite_protocol::types::summed::SummedBlock;
 use super::FrozenStore;
 use super::heap::{Address, BlockWriter, Cause, READS_AT_ONCE, SegmentsToPunch};
 use super::kept::Kept;
-use super::layer::{Edits, Layer, Level};
+use super::layer::{Edits, Layer};
 use super::leaf::{Block, Entry, Leaf};
 use super::leak_search::Leaks;
 use super::lookup::Lookup;
@@ -45,6 +45,8 @@ pub(super) struct CheckpointContext<'a, D> {
     /// Whether the volume that is being written has lost blocks to damage that was found just now.
     pub(super) found_loss: bool,
     pub(super) overlay_room: Room,
+    /// The pages to rewrite even if nothing changes in them.
+    pub(super) worn: &'a BTreeSet<Address>,
     leaks: Leaks,
     kept: Kept,
     /// The index pages that `kept` refers to.
@@ -65,6 +67,7 @@ impl NewRoot {
             to_free: old.to_free.clone(),
             found_loss: false,
             overlay_room: Room::default(),
+            worn: &frozen.worn,
             leaks,
             kept_pages: kept.pages(),
             kept,
@@ -80,8 +83,7 @@ impl NewRoot {
         for (volume, stack) in stacks.images() {
             context.begin_volume(stack, &layers);
             for depth in 1..=stack.len() {
-                let level = if depth > 1 { Level::Upper } else { Level::Bottom };
-                let written = context.flush(frozen, &stack[..depth], level, &mut layers)?;
+                let written = context.flush(frozen, &stack[..depth], &mut layers)?;
                 fold_budget += if depth > 1 { written } else { 0 };
             }
             losses.extend(context.take_loss(volume));
@@ -89,7 +91,7 @@ impl NewRoot {
         for (volume, staged) in stacks.all_staged() {
             let stack = [stacks.image(volume), &[staged]].concat();
             context.begin_volume(&stack, &layers);
-            context.flush(frozen, &stack, Level::Upper, &mut layers)?;
+            context.flush(frozen, &stack, &mut layers)?;
             losses.extend(context.take_loss(volume));
         }
 
@@ -159,15 +161,18 @@ impl<D: Disk> CheckpointContext<'_, D> {
         &mut self,
         frozen: &FrozenStore,
         stack: &[LayerId],
-        level: Level,
         layers: &mut Layers,
     ) -> Result<u64, DiskError> {
         let top = stack[stack.len() - 1];
-        let Some(patches) = frozen.generation.get(&top) else { return Ok(0) };
+        let has_worn =
+            |it: &Arc<Layer>| it.leaves.iter().any(|leaf| self.worn.contains(&leaf.page));
+        let mends = !self.worn.is_empty() && layers.get(&top).is_some_and(has_worn);
+        let none = mends.then(Patches::default);
+        let Some(patches) = frozen.generation.get(&top).or(none.as_ref()) else { return Ok(0) };
         let mut lookup = Lookup::new(stack, &[&frozen.generation], &frozen.root, Patience::Normal);
         let layer = layer_mut(layers, top);
         let edits = self.write_blocks(patches, &mut lookup, &mut layer.overlays)?;
-        layer.edit(self, &edits, Cause::Rewritten, level)?;
+        layer.edit(self, &edits, Cause::Rewritten)?;
         Ok((edits.entries.len() + edits.zeros.iter().count()) as u64)
     }
 
@@ -264,7 +269,7 @@ impl<D: Disk> CheckpointContext<'_, D> {
             if layers.get(&lower).is_some_and(|it| !it.has_only_zeros()) {
                 self.index.drain(self.disk)?;
                 let edits = layer_mut(layers, upper).take_front(self, budget)?;
-                layer_mut(layers, lower).edit(self, &edits, Cause::Dropped, Level::Bottom)?;
+                layer_mut(layers, lower).edit(self, &edits, Cause::Dropped)?;
                 if !layers[&upper].has_only_overlays() {
                     break;
                 }

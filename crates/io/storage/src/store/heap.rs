@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::extent::BLOCK;
 
 use super::mask::Mask;
+use super::worn::WornPages;
 use crate::disk::{Disk, DiskError, FileId, ReadDisk};
 use crate::geometry::Shape;
 
@@ -46,6 +47,8 @@ pub(super) struct Heap {
     pub(super) shape: Shape,
     /// The blocks in use, for each segment.
     pub(super) used: Vec<Mask>,
+    #[serde(skip)]
+    pub(super) worn: WornPages,
 }
 
 /// The free blocks of one segment, whose space can be returned to the file system.
@@ -68,7 +71,7 @@ impl Hole {
 
 impl Heap {
     pub(super) fn new(kind: HeapKind, shape: Shape) -> Heap {
-        Heap { kind, shape, used: Vec::new() }
+        Heap { kind, shape, used: Vec::new(), worn: WornPages::default() }
     }
 
     /// The file that holds a block, and where.
@@ -222,19 +225,6 @@ impl BlockWriter {
         Ok(address)
     }
 
-    /// Writes a second copy of the index page that was just put at `address`.
-    pub(super) fn put_copy(
-        &mut self,
-        disk: &mut impl Disk,
-        address: Address,
-        page: &[u8],
-    ) -> Result<(), DiskError> {
-        let (file, offset) = self.heap.locate(address);
-        let file = file.copy().expect("only index pages are copied");
-        self.unsynced.insert(file);
-        disk.write_at(file, offset, page)
-    }
-
     pub(super) fn free(&mut self, address: Address, cause: Cause) {
         self.freed.push((address, cause));
     }
@@ -247,8 +237,10 @@ impl BlockWriter {
     pub(super) fn drain(&mut self, disk: &mut impl Disk) -> Result<(), DiskError> {
         let Some((first, _)) = self.ends.take() else { return Ok(()) };
         let (file, offset) = self.heap.locate(first);
-        self.unsynced.insert(file);
-        disk.write_at(file, offset, &self.run)?;
+        for file in [file].into_iter().chain(file.copy()) {
+            self.unsynced.insert(file);
+            disk.write_at(file, offset, &self.run)?;
+        }
         self.run.clear();
         Ok(())
     }

@@ -40,13 +40,6 @@ pub(super) struct Edits {
     pub(super) lost: Ranges,
 }
 
-/// Whether a layer has, or will have, another beneath it. A staged layer is an upper one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Level {
-    Bottom,
-    Upper,
-}
-
 impl Layer {
     pub(super) fn is_empty(&self) -> bool {
         self.has_only_overlays() && self.overlays.is_empty()
@@ -76,7 +69,6 @@ impl Layer {
         context: &mut CheckpointContext<D>,
         edits: &Edits,
         cause: Cause,
-        level: Level,
     ) -> Result<(), DiskError> {
         let mut damaged = Vec::new();
         let mut cleared = edits.zeros.clone();
@@ -91,7 +83,7 @@ impl Layer {
         prefetch(context, READS_AT_ONCE);
         let (old, mut new) = (std::mem::take(&mut self.leaves), &edits.entries[..]);
         let mut builder =
-            LeafBuilder { leaves: Vec::with_capacity(old.len()), pending: Vec::new(), level };
+            LeafBuilder { leaves: Vec::with_capacity(old.len()), pending: Vec::new() };
         let shape = context.shape();
         for (leaf, next) in old.iter().zip(old.iter().skip(1).map(Some).chain([None])) {
             let zone = shape.zone_of(leaf.blocks().start);
@@ -101,7 +93,10 @@ impl Layer {
             if cleared.covers(leaf.blocks()) {
                 context.to_free.push(*leaf);
                 builder.add(context, added)?;
-            } else if added.is_empty() && !cleared.overlaps(leaf.blocks()) {
+            } else if added.is_empty()
+                && !cleared.overlaps(leaf.blocks())
+                && !context.worn.contains(&leaf.page)
+            {
                 builder.keep(context, *leaf)?;
             } else {
                 prefetch(context, 1);
@@ -245,7 +240,6 @@ fn merge(
 struct LeafBuilder {
     leaves: Vec<Leaf>,
     pending: Vec<Entry>,
-    level: Level,
 }
 
 impl LeafBuilder {
@@ -281,8 +275,7 @@ impl LeafBuilder {
             let end = (first.block + 1).next_multiple_of(zone_blocks);
             let zone = take_below(&mut rest, end);
             for entries in zone.chunks(zone.len().div_ceil(zone.len().div_ceil(leaf_entries))) {
-                let has_copy = self.level == Level::Upper;
-                self.leaves.push(Leaf::write(context.disk, &mut context.index, entries, has_copy)?);
+                self.leaves.push(Leaf::write(context.disk, &mut context.index, entries)?);
             }
         }
         self.pending.clear();

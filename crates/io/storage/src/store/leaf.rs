@@ -4,9 +4,9 @@
 //! is thus stored in the parent of what it covers, as in ZFS, so a write that the disk dropped or
 //! misplaced is detected like any other corruption.
 //!
-//! A page is the only record of which blocks in its range the layer has. In the bottom layer the
-//! others are holes. In a staged or upper layer they are older data, which could no longer be told
-//! from the blocks that the page replaced. Such a page is therefore stored twice.
+//! A page is the only record of which blocks in its range the layer has, and of their checksums.
+//! Without it no other replica could show that its own blocks are current. Each page is therefore
+//! stored twice. Once one copy is found damaged, the next checkpoint writes the page anew.
 
 use std::ops::Range;
 
@@ -42,6 +42,7 @@ pub(super) struct Leaf {
     /// The distance in blocks from the first entry to the last.
     reach: u32,
     pub(super) entries: u16,
+    /// Most pages that were written in format 12 have none.
     has_copy: bool,
     pub(super) page: Address,
     #[serde(with = "postcard::fixint::le")]
@@ -53,7 +54,6 @@ impl Leaf {
         disk: &mut impl Disk,
         index: &mut BlockWriter,
         entries: &[Entry],
-        has_copy: bool,
     ) -> Result<Leaf, DiskError> {
         let (first, last) = (entries[0].block, entries[entries.len() - 1].block);
         let mut page: Block = [0; _];
@@ -61,14 +61,11 @@ impl Leaf {
             *bytes = entry.encode(first);
         }
         let address = index.put(disk, &page)?;
-        if has_copy {
-            index.put_copy(disk, address, &page)?;
-        }
         Ok(Leaf {
             first,
             reach: (last - first) as u32,
             entries: entries.len() as u16,
-            has_copy,
+            has_copy: true,
             page: address,
             sum: checksum::of_block(&page),
         })
@@ -99,9 +96,27 @@ impl Leaf {
     ) -> Result<Option<Vec<Entry>>, DiskError> {
         let (file, offset) = index.locate(self.page);
         match (self.read_from(disk, file, offset, patience)?, file.copy()) {
-            (None, Some(copy)) if self.has_copy => self.read_from(disk, copy, offset, patience),
+            (None, Some(copy)) if self.has_copy => {
+                let entries = self.read_from(disk, copy, offset, patience)?;
+                Ok(entries.inspect(|_| index.worn.insert(self.page)))
+            }
             (entries, _) => Ok(entries),
         }
+    }
+
+    /// Reads the second copy, which [`read`](Leaf::read) does only if the first is damaged.
+    pub(super) fn check_copy(
+        &self,
+        disk: &mut impl ReadDisk,
+        index: &Heap,
+        patience: Patience,
+    ) -> Result<(), DiskError> {
+        let (file, offset) = index.locate(self.page);
+        let copy = file.copy().expect("the index has a copy");
+        if !self.has_copy || self.read_from(disk, copy, offset, patience)?.is_none() {
+            index.worn.insert(self.page);
+        }
+        Ok(())
     }
 
     fn read_from(

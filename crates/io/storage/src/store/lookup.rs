@@ -70,6 +70,7 @@ enum LayerSource<'a> {
 struct OpenLeaf {
     leaf: Leaf,
     entries: Result<Vec<Entry>, Damage>,
+    is_copy_checked: bool,
 }
 
 /// A range of bytes in a volume that all come from one place.
@@ -153,6 +154,19 @@ impl<'a> Lookup<'a> {
             }
         }
         Ok(Span { found: Found::Content(Content::Zero(bytes.end - bytes.start)), bytes })
+    }
+
+    /// Reads the second copies of the pages that the last span was looked up in.
+    pub(super) fn check_copies(&mut self, disk: &mut impl ReadDisk) -> Result<(), DiskError> {
+        for source in &mut self.sources {
+            if let LayerSource::Saved { open: Some(page), .. } = source
+                && page.entries.is_ok()
+                && !std::mem::replace(&mut page.is_copy_checked, true)
+            {
+                page.leaf.check_copy(disk, &self.root.index, self.patience)?;
+            }
+        }
+        Ok(())
     }
 
     /// Finds where the start of `bytes` is stored. It goes on beneath a page that it cannot read, since
@@ -418,6 +432,7 @@ impl OpenLeaf {
             Some(page) => page,
             None => OpenLeaf {
                 leaf: *leaf,
+                is_copy_checked: false,
                 entries: leaf
                     .read(disk, &root.index, patience)?
                     .ok_or_else(|| Damage::since(disk, failed_reads)),

@@ -34,8 +34,9 @@ mod root;
 mod scale;
 mod stacks;
 mod steps;
+mod worn;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
@@ -45,7 +46,7 @@ use twinsite_protocol::types::summed::Summed;
 pub(crate) use self::edit::NewRoot;
 use self::flushed::FlushedGeneration;
 pub use self::heap::Hole;
-use self::heap::SegmentsToPunch;
+use self::heap::{Address, SegmentsToPunch};
 use self::kept::{Request, Requests};
 use self::patches::Patches;
 pub use self::query::PendingRead;
@@ -88,6 +89,7 @@ pub(crate) struct FrozenStore {
     stacks: Arc<Stacks>,
     generation: Arc<Generation>,
     keeping: Arc<Requests>,
+    worn: BTreeSet<Address>,
     pub(crate) root: Arc<Root>,
     pub(crate) chain: Option<Chain>,
     pub(crate) filed_parts: Arc<FiledParts>,
@@ -160,7 +162,7 @@ impl Store {
         self.unsaved_drop
     }
 
-    /// Whether a checkpoint would fold a layer or give space back, even with nothing unsaved.
+    /// Whether a checkpoint would fold a layer, mend a page or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
         self.root.has_cleanup_work()
     }
@@ -198,6 +200,7 @@ impl Store {
             stacks,
             generation,
             keeping: self.frozen_keeping.clone(),
+            worn: root.index.worn.take(),
             root,
             chain: self.chain,
             filed_parts: self.filed_parts.clone(),

@@ -218,6 +218,7 @@ fn digest(
     let mut left = u64::from(limit.max(1));
     while offset < extent.end() && left > 0 {
         let span = lookup.span(disk, offset..extent.end())?;
+        lookup.check_copies(disk)?;
         let (first, end) = (offset / BLOCK, span.bytes.end / BLOCK);
         if end == first {
             // This block consists of several spans.

@@ -83,6 +83,7 @@ impl Root {
     pub(super) fn has_cleanup_work(&self) -> bool {
         let kept = LazyCell::new(|| self.kept.pages());
         self.to_free.iter().any(|leaf| !kept.contains(&leaf.page))
+            || !self.index.worn.is_empty()
             || self.leaks.is_search_due()
             || self.stacks.folding().any(|(_, stack)| stack.len() > 1)
     }

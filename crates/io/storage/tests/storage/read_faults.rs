@@ -11,7 +11,7 @@ use twinsite_storage::{
 };
 
 use crate::model::{Model, Op, SECTORS, Sector, VOLUMES, any_op, image_id, read};
-use crate::rig::{Rig, rng};
+use crate::rig::{Rig, all_copies, rng};
 
 const GEOMETRY: Geometry = Geometry { journal_bytes: 1 << 20, ..Geometry::TINY };
 
@@ -132,7 +132,9 @@ fn with_many_bad_sectors(file: FileId) -> Rig {
         rig.checkpoint();
     }
     let len = rig.disk.size(file).unwrap().unwrap();
-    (0..len).step_by(4096).for_each(|offset| rig.disk.set_unreadable(file, offset, true));
+    for file in all_copies(file) {
+        (0..len).step_by(4096).for_each(|offset| rig.disk.set_unreadable(file, offset, true));
+    }
     rig
 }
 
@@ -358,9 +360,9 @@ fn an_export_is_told_of_a_read_that_fails_and_not_of_a_wrong_checksum() {
     };
     for file in [FileId::Data(0), FileId::Index(0)] {
         let mut rig = filled(GEOMETRY, 1);
-        rig.disk.set_unreadable(file, 0, true);
+        all_copies(file).iter().for_each(|it| rig.disk.set_unreadable(*it, 0, true));
         assert!(is_in_part(&mut rig, Asker::Export) && !is_in_part(&mut rig, Asker::Node));
-        rig.disk.write_at(file, 0, &[9; 4096]).unwrap();
+        all_copies(file).iter().for_each(|it| rig.disk.write_at(*it, 0, &[9; 4096]).unwrap());
         assert_eq!(lost_pieces(&mut rig, 1), 1);
         assert!(!is_in_part(&mut rig, Asker::Export));
     }

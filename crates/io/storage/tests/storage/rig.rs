@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GroupId, Lsn, NodeId};
 use twinsite_protocol::types::store::{Change, EncodedState, Part};
 use twinsite_storage::{
-    Checkpoint, DiskError, Fold, Geometry, Journal, OpenError, Recovered, SimDisk, Store,
+    Checkpoint, DiskError, FileId, Fold, Geometry, Journal, OpenError, Recovered, SimDisk, Store,
     recover_as,
 };
 
@@ -216,6 +216,14 @@ impl Rig {
 
     pub(crate) fn image(&mut self) -> Sectors {
         read_image(&self.store, &mut self.disk)
+    }
+}
+
+/// A file of the store, with the one that has a second copy of its contents, if there is any.
+pub(crate) fn all_copies(file: FileId) -> Vec<FileId> {
+    match file {
+        FileId::Index(number) => vec![file, FileId::IndexCopy(number)],
+        _ => vec![file],
     }
 }
 

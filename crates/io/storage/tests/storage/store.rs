@@ -10,7 +10,7 @@ use twinsite_protocol::types::store::{Answer, Digests, Fingerprint, Query};
 use twinsite_storage::{Disk, FileId, FileKind, Geometry, ReadDisk, Shape};
 
 use crate::model::*;
-use crate::rig::{GEOMETRY, Rig, rng};
+use crate::rig::{GEOMETRY, Rig, all_copies, rng};
 
 const LAST_SECTOR: u64 = VOLUME_SIZE_MAX / SECTOR - 1;
 
@@ -97,7 +97,7 @@ fn wiped_files_read_as_lost_and_not_as_zeros() {
     for files in [&[data][..], &[index], &[data, index]] {
         let (_, mut rig) = after(vec![write(0..8, Sector::Data(1))]);
         rig.checkpoint();
-        files.iter().for_each(|file| rig.disk.remove(*file).unwrap());
+        files.iter().copied().flat_map(all_copies).for_each(|file| rig.disk.remove(file).unwrap());
         assert_eq!(rig.image(), Model::of(&[write(0..8, Sector::Lost)]).image);
     }
 }
@@ -122,7 +122,9 @@ fn a_page_in_the_wrong_place_is_lost_even_with_its_blocks() {
     let pages = pages.chunks(BLOCK as usize).zip(0..);
     let pages: Vec<_> = pages.filter(|(page, _)| page.iter().any(|byte| *byte != 0)).collect();
     let [(one, _), (_, other)] = pages[..] else { panic!("{} pages", pages.len()) };
-    rig.disk.write_at(FileId::Index(0), other * BLOCK, one).unwrap();
+    for file in all_copies(FileId::Index(0)) {
+        rig.disk.write_at(file, other * BLOCK, one).unwrap();
+    }
     let (image, expected) = (rig.image(), Model::of(&rig.ops).image);
     let wrong = image.iter().filter(|(key, value)| expected[key] != **value);
     assert!(wrong.map(|(_, value)| *value).eq([Sector::Lost; 24]));
@@ -161,6 +163,28 @@ fn rot_in_one_copy_of_a_staged_page_loses_nothing() {
 }
 
 #[test]
+fn the_scrub_mends_either_copy_of_the_index_from_the_other() {
+    let (_, mut rig) = after(vec![write(0..SECTORS, Sector::Data(1))]);
+    rig.tidy_up();
+    let sound = digest(&mut rig, 3);
+    assert!(!rig.store.has_cleanup_work());
+    for file in all_copies(FileId::Index(0)).repeat(2) {
+        for number in 0..64 {
+            let is_copy = file == FileId::IndexCopy(0);
+            let file = all_copies(FileId::Index(number))[usize::from(is_copy)];
+            if let Some(len) = rig.disk.size(file).unwrap() {
+                rig.disk.write_at(file, 0, &vec![9; len as usize]).unwrap();
+            }
+        }
+        assert_eq!(digest(&mut rig, 3), sound, "{file}");
+        assert!(rig.store.has_cleanup_work(), "{file}");
+        rig.checkpoint();
+    }
+    assert_eq!(rig.image(), Model::of(&rig.ops).image);
+    assert_eq!(rig.losses, []);
+}
+
+#[test]
 fn the_loss_of_both_copies_of_a_staged_page_is_reported_when_it_is_folded() {
     let mut rig = with_a_staged_page();
     ruin_the_staged_page(&mut rig, FileId::Index(0));
@@ -176,7 +200,9 @@ fn a_loss_is_reported_at_each_start_until_a_running_node_has_saved_another_check
         let (_, mut rig) = after(vec![write(0..24, Sector::Data(1))]);
         rig.checkpoint();
         let len = rig.disk.size(file).unwrap().unwrap();
-        rig.disk.write_at(file, 0, &vec![9; len as usize]).unwrap();
+        for file in all_copies(file) {
+            rig.disk.write_at(file, 0, &vec![9; len as usize]).unwrap();
+        }
         rig.run([write(1..2, Sector::Data(2))]);
         rig.checkpoint();
         for _ in 0..3 {
@@ -197,7 +223,9 @@ fn the_blocks_of_damaged_pages_are_freed_even_if_the_search_is_interrupted() {
         let (_, mut rig) = after(vec![write(0..SECTORS, Sector::Data(1))]);
         rig.tidy_up();
         let len = rig.disk.size(FileId::Index(0)).unwrap().unwrap();
-        rig.disk.write_at(FileId::Index(0), 0, &vec![9; len as usize]).unwrap();
+        for file in all_copies(FileId::Index(0)) {
+            rig.disk.write_at(file, 0, &vec![9; len as usize]).unwrap();
+        }
         rig.run([other, Op::Drop { volume: 0 }]);
         for _ in 0..restarts {
             rig.checkpoint();
@@ -219,7 +247,9 @@ fn known_issue_the_repair_of_a_lost_index_needs_room_for_a_second_copy() {
     let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(1 << 20));
     rig.run([write(0..sectors, Sector::Data(1))]);
     rig.tidy_up();
-    rig.disk.remove(FileId::Index(0)).unwrap();
+    for file in all_copies(FileId::Index(0)) {
+        rig.disk.remove(file).unwrap();
+    }
     rig.run([write(0..sectors / 2, Sector::Data(1))]);
     rig.tidy_up();
     let used = rig.disk.bytes_used(FileKind::Data);

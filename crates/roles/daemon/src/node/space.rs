@@ -24,10 +24,10 @@ const JOURNAL_PARTS: u64 = 8;
 const IN_SERVICE_PARTS: u64 = 50;
 
 /// The bytes that must stay free even for writes from the other site. Deleting a volume or
-/// restarting needs a checkpoint, which must first write everything in the journal, its index pages
-/// and a new copy of the store's map.
+/// restarting needs a checkpoint, which must first write everything in the journal, two copies of
+/// its index pages, and a new copy of the store's map.
 fn reserve(capacity: u64, journal: u64) -> u64 {
-    (2 * journal + capacity / 1000).min(capacity / 4)
+    (3 * journal + capacity / 1000).min(capacity / 4)
 }
 
 /// The bytes that must stay free for writes from this site's hosts. This exceeds [`reserve`] by up
