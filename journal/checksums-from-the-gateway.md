@@ -29,7 +29,8 @@ The 87 ns is the best of 200 batches of an optimised XXH3 alone. The effect on a
 
 **Format.** Data with checksums has a tag of its own. A write in a journal of format 12 is read as it is, and gets its checksums then.
 
-**Test.** The `bad_memory` tests of the storage and protocol crates.
+**Test.** The `bad_memory` tests of the storage and protocol crates. No test covers the gateway's error for its own copy.
+On real processes, a bit of an acknowledged block was flipped in a node's memory, and the block was read at once, or else after the checkpoint. Release 0.3 returned the wrong data both times. Both reads are now right, and the copies agree.
 
 **What remains.** Nothing covers a write before the gateway has all of it, or a reply or a resync's chunk between the check of its frame and its next use. Nor does anything cover a node's other state.
 A write that changes while a single member has it is lost like a rotten block of a lone copy, with an error. Use memory with ECC all the same.
