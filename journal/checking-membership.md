@@ -78,7 +78,7 @@ A search that began after the rollback of an omitted member's sibling was stoppe
 **Written histories.** Four show that the group goes on where it should. Eleven give a wrong answer with one planted bug and none without it. They are A, B and C of
 [the design](two-faults.md), C again with a standby, and histories for `KeepOmitted`, `TrustOmitted`, `ConfirmByOnePeer`, `OmitUnheard`, `AdoptForgottenGrant` and `PollAcrossRestart`.
 The model does not run `node/replica`, so five of those bugs are planted in its own node: `TrustLoneDisk`, `OmitWithoutConsent`, `TrustOmitted`, `ConfirmByOnePeer` and `OmitUnheard`.
-They show that a rule is needed, and not that the real node keeps it. `tests/omission` plays two of the histories on real nodes, and one with two shards.
+They show that a rule is needed, and not that the real node keeps it. `tests/histories/omission.rs` plays two of the histories on real nodes, and one with two shards.
 
 **Random walks**, with up to 99 restarts, cuts and delays. A seed takes 200,000 steps, in about 3 s. The tests run three seeds for each of five faults, and `MODEL_SEEDS=100..200` runs others:
 a node's old disk with a lagging watermark and with an exact one, a node's empty disk, the witness's old or empty disk, and a standby.

@@ -13,7 +13,7 @@ and nothing remembered what it had failed to repair.
 - Each copy [records what no member could supply](new-lost-sectors-not-asked-again.md), and asks again after every admission, so a refill outlives any restart.
 - A backup is advised only once every copy has been asked. Among promotions that go back in time, one whose images lack no blocks is suggested, and the preview names a damaged disk.
 
-**Test.** `crates/protocol/tests/lost_sectors/refill.rs`; `a_copy_that_lacks_blocks_serves_but_is_not_in_sync` and `a_backup_is_advised_only_once_every_copy_has_been_asked` in the manager;
+**Test.** `crates/protocol/tests/histories/refill.rs`; `a_copy_that_lacks_blocks_serves_but_is_not_in_sync` and `a_backup_is_advised_only_once_every_copy_has_been_asked` in the manager;
 `the_promotion_of_a_copy_that_has_lost_its_blocks_is_not_suggested_beside_a_whole_one` in the command line.
 
 **Cost.** Any damage that recovery reports, even to the journal alone, keeps the group `degraded` until one pass has read the whole shard, and the preferred site can lose a split meanwhile.

@@ -24,7 +24,7 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 - Data that differs from what a set has for the same sector goes to a new part of the set, as when a sector is staged and lost twice in one attempt.
 - The promotion that led to the loss is [no longer suggested](L1-copy-lacks-blocks.md).
 
-**Test.** `crates/protocol/tests/lost_sectors/resync.rs`, `lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming`,
+**Test.** `crates/protocol/tests/histories/resync.rs`, `lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming`,
 `a_block_that_is_staged_in_part_keeps_the_rest_of_the_image`, `the_same_block_of_two_images_is_kept_twice` and `other_data_for_a_sector_that_has_been_saved_goes_to_another_part`.
 `lost_sectors/moves.rs` has a test for each of the three ways in which a staged sector can go, and `a_layer_that_is_begun_anew_is_asked_for_rot_that_the_source_reads_later`.
 `layers_that_are_set_aside_can_be_read_until_an_admission_frees_them` covers the store, as do `any_number_of_layers_are_set_aside_and_take_the_space_of_one` and the property test `what_was_set_aside_is_read_until_it_is_staged_again`.

@@ -13,7 +13,7 @@ returns the count when it connects again. If the count is still the same, the cu
 The gateway saves such a cut in its folder until a route opens again, so its own restart does not lose it. A gateway that has never had a route does not know the count. If it reaches no member for 1.6 s after a host first asks, or fails a request for that reason,
 it reports a cut without one, and the member assumes the present count. A plain restart of a gateway reports nothing.
 
-**Test.** `a_site_that_is_cut_off_during_its_maintenance_is_held_each_time` and the test after it in `crates/twinsite/tests/end_to_end/rolling_restart.rs`, and `tests/lost_sectors/maintenance.rs` in the protocol crate.
+**Test.** `a_site_that_is_cut_off_during_its_maintenance_is_held_each_time` and the test after it in `crates/twinsite/tests/end_to_end/rolling_restart.rs`, and `tests/histories/maintenance.rs` in the protocol crate.
 
 **Cost.** During a site's maintenance, one of its gateways that is cut off or frozen for 0.8 s costs the whole site a `group resume`. So does an outage of all a shard's members for that long, which the gateway cannot tell from a cut.
 While no witness can be reached, that site is refused, and `status` does not show it as held. A report, a route and a gateway's request for routes each have one more field.

@@ -14,7 +14,7 @@
   The gateway saves these points in its folder [before it acknowledges a write](L12-gateway-forgets-its-last-second.md). At first it did so only once a second. When it starts, it tells the copies of those shards, whether or not a host uses them.
 
 **Test.** `the_manager_shows_a_split_that_the_survivor_and_the_witness_have_both_forgotten` and `a_split_that_only_the_standby_knows_of_is_not_forgotten`. The simulator's scenario `rollbacks` harms both disks together, and catches the planted bugs `IgnoreRecall` and `SkipRecallWait`.
-The last two parts have `the_manager_shows_that_the_survivor_and_the_witness_have_both_gone_back`, `a_witness_that_starts_is_told_the_highest_watermark_that_it_has_reported` and `tests/lost_sectors/gateways_remember.rs`, which includes a gateway's restart. `end_to_end/rollbacks.rs` stages four such losses on real processes. These parts only withhold trust, so the model is unchanged.
+The last two parts have `the_manager_shows_that_the_survivor_and_the_witness_have_both_gone_back`, `a_witness_that_starts_is_told_the_highest_watermark_that_it_has_reported` and `tests/histories/gateways_remember.rs`, which includes a gateway's restart. `end_to_end/rollbacks.rs` stages four such losses on real processes. These parts only withhold trust, so the model is unchanged.
 
 **Cost.** While the manager is down, a witness's start takes up to 3 s longer. If every copy restarts while the witness that they last used stays away, a standby is no longer enough.
 The answer to a write is about 12 bytes longer, and the protocol has one more message. A witness's status and the catalog have one more field. A thief with a gateway's credential, who can already overwrite volumes, can make a group wait for a promotion.

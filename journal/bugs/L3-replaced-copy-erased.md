@@ -11,7 +11,7 @@ The new copy was built with the block lost, and the old node then dropped the on
 - The members keep the dirty map of a copy that is being moved away. If its site is out and the members have lost blocks, the manager gives it its placement back. It then repairs the blocks, and a drain starts again afterwards.
 - `status` warns of the lost blocks as soon as a resync has met them.
 
-**Test.** `crates/protocol/tests/lost_sectors/moves.rs`, and `a_draining_node_gets_its_copy_back_if_its_site_drops_out_and_the_members_have_lost_blocks`.
+**Test.** `crates/protocol/tests/histories/moves.rs`, and `a_draining_node_gets_its_copy_back_if_its_site_drops_out_and_the_members_have_lost_blocks`.
 
 **Cost.** A replaced copy keeps its space for as long as a member of its shard is out of the witness's reach or is being refilled. The members keep one more dirty map during a move. The report and the announcement have new fields.
 

@@ -7,7 +7,7 @@ and a read of its first new sectors failed as lost, although they should be zero
 
 **Fix.** The entry that grows a volume writes zeros to the rest of the old last block, and marks that in the dirty maps as a host's write would.
 
-**Test.** `crates/protocol/tests/lost_sectors/growth.rs`, for a member and for a copy that was absent.
+**Test.** `crates/protocol/tests/histories/growth.rs`, for a member and for a copy that was absent.
 
 **Cost.** Each growth of such a volume rewrites one block.
 

@@ -7,7 +7,7 @@ The audit excused a dead survivor's last 5 s, which hid it.
 
 **Fix.** The position that a [recorder](L12-survivor-loses-newest-writes.md) must save before a commit now comes with the count up to that position. A stale copy that is the recorder passes the count on to the witnesses.
 
-**Test.** `tests/lost_sectors/last_count.rs` in the protocol crate. The audit no longer has the excuse.
+**Test.** `tests/histories/last_count.rs` in the protocol crate. The audit no longer has the excuse.
 
 **Cost.** A request to a recorder has one more field, and the survivor works through its uncommitted entries once more for each. The count can include writes that were about to be acknowledged.
 

@@ -7,7 +7,7 @@ The first repair succeeded. The other member then lost the block, and was asked 
 
 **Fix.** A sector that is repaired or written leaves every queued repair, whose read is then retried. A read that was at the store during a repair of its sectors is retried too, and queues no repair.
 
-**Test.** `crates/protocol/tests/lost_sectors/repairs.rs` has a test for each of the three ways. Each fails without the fix. The seed passes.
+**Test.** `crates/protocol/tests/histories/repairs.rs` has a test for each of the three ways. Each fails without the fix. The seed passes.
 
 **Cost.** While repairs are queued, each applied entry is compared with all of them, of which there are about 1,024 at most. A block is no longer fetched once for each read that waits for it.
 

@@ -7,7 +7,7 @@ The copy then took itself for merely behind, and was resynced or dropped.
 
 **Fix.** A copy from an earlier timeline that the configuration does not list at all saves its data too.
 
-**Test.** The two tests in `crates/protocol/tests/lost_sectors/passed_over.rs`, for a copy that is dropped and for one that is resynced. Both fail without the fix.
+**Test.** The two tests in `crates/protocol/tests/histories/passed_over.rs`, for a copy that is dropped and for one that is resynced. Both fail without the fix.
 
 **Cost.** Such a copy may have been merely behind. It then saves an image that nobody needs, and `status` shows diverged data until that is discarded.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A route names the shard of the node's copy. The gateway counts a route to another shard as closed.
 
-**Test.** `a_node_that_now_has_another_shard_gets_no_requests_for_its_former_one`, in `crates/protocol/tests/lost_sectors/old_placements.rs`.
+**Test.** `a_node_that_now_has_another_shard_gets_no_requests_for_its_former_one`, in `crates/protocol/tests/histories/old_placements.rs`.
 
 **Cost.** A route has one more field.
 
