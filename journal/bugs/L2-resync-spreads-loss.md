@@ -24,7 +24,7 @@ A dirty map above 4 MiB was not passed on to a new copy, which also led to a com
 - Data that differs from what a set has for the same sector goes to a new part of the set, as when a sector is staged and lost twice in one attempt.
 - The promotion that led to the loss is [no longer suggested](L1-copy-lacks-blocks.md).
 
-**Test.** `crates/protocol/tests/lost_sectors/resync.rs`, `lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming`,
+**Test.** `crates/protocol/tests/histories/resync.rs`, `lost_sectors_beyond_the_resume_point_keep_only_another_source_from_resuming`,
 `a_block_that_is_staged_in_part_keeps_the_rest_of_the_image`, `the_same_block_of_two_images_is_kept_twice` and `other_data_for_a_sector_that_has_been_saved_goes_to_another_part`.
 `lost_sectors/moves.rs` has a test for each of the three ways in which a staged sector can go, and `a_layer_that_is_begun_anew_is_asked_for_rot_that_the_source_reads_later`.
 `layers_that_are_set_aside_can_be_read_until_an_admission_frees_them` covers the store, as do `any_number_of_layers_are_set_aside_and_take_the_space_of_one` and the property test `what_was_set_aside_is_read_until_it_is_staged_again`.
@@ -53,7 +53,7 @@ A block that is set aside keeps its space until the checkpoint after it has been
 It still wants an eighth of it free, up to 1 GiB. A joiner that has less, or whose blocks are not staged again and leave too little, shows `no-room` until the operator frees space, where it used to free the layer.
 
 **What remains.** In a resync by comparison, a current sector is kept only as diverged data if the source has no checksum that a block of the joiner can match. Hosts get errors until the operator writes it back.
-That is so if the source has lost the page of its index, or has stored the block as lost, as it does with what it was sent as lost and once a volume has 1,024 rotten blocks that were written in part.
+That is so if the source has lost [both copies](../index-pages-twice.md) of the page of its index, or has stored the block as lost, as it does with what it was sent as lost and once a volume has 1,024 rotten blocks that were written in part.
 It is also so for the rest of a block that was written in part, if a written sector has then rotted, or the disk cannot read the block at all. Once the checksum is gone no fix is possible, because these histories cannot be told apart:
 
 1. The sites part, and the survivor then loses the index page that has block 7. The copies have no dirty map in common, so they compare.

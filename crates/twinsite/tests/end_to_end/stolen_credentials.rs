@@ -145,6 +145,7 @@ fn the_witness_believes_only_nodes_that_have_been_given_a_placement() {
     }
     attack(GroupKey::default());
     to_holders("start");
+    crate::catalog::vouch(&lab);
     for site in SITES {
         eventually("the volume is served", || {
             lab.try_connect(site, "v")
