@@ -1,8 +1,8 @@
-//! One test for each known issue of the README. Each is expected to fail.
+//! One test for each known issue of `docs/known-issues.md`. Each is expected to fail.
 //!
 //! A test runs a script of `checks/known-issues/`, which stages the bug on real processes, and exits
 //! with 1 if the bug showed, with 0 if it did not, and with 2 if it could not be staged. Known issues
-//! that need no processes are `#[should_panic]` tests beside the code, which the README names too.
+//! that need no processes are `#[should_panic]` tests beside the code, which that page names too.
 
 use std::process::Command;
 
@@ -42,7 +42,7 @@ fn expect_failure(name: &str, shows: Shows) {
     std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
     assert!(
         !(output.status.success() && shows == Shows::Always),
-        "the bug is gone: give it an ordinary test, and take it out of the README's known issues"
+        "the bug is gone: give it an ordinary test, and take it out of docs/known-issues.md"
     );
 }
 
@@ -56,11 +56,10 @@ macro_rules! expected_to_fail {
         )*
 
         #[test]
-        fn the_readme_names_every_test() {
-            let readme = std::fs::read_to_string(format!("{ROOT}/README.md")).unwrap();
-            let (_, known_issues) = readme.split_once("\n## Known issues\n").unwrap();
+        fn the_page_names_every_test() {
+            let page = std::fs::read_to_string(format!("{ROOT}/docs/known-issues.md")).unwrap();
             for name in [$(stringify!($name)),*] {
-                assert!(known_issues.contains(&format!("`{name}`")), "{name} is not listed");
+                assert!(page.contains(&format!("`{name}`")), "{name} is not listed");
             }
         }
     };
