@@ -4,12 +4,13 @@ One file for each key decision: the problem, the options with their numbers, and
 written when the decision was made, so its figures are of that day. The present ones are in
 [docs/performance.md](../docs/performance.md).
 
+An entry that is marked as an attempt describes `64be1f4`, whose code and figures are those of no release.
+
 The entries also keep the words of their day. [words](words.md) maps those to the names that the code and the documents use now.
 
 ## A write's path
 - [far-write-without-early-acknowledgement](far-write-without-early-acknowledgement.md): the far site gets a write's number first, and journals once.
 - [writes-expire](writes-expire.md): why a write that failed can never land on top of a later one.
-- [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced.
 - [small-writes-pass-bulk](small-writes-pass-bulk.md): keeping a journal's writes fast beside large ones.
 - [bulk-on-a-noisy-path](bulk-on-a-noisy-path.md): telling a hiccup from a queue.
 - [gateway-budget](gateway-budget.md): sharing a gateway's memory, so that one stalled group stops no other.
@@ -20,6 +21,16 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads.
 - [slabs](slabs.md): why the data of small writes lies end to end.
 - [fresh-memory](fresh-memory.md): the tail was page faults, not the disk.
+- [gateway-as-a-state-machine](gateway-as-a-state-machine.md): the simulator runs the whole gateway that ships.
+- [one-flow-control](one-flow-control.md): **An attempt that did not ship.** One flow control in place of 21 mechanisms.
+- [using-all-cores](using-all-cores.md): **An attempt that did not ship.** Nodes and gateways on several threads.
+- [io-uring-or-epoll](io-uring-or-epoll.md): **An attempt that did not ship.** A gateway's sockets on io_uring.
+
+## Who may write
+- [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced. Grants have replaced this design.
+- [grants](grants.md): the log knows a writer by a name that outlives its connections.
+- [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims.
+- [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use.
 
 ## Storage
 - [store-layout](store-layout.md): copied on write, not written in place.
@@ -30,6 +41,10 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [power-loss-as-kill](power-loss-as-kill.md): making a kill lose what was not synced, without root.
 - [full-nodes](full-nodes.md): leaving before the disk is full, and deleting at a copy that is out.
 - [repairs-are-checked](repairs-are-checked.md): a scrub that waits for its repairs, and keeps its place in the log.
+- [checksums-from-the-gateway](checksums-from-the-gateway.md): one checksum from the gateway to the index.
+- [index-pages-twice](index-pages-twice.md): a second copy of every page, and what it costs.
+- [formats](formats.md): pinning the formats, and opening what 0.3 stored.
+- [an-aged-store](an-aged-store.md): **An attempt that did not ship.** The store's design, chosen again on an aged store.
 
 ## Membership and scale
 - [membership-by-reports](membership-by-reports.md): members report, and the witness chooses.
@@ -42,6 +57,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [stampede](stampede.md): deciding 12,000 groups at once.
 - [a-thousand-nodes](a-thousand-nodes.md): what the witness and the manager need for a large fleet.
 - [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for.
+- [waiting-when-unsure](waiting-when-unsure.md): a witness that has restarted waits until somebody vouches for it.
 
 ## Resync
 - [blocks-not-regions](blocks-not-regions.md): what the survivor remembers.
@@ -80,6 +96,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [console-asks-for-a-page](console-asks-for-a-page.md): a live view that does not slow the manager.
 - [counting-on-the-write-path](counting-on-the-write-path.md): metrics that share no memory.
 - [openapi-from-the-routes](openapi-from-the-routes.md): a document that cannot drift.
+- [unheard-nodes](unheard-nodes.md): a node that has not been heard is never spare.
+- [load-balancing](load-balancing.md): **An attempt that did not ship.** Moving copies off hot nodes.
 
 ## Being sure
 - [simulator-checks](simulator-checks.md): judging a run in milliseconds, and what a million seeds found.
@@ -90,55 +108,247 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [fuzzing-the-decoders](fuzzing-the-decoders.md): getting past checksums and magic numbers.
 - [guests-for-tests](guests-for-tests.md): QEMU and PostgreSQL, unpacked and not installed.
 - [lab-processes](lab-processes.md): how the lab keeps track of processes and ports.
+- [one-pool-for-tests](one-pool-for-tests.md): how the tests are scheduled, and the one scripted cluster.
+- [audit-results](audit-results.md): every run of the audit and of the promise check.
+- [promises-results](promises-results.md): runs of the simulator, and stalls, up to 0.3.
+- [known-issues-ended-in-0.4](known-issues-ended-in-0.4.md): which known issues of 0.3 are gone, and why.
 
 ## Measuring
 - [the-first-version](the-first-version.md): the figures that later ones are compared with.
 - [link-timing](link-timing.md): an emulated link that keeps time to 0.1 ms.
 - [open-loop-pacing](open-loop-pacing.md): pacing the load, and what the floor is.
 - [verifying-every-read](verifying-every-read.md): checking answers at full speed.
+- [baseline-of-the-main-job](baseline-of-the-main-job.md): 0.3's data path under a large site's traffic.
+- [benchmark-profiles](benchmark-profiles.md): **An attempt that did not ship.** A benchmark with a large site's traffic. Its profiles came back in 0.4.
+- [time-by-stage](time-by-stage.md): **An attempt that did not ship.** A write's time by stage.
+- [peak-on-separate-machines](peak-on-separate-machines.md): **An attempt that did not ship.** The peak with several threads, one flow control and load balancing.
+- [refused-write-path-work](refused-write-path-work.md): the work on the write path that was left out of 0.3.
+- [performance-results](performance-results.md): speed up to 0.3, and what its fixes cost.
+- [resync-results](resync-results.md): the targets of resync, as measured for 0.2.
+- [scale-results](scale-results.md): 100 machines, and 1,034 nodes.
 
 ## Bugs
 One file for each bug of the search on `74beba3`: how it showed, its cause, its fix, its test, its cost and what remains. L is lost data or a wrong answer, S a false statement about safety,
 H a hang or an outage, X a security hole, and T a test that failed now and then. The new ones were found while these were fixed, or came from [the refused work on the write path](refused-write-path-work.md).
-The README's [known issues](../README.md#known-issues) say which are open.
+The [known issues](../docs/known-issues.md) say which are open.
 
-- [L1](bugs/L1-copy-lacks-blocks.md): A copy that knew that it lacked blocks counted as in sync, and could win a split.
-- [L2](bugs/L2-resync-spreads-loss.md): A resync replaced the only good copy of a block with "lost".
-- [L3](bugs/L3-replaced-copy-erased.md): A copy that had been replaced was erased although it had the last good copy of a block.
-- [L4](bugs/L4-passing-read-error.md): One read that failed in passing destroyed blocks that were intact.
-- [L5](bugs/L5-read-error-in-recovery.md): Two reads that failed in passing during recovery cut the journal or emptied the node.
-- [L6](bugs/L6-forgotten-groups.md): The manager ignored the groups and volumes that the nodes reported and its catalog lacked.
+### Fencing and late writes
 - [L7](bugs/L7-closed-connection.md): A closed connection's write lands over a newer, acknowledged one.
 - [L8](bugs/L8-same-gateway.md): An exclusive volume fences nobody behind the same gateway.
 - [L9](bugs/L9-detached-host-writes-on.md): `volume detach` succeeds, and the host goes on writing.
 - [L10](bugs/L10-fenced-client-returns.md): A fenced client takes its volume back, and the rightful writer is fenced.
-- [L11](bugs/L11-sites-disagree-after-a-rollback.md): After a rollback, two sites that were in sync held different data.
-- [L12](bugs/L12-gateway-forgets-its-last-second.md): L12 and L24: A gateway that crashed forgot the writes of its last second.
-- [L12](bugs/L12-journal-end.md): One fault at the end of the journal lost durable records with no report of damage.
-- [L12](bugs/L12-survivor-loses-newest-writes.md): A survivor lost its newest writes in silence, by a short rollback or one flipped bit.
 - [L13](bugs/L13-failed-write-lands-late.md): A write that had failed landed later, at a node whose clock stood still.
 - [L13](bugs/L13-late-write-is-promoted.md): A promotion applied a write that a removed node had logged late.
 - [L13](bugs/L13-paused-machine-reads-stale.md): A node in a paused virtual machine served stale reads.
-- [L14](bugs/L14-resyncing-copy-promoted.md): A member that was being resynced was promoted as current, and the copy that had the writes was overwritten.
-- [L15](bugs/L15-promotion-said-to-lose-nothing.md): With a standby, a promotion was said to lose nothing, and lost every write since the split.
-- [L16](bugs/L16-diverged-complete-too-early.md): A partial set of diverged data was called complete, and could be discarded.
-- [L17](bugs/L17-only-current-copy-removed.md): `node remove`, and the runbook's check before a wipe, accepted the node that had the only current copy.
-- [L18](bugs/L18-failed-commit-runs-later.md): A `volume delete` that had failed was carried out at the manager's next restart.
-- [L19](bugs/L19-flipped-bit-in-the-catalog.md): One flipped bit in the catalog gave hosts zeros, or another volume's data.
-- [L20](bugs/L20-old-size.md): A gateway that has missed a growth exports the old size.
 - [L21](bugs/L21-manual-resume.md): `--resume manual` holds nobody after maintenance and a cut.
-- [L22](bugs/L22-crossed-group.md): A group with crossed shards is half on each side.
-- [L23](bugs/L23-promotion-does-not-stop-the-survivor.md): A promotion did not stop the survivor, even when the operator's word was true.
+- [L32](bugs/L32-resent-write.md): After a gateway's restart, a resent write lands again over another host's.
+- [X8](bugs/X8-detachment-goes-back.md): On an old catalog, a detached host could read again.
+- [New](bugs/new-change-of-access-hides-the-writer.md): After a change of access, a replaced client was not fenced.
+- [New](bugs/new-epochs-rest-on-the-clock.md): A fence rested on the manager's clock.
+- [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
+- [New](bugs/new-late-takeover.md): A lost survivor's takeover that arrives late fences the new writer.
+- [New](bugs/new-lost-reader-spares-the-former-writer.md): A takeover with the rank of a lost reader spared the writer that it replaced.
+- [New](bugs/new-open-session-hides-a-lost-one.md): A connection that was already open hides one that is lost, and its fenced client takes the volume back.
+- [New](bugs/new-promotion-forgets-a-fenced-client.md): A promotion forgot a client that the survivor had fenced.
+- [New](bugs/new-promotion-holds-nobody.md): A promotion did not hold the hosts of a `--resume manual` group.
+- [New](bugs/new-reply-that-never-arrived.md): A host that gave up on a reply which it never got took its exclusive volume back.
+- [New](bugs/new-reset-at-the-host.md): A reset that reaches only the host lets a fenced client take its volume back.
+- [New](bugs/new-two-names-with-one-hash.md): Two hosts whose names had the same hash did not fence each other.
+- [New](bugs/new-unfence-before-a-promotion.md): A `volume unfence` before a promotion does not lift the fence that it was meant for.
+- [New](bugs/new-unfence-forgets-the-writer.md): `volume unfence` forgot the current writer.
+- [New](bugs/new-unfence-lets-no-new-client-in.md): `volume unfence` may never let a new client in.
+
+### Gateways and hosts
+- [L12](bugs/L12-gateway-forgets-its-last-second.md): L12 and L24: A gateway that crashed forgot the writes of its last second.
+- [L20](bugs/L20-old-size.md): A gateway that has missed a growth exports the old size.
+- [L33](bugs/L33-reverted-gateway.md): A gateway that is reverted to a snapshot of its memory acknowledges writes that are never applied.
+- [H7](bugs/H7-slow-host-fails-others.md): One slow host gave other hosts `EIO`.
+- [H20](bugs/H20-first-writes-fail.md): New connections' first writes fail under load.
+- [H21](bugs/H21-gateway-memory-per-connection.md): A gateway kept 128 KiB for every connection that had ever been busy.
+- [H21](bugs/H21-half-closed-host.md): A host that takes no replies holds any amount of the gateway's memory.
+- [H22](bugs/H22-overload.md): A host that queues more than the link carries in 10 s gets an error or a late answer.
+- [New](bugs/new-cache-lacks-a-group.md): A gateway that restarted did not tell a saved point if its cached directory lacked the group.
+- [New](bugs/new-check-outlives-its-write.md): A check of a host outlives its write, and uses up bytes of the next reply.
+- [New](bugs/new-connections-start-in-turn.md): Connections that open and write one volume at once get `EIO`.
+- [New](bugs/new-dead-host-keeps-its-permits.md): A host that died during a failover gave other hosts `EIO`.
+- [New](bugs/new-growth-closes-a-connection.md): A growth closed a connection that was made during an outage.
+- [New](bugs/new-hung-disk-stops-the-gateways-sync.md): A gateway whose disk hung stopped hearing the manager.
+- [New](bugs/new-many-connections-delay-handshakes.md): After many connections, a gateway refused the handshakes of a volume that is made exclusive.
+- [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
+- [New](bugs/new-overtaken-writes-use-up-checks.md): One cut gave `EIO` to a host that was copying a sparse image.
+- [New](bugs/new-points-dropped-in-silence.md): A gateway dropped saved points in silence if their file was damaged or had the older layout.
+- [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
+- [New](bugs/new-request-to-the-wrong-shard.md): A gateway with old placements sent a shard's requests to a copy of another shard.
+- [New](bugs/new-rolling-restart-uses-up-checks.md): A rolling restart fails a long write over TCP, because the gateway runs out of checks of its host.
+- [New](bugs/new-saved-points-go-unused.md): A gateway that had saved how far it had written did not always stop a group that had gone back.
+- [New](bugs/new-size-of-a-deleted-volume.md): A handshake named the size of a deleted volume.
+- [New](bugs/new-slow-handshakes-during-an-outage.md): Every handshake took 0.8 s while its site was out.
+- [New](bugs/new-unread-block-status.md): Block status replies that a host does not read swell the gateway.
+- [New](bugs/new-key-update-corrupts-a-write.md): A TLS key update made QEMU corrupt an acknowledged write.
+- [New](bugs/new-requests-wait-at-a-closed-route.md): Requests waited for seconds at a replica that had closed its route.
+
+### Disks and storage
+- [L4](bugs/L4-passing-read-error.md): One read that failed in passing destroyed blocks that were intact.
+- [L5](bugs/L5-read-error-in-recovery.md): Two reads that failed in passing during recovery cut the journal or emptied the node.
+- [L12](bugs/L12-journal-end.md): One fault at the end of the journal lost durable records with no report of damage.
+- [L30](bugs/L30-staged-index-page.md): One flipped bit in a staged index page freed intact data, and the node said nothing.
+- [H16](bugs/H16-harmless-damage.md): One bad sector or bit that touched no data stopped a node for good.
+- [H21](bugs/H21-leaked-blocks.md): The blocks that a damaged index page referred to kept their space for good.
+- [H21](bugs/H21-node-descriptors.md): A node that could not open one more file exited, and blamed its disk.
+- [H23](bugs/H23-senseless-record.md): A journal record that passes its checksum but breaks an invariant aborts a node at each start.
+- [T1](bugs/T1-misplaced-header.md): A misplaced write at the start of the journal's ring lost durable records with no report of damage.
+- [New](bugs/new-a-wait-for-each-bad-sector.md): A range of bad sectors held up a node's writes for two seconds a block.
+- [New](bugs/new-folder-stays-locked.md): A folder could stay locked for a moment after it had been let go.
+- [New](bugs/new-growth-over-a-lost-block.md): A volume grew over the lost end of its last block.
+- [New](bugs/new-lost-index-needs-twice-the-room.md): The repair of a lost index file fills a disk that is more than half full.
+- [New](bugs/new-queries-wait-in-turn.md): Queued queries each wait for their bad sectors in turn, and hold up the journal.
+- [New](bugs/new-staged-trims-in-one-checkpoint.md): One checkpoint folds all the trims that a resync has staged.
+
+### Membership, witnesses and the log
+- [L11](bugs/L11-sites-disagree-after-a-rollback.md): After a rollback, two sites that were in sync held different data.
+- [L12](bugs/L12-survivor-loses-newest-writes.md): A survivor lost its newest writes in silence, by a short rollback or one flipped bit.
 - [L24](bugs/L24-survivor-and-witness-both-old.md): A survivor on an old disk was believed if the witness was old, empty or out of touch.
 - [L25](bugs/L25-witness-forgets.md): A witness discarded its sound records after any I/O error at its start.
 - [L26](bugs/L26-replaced-process-wakes.md): A process that had been replaced was still trusted when it woke.
 - [L27](bugs/L27-standby-forks.md): A standby witness and one old or empty disk could fork a group.
+- [S8](bugs/S8-site-returns-while-witness-is-down.md): The runbook promised a recovery that cannot be safe.
+- [H5](bugs/H5-witness-dies-during-a-change.md): The loss of the witness alone stops a group whose members are being changed.
+- [H6](bugs/H6-witness-with-a-hung-disk.md): A witness with a hung disk started a change that it could not save, and defeated the standby.
+- [H9](bugs/H9-site-fails-in-stages.md): One site that failed in stages stopped the other.
+- [H10](bugs/H10-returning-witness.md): A witness that came back within reach stayed deposed.
+- [H11](bugs/H11-two-witnesses-wait.md): Two witnesses could wait for each other for ever.
+- [H12](bugs/H12-sound-members-stay-down.md): Sound members stayed down after another member's disk was harmed.
+- [H13](bugs/H13-current-site-does-not-serve.md): A site had a current copy of everything and reached the witness, yet nothing served.
+- [H18](bugs/H18-foreign-witness-folder.md): A witness folder from another cluster removed a live node.
+- [New](bugs/new-admitted-on-an-old-report.md): A copy was admitted again on a report from before its removal.
+- [New](bugs/new-dropped-replica-forgot.md): A node that dropped its copy forgot its promise and its configuration.
+- [New](bugs/new-empty-witness-believes-an-empty-joiner.md): A witness with an empty disk dropped an admission on the word of a joiner with an empty disk.
+- [New](bugs/new-empty-witness-ignores-an-emptied-member.md): A witness on an empty folder cannot start a lost shard again.
+- [New](bugs/new-given-up-writes-stay-queued.md): A survivor that could not commit kept every write that its gateways had given up.
+- [New](bugs/new-hold-behind-a-hung-disk.md): A witness with a hung disk stopped a survivor by proposing a hold.
+- [New](bugs/new-limit-discards-a-committed-entry.md): A tail limit discarded a committed entry.
+- [New](bugs/new-neither-witness-settles-a-change.md): Neither of two witnesses can settle a change, after a node and a witness have both lost their disks.
+- [New](bugs/new-no-space-on-an-old-lease.md): After its clock had stood still, a removed node refused a write for lack of space.
+- [New](bugs/new-node-dies-as-a-standby-takes-over.md): A node that dies just as a standby takes over stops the group.
+- [New](bugs/new-old-joiner-lets-members-go-on.md): A joiner on an old disk let removed members serve old data.
+- [New](bugs/new-out-of-range-on-an-old-lease.md): After its clock had stood still, a removed node refused a valid write as out of range.
+- [New](bugs/new-recorder-missing-from-an-old-layout.md): A survivor on an old disk did not wait for a recorder that was placed later.
+- [New](bugs/new-restarted-site-waits-for-the-others-witness.md): A site that has restarted waits until the other site reaches its last witness.
+- [New](bugs/new-slow-witness-during-a-change.md): A witness whose disk hangs as a moved copy is admitted stops the group.
+- [New](bugs/new-slow-witness-withholds-an-admission.md): A witness with a slow disk never announced an admission that it had saved.
+- [New](bugs/new-stale-denial-of-a-joiner.md): A witness dropped an active admission on a report from before it was proposed.
+- [New](bugs/new-standby-believes-two-old-disks.md): A standby dropped an active admission on the word of two copies that had restarted.
+- [New](bugs/new-standby-forgets-a-split.md): A witness that had missed a split still brought back the losing side.
+- [New](bugs/new-survivor-needs-both-witnesses-at-once.md): A survivor that has restarted needs both witnesses at once.
+- [New](bugs/new-tail-grows-with-each-view.md): A survivor's uncommitted tail could grow until no view could open.
+- [New](bugs/new-unsealed-joiner-looks-wiped.md): A joiner that had given up its seal was taken for a node with an empty disk.
+- [New](bugs/new-witness-panics-on-a-flipped-bit.md): One flipped bit in a witness's records made it panic at every start.
+- [New](bugs/new-writes-pile-up-behind-a-recorder.md): A survivor whose recorder saved nothing went on taking writes into memory.
+- [New](bugs/new-restarted-witness-removes-latecomers.md): A witness that had just restarted removed the members that had yet to connect.
+
+### Slow disks and paths
+- [H1](bugs/H1-link-passes-only-heartbeats.md): A link that passed heartbeats but not data stopped both sites, and nothing was arbitrated.
+- [H2](bugs/H2-slow-name-lookups.md): If name lookups took over a second, no connection was ever made.
+- [H4](bugs/H4-one-slow-disk.md): One slow disk failed most requests, beside healthy copies.
+- [H8](bugs/H8-very-slow-link.md): A very slow link failed most writes, and a resync over it failed the survivor's.
+- [New](bugs/new-a-stalled-path-is-not-tested.md): A node that dropped large packets stalled writes for 10 s, because its next connection carried only small ones.
+- [New](bugs/new-distant-witness-closes-the-windows.md): Large reads and writes failed at a survivor whose witness was far away.
+- [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
+- [New](bugs/new-late-disk-hurried-out.md): A late disk that failed no request was removed after 7 s.
+- [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
+- [New](bugs/new-rolling-restart-on-a-full-link.md): A quick rolling restart on a full link makes a group unavailable for some seconds.
+- [New](bugs/new-slow-to-read.md): A disk that was slow only to read failed its site's reads, beside a sound copy.
+- [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.
+- [New](bugs/new-slow-disk-rests-on-its-own-lulls.md): A slow disk was credited for the lulls that it caused.
+
+### Resync and repair
+- [L1](bugs/L1-copy-lacks-blocks.md): A copy that knew that it lacked blocks counted as in sync, and could win a split.
+- [L2](bugs/L2-resync-spreads-loss.md): A resync replaced the only good copy of a block with "lost".
+- [L3](bugs/L3-replaced-copy-erased.md): A copy that had been replaced was erased although it had the last good copy of a block.
+- [H3](bugs/H3-move-starves-writes.md): A drain stopped one site's writes with no fault at all, and so could repairs during a resync.
+- [H14](bugs/H14-long-cut-swells-survivor.md): A long cut takes a survivor far beyond its documented memory, and stalls it.
+- [H19](bugs/H19-trims-prevent-admission.md): Hosts that kept trimming kept their group on one site.
+- [New](bugs/new-a-waiting-joiner-stalls-writes.md): A joiner that could not save its diverged data stalled the survivor's writes again and again.
+- [New](bugs/new-allowance-outlives-its-resync.md): Writes waited for up to a second after a resync had ended.
+- [New](bugs/new-chunk-with-too-many-pieces.md): A resync could stop at a range that had been trimmed block by block.
+- [New](bugs/new-freezes-never-back-off.md): A joiner with an unreadable block kept a group with several shards frozen, and every other joiner out.
+- [New](bugs/new-joiner-lacks-a-recovered-block.md): An unreadable block of zeros was lost to one read and not to the next.
+- [New](bugs/new-lost-blocks-need-room.md): A resync asked for room for blocks that its source had lost, and stopped at `no-room`.
+- [New](bugs/new-lost-sectors-not-asked-again.md): Sectors that no member could read were not repaired when a copy that had them returned.
+- [New](bugs/new-many-scrubs-starve-resync.md): The scrubs of many groups keep a node's resyncs from ending.
+- [New](bugs/new-omitted-source-resumes-a-layer.md): An omitted member could resume its sibling's resync.
+- [New](bugs/new-overflowed-record-never-clears.md): A record of lost sectors that had overflowed stayed so after every block had been written again.
+- [New](bugs/new-reads-outrun-repairs.md): Reads of a rotten copy failed although the other copy had every block.
+- [New](bugs/new-repaired-block-is-called-lost.md): A read failed for a block that had just been repaired.
+- [New](bugs/new-repeats-begin-again.md): A joiner repeated its failed reads anew after each change of members.
+- [New](bugs/new-source-forgets-what-it-left-out.md): A source forgot the lost sectors that it left out of a chunk, and counted as in sync without them.
+- [New](bugs/new-tail-applied-under-a-comparison.md): A replaced copy changed the image on which a comparison rested.
+- [New](bugs/new-trims-overflow-the-count-at-risk.md): A host that trimmed without end could keep its group on one site for good.
+- [New](bugs/new-wholly-dirty-resync.md): A resync that hosts kept wholly dirty hardly moved on a full link, and its hosts were not slowed.
+- [New](bugs/new-writes-outrun-a-joiners-saves.md): A diverged copy was never admitted while hosts kept writing a block that it could not read.
+
+### Promotion and diverged data
+- [L14](bugs/L14-resyncing-copy-promoted.md): A member that was being resynced was promoted as current, and the copy that had the writes was overwritten.
+- [L15](bugs/L15-promotion-said-to-lose-nothing.md): With a standby, a promotion was said to lose nothing, and lost every write since the split.
+- [L16](bugs/L16-diverged-complete-too-early.md): A partial set of diverged data was called complete, and could be discarded.
+- [L22](bugs/L22-crossed-group.md): A group with crossed shards is half on each side.
+- [L23](bugs/L23-promotion-does-not-stop-the-survivor.md): A promotion did not stop the survivor, even when the operator's word was true.
 - [L28](bugs/L28-diverged-checksums.md): Diverged data had no checksum, and was exported wrong or cut short with exit 0.
 - [L29](bugs/L29-given-up-volume-erased.md): A volume that was given up was erased, and not kept, when its nodes returned.
-- [L30](bugs/L30-staged-index-page.md): One flipped bit in a staged index page freed intact data, and the node said nothing.
+- [H15](bugs/H15-diverged-data-fills-disk.md): Saving diverged data filled the disk, and one joiner that waited stopped all of a node's resyncs.
+- [New](bugs/new-abandoned-image-promoted.md): An image that a promotion had given up was offered as one from the split.
+- [New](bugs/new-acknowledged-after-a-promotion.md): A paused gateway acknowledged a write that a promotion had given up.
+- [New](bugs/new-discard-is-repeated.md): A discard could also erase the diverged data that a node saved after it.
+- [New](bugs/new-diverged-complete-without-the-survivor.md): `group diverged` called the set complete while a former survivor was down.
+- [New](bugs/new-diverged-extents-pass-the-end.md): Diverged extents ran past the end of their volume.
+- [New](bugs/new-diverged-sector-stays-lost.md): Diverged data kept a sector as lost although it had been read since.
+- [New](bugs/new-dropped-copy-is-offered.md): The witness offered a copy that had been dropped as an image to promote.
+- [New](bugs/new-given-up-volume-resynced-unsaved.md): A resync erased a volume that was given up, if its shard had not started again.
+- [New](bugs/new-kept-copy-misses-a-promotion.md): A replaced copy saved nothing if a promotion came while it was kept.
+- [New](bugs/new-kept-sectors-are-in-no-report.md): Sectors that a node keeps are in no report, and cannot be given up.
+- [New](bugs/new-late-answer-to-a-promotion.md): A late answer to one promotion was taken for the answer to the next.
+- [New](bugs/new-left-out-member-dropped-unsaved.md): A member that a promotion had left out saved nothing if it was replaced.
+- [New](bugs/new-longer-log-resynced-unsaved.md): A copy whose log was longer than the witness knew saved nothing after a promotion.
+- [New](bugs/new-promotion-discards-a-staged-block.md): A promotion discards a staged block that the promoted image has lost.
+- [New](bugs/new-replaced-copy-dropped-early.md): With two copies a site, a replaced copy was dropped before its replacement had read anything.
+- [New](bugs/new-replaced-copy-forgets-it-was-passed-over.md): A copy that was newer than the promoted image, and was replaced while away, saved no diverged data.
+- [New](bugs/new-salvage-discarded-while-members-are-down.md): The last copy of lost blocks could be discarded while the members were down.
+- [New](bugs/new-salvage-misses-the-log.md): A copy saved older data in place of an acknowledged write that it had only in its log.
+- [New](bugs/new-standby-promotes-an-older-image.md): A standby that had missed a removal promoted an older image unasked.
+- [New](bugs/new-stuck-saver-queue-grows.md): Each new attempt added to the queue of a node that could not save diverged data.
+- [New](bugs/new-unreadable-sector-bars-a-replaced-survivor.md): One unreadable sector bars a replaced survivor from its group.
+- [New](bugs/new-unsaved-diverged-data-is-overwritten.md): Diverged data that could not be saved was overwritten once another group had saved its own.
+- [New](bugs/new-repeated-export-is-slow.md): Saving a large hole a second time held up all of a node's diverged data.
+
+### The manager and the catalog
+- [L6](bugs/L6-forgotten-groups.md): The manager ignored the groups and volumes that the nodes reported and its catalog lacked.
+- [L17](bugs/L17-only-current-copy-removed.md): `node remove`, and the runbook's check before a wipe, accepted the node that had the only current copy.
+- [L18](bugs/L18-failed-commit-runs-later.md): A `volume delete` that had failed was carried out at the manager's next restart.
+- [L19](bugs/L19-flipped-bit-in-the-catalog.md): One flipped bit in the catalog gave hosts zeros, or another volume's data.
 - [L31](bugs/L31-backup-without-checksum.md): A catalog backup had no checksum.
-- [L32](bugs/L32-resent-write.md): After a gateway's restart, a resent write lands again over another host's.
-- [L33](bugs/L33-reverted-gateway.md): A gateway that is reverted to a snapshot of its memory acknowledges writes that are never applied.
+- [H17](bugs/H17-no-manager-to-promote-with.md): There was no manager to promote with when etcd was full, or a certificate had expired or been rotated.
+- [New](bugs/new-cancelled-move-fails-requests.md): Cancelling a move gave hosts errors while the other site's copy was down.
+- [New](bugs/new-catalog-with-old-hashes.md): A catalog with the old hashes of names was accepted.
+- [New](bugs/new-check-passes-a-former-survivor.md): `node check` passed a former survivor that had yet to save its diverged data.
+- [New](bugs/new-check-passes-a-replaced-copy.md): `node check` passed a replaced copy that had the last copy of a lost block.
+- [New](bugs/new-deleted-group-is-awaited.md): After the deletion of a group that no node held, `wait` fails while one of its nodes is down.
+- [New](bugs/new-empty-witness-clears-a-node.md): `node check` cleared the only current copy after the third site had been rebuilt.
+- [New](bugs/new-fences-stuck-after-a-restore.md): The last image could not be promoted after the restore of a backup from before its move.
+- [New](bugs/new-former-survivor-removed.md): `node remove` took a former survivor that had yet to save its diverged data.
+- [New](bugs/new-full-nodes-swap-a-placement.md): In a crossed group, two full nodes swapped a placement for ever.
+- [New](bugs/new-long-reply-is-cut-short.md): A command that had taken effect reported no answer from the manager.
+- [New](bugs/new-lost-shard-after-a-restore.md): After `catalog restore`, a group with a lost shard could never be recovered.
+- [New](bugs/new-manager-misses-changes.md): A manager that its nodes had left and come back to showed their old state as fresh.
+- [New](bugs/new-move-back-is-not-counted.md): A manager built with overflow checks panicked when a copy went back to its predecessor.
+- [New](bugs/new-name-given-out-after-adoption.md): After an adoption, a live volume's name was given to an empty one.
+- [New](bugs/new-name-given-out-again.md): A manager with an old catalog gave the name of a live volume to an empty one.
+- [New](bugs/new-old-backup-clears-the-last-image.md): After the restore of an old backup, `node check` cleared a group's last image.
+- [New](bugs/new-old-report-clears-a-survivor.md): `node check` passed a former survivor on a report from before it had its copy.
+- [New](bugs/new-restore-drops-what-the-backup-knew.md): A restore left out the backup's fences, and which nodes keep diverged data.
+- [New](bugs/new-restore-is-not-recalled.md): A restored catalog never reminded a running witness.
+- [New](bugs/new-import-drops-rows.md): `volume import` read a part of its file, and succeeded.
+
+### Status and advice
 - [S1](bugs/S1-witness-shown-as-ready.md): The witness was shown as ready when no node reached it, or when its disk had hung.
 - [S2](bugs/S2-writes-in-flight-at-a-split.md): Writes that were in flight at a split were never counted as at risk.
 - [S3](bugs/S3-hosts-get-errors-unnoticed.md): `status` and `doctor` passed while hosts got errors.
@@ -146,35 +356,23 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [S5](bugs/S5-group-created-during-a-cut.md): `group create` during a cut succeeded, and left a group that did not serve.
 - [S6](bugs/S6-both-copies-on-one-machine.md): A site's two copies stayed on one machine, and `doctor` passed.
 - [S7](bugs/S7-false-alarms.md): `status` raised a false alarm during a drain, and `doctor` warned of sound disks and missed volumes attached at one site.
-- [S8](bugs/S8-site-returns-while-witness-is-down.md): The runbook promised a recovery that cannot be safe.
 - [S9](bugs/S9-catalog-cannot-be-written.md): `status` said OK while the catalog could not be written, and a promotion was then refused.
 - [S10](bugs/S10-expired-certificates.md): `status` said OK when certificates had expired, or when etcd could not outlive a site.
-- [H1](bugs/H1-link-passes-only-heartbeats.md): A link that passed heartbeats but not data stopped both sites, and nothing was arbitrated.
-- [H2](bugs/H2-slow-name-lookups.md): If name lookups took over a second, no connection was ever made.
-- [H3](bugs/H3-move-starves-writes.md): A drain stopped one site's writes with no fault at all, and so could repairs during a resync.
-- [H4](bugs/H4-one-slow-disk.md): One slow disk failed most requests, beside healthy copies.
-- [H5](bugs/H5-witness-dies-during-a-change.md): The loss of the witness alone stops a group whose members are being changed.
-- [H6](bugs/H6-witness-with-a-hung-disk.md): A witness with a hung disk started a change that it could not save, and defeated the standby.
-- [H7](bugs/H7-slow-host-fails-others.md): One slow host gave other hosts `EIO`.
-- [H8](bugs/H8-very-slow-link.md): A very slow link failed most writes, and a resync over it failed the survivor's.
-- [H9](bugs/H9-site-fails-in-stages.md): One site that failed in stages stopped the other.
-- [H10](bugs/H10-returning-witness.md): A witness that came back within reach stayed deposed.
-- [H11](bugs/H11-two-witnesses-wait.md): Two witnesses could wait for each other for ever.
-- [H12](bugs/H12-sound-members-stay-down.md): Sound members stayed down after another member's disk was harmed.
-- [H13](bugs/H13-current-site-does-not-serve.md): A site had a current copy of everything and reached the witness, yet nothing served.
-- [H14](bugs/H14-long-cut-swells-survivor.md): A long cut takes a survivor far beyond its documented memory, and stalls it.
-- [H15](bugs/H15-diverged-data-fills-disk.md): Saving diverged data filled the disk, and one joiner that waited stopped all of a node's resyncs.
-- [H16](bugs/H16-harmless-damage.md): One bad sector or bit that touched no data stopped a node for good.
-- [H17](bugs/H17-no-manager-to-promote-with.md): There was no manager to promote with when etcd was full, or a certificate had expired or been rotated.
-- [H18](bugs/H18-foreign-witness-folder.md): A witness folder from another cluster removed a live node.
-- [H19](bugs/H19-trims-prevent-admission.md): Hosts that kept trimming kept their group on one site.
-- [H20](bugs/H20-first-writes-fail.md): New connections' first writes fail under load.
-- [H21](bugs/H21-gateway-memory-per-connection.md): A gateway kept 128 KiB for every connection that had ever been busy.
-- [H21](bugs/H21-half-closed-host.md): A host that takes no replies holds any amount of the gateway's memory.
-- [H21](bugs/H21-leaked-blocks.md): The blocks that a damaged index page referred to kept their space for good.
-- [H21](bugs/H21-node-descriptors.md): A node that could not open one more file exited, and blamed its disk.
-- [H22](bugs/H22-overload.md): A host that queues more than the link carries in 10 s gets an error or a late answer.
-- [H23](bugs/H23-senseless-record.md): A journal record that passes its checksum but breaks an invariant aborts a node at each start.
+- [New](bugs/new-abandoned-requests-fail-doctor.md): `doctor` failed because hosts closed connections with requests unanswered.
+- [New](bugs/new-advice-after-a-restore.md): After a restore, `status` gave advice that was wrong or harmful.
+- [New](bugs/new-cut-of-a-new-group.md): For three seconds after a group was created, `status` gave no advice about a cut.
+- [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
+- [New](bugs/new-doctor-trusts-a-partial-resync.md): `doctor` said that the witness could be lost while one shard depended on it.
+- [New](bugs/new-gateway-forgotten-at-a-restart.md): A restart of the manager made `status` OK while a volume's only gateway at one site was down.
+- [New](bugs/new-idle-gateway-with-a-broken-path.md): `status` and `doctor` passed while an idle gateway could not reach its own site's node.
+- [New](bugs/new-last-writes-not-counted.md): The last writes of a survivor that died were never counted as at risk.
+- [New](bugs/new-no-alert-for-advice.md): No metric or alert followed most of the faults for which `status` is not OK.
+- [New](bugs/new-slow-disks-that-nobody-timed.md): `status` and `doctor` passed while every node's disk was slow, or an idle one had hung.
+- [New](bugs/new-status-ok-where-doctor-failed.md): `status` said OK for three faults for which `doctor` failed.
+- [New](bugs/new-unsent-requests-escape-doctor.md): `doctor` missed the requests that failed before they were sent.
+- [New](bugs/new-witness-with-many-long-saves.md): A witness was shown as ready although its saves were too slow for a takeover.
+
+### Security
 - [X1](bugs/X1-stranger-stops-gateway.md): A caller with no credential could stop all I/O through a gateway.
 - [X2](bugs/X2-node-destroys-other-groups.md): One node's credential could destroy the data of unrelated groups, at both sites.
 - [X3](bugs/X3-witness-removes-every-node.md): One call with a witness's credential removed every node for good.
@@ -183,169 +381,27 @@ The README's [known issues](../README.md#known-issues) say which are open.
 - [X6](bugs/X6-callers-swell-processes.md): A stranger, a viewer, a host, a gateway or a removed node could make a process take gigabytes.
 - [X7](bugs/X7-file-modes.md): Exported data and the groups' keys could be read by every user.
 - [X7](bugs/X7-one-user-for-all-roles.md): The package ran every role as the same user.
-- [X8](bugs/X8-detachment-goes-back.md): On an old catalog, a detached host could read again.
 - [X9](bugs/X9-suspected-holes.md): Six suspected ways for a stolen credential to do more than the documents say.
-- [T1](bugs/T1-misplaced-header.md): A misplaced write at the start of the journal's ring lost durable records with no report of damage.
+- [New](bugs/new-adoption-takes-another-groups-volume.md): An adoption could give one group the volume of another.
+- [New](bugs/new-counter-spoils-backups.md): One node or gateway could make every later backup impossible to restore.
+- [New](bugs/new-forgery-outlasts-removal.md): A forged commit stopped a group after its node had been removed.
+- [New](bugs/new-invented-group-blocks-commands.md): A group that one node invents could stall the manager, and still blocks some commands.
+
+### The tests and the simulator
 - [T2](bugs/T2-quadratic-fake-nodes.md): The test that imports twelve thousand groups failed now and then on a busy machine.
 - [T3](bugs/T3-faults-of-the-simulator.md): Five seeds failed through faults of the simulator, and any change could bring one like them into CI.
-- [New](bugs/new-a-stalled-path-is-not-tested.md): A node that dropped large packets stalled writes for 10 s, because its next connection carried only small ones.
-- [New](bugs/new-a-wait-for-each-bad-sector.md): A range of bad sectors held up a node's writes for two seconds a block.
-- [New](bugs/new-a-waiting-joiner-stalls-writes.md): A joiner that could not save its diverged data stalled the survivor's writes again and again.
-- [New](bugs/new-abandoned-image-promoted.md): An image that a promotion had given up was offered as one from the split.
-- [New](bugs/new-abandoned-requests-fail-doctor.md): `doctor` failed because hosts closed connections with requests unanswered.
-- [New](bugs/new-acknowledged-after-a-promotion.md): A paused gateway acknowledged a write that a promotion had given up.
-- [New](bugs/new-admitted-on-an-old-report.md): A copy was admitted again on a report from before its removal.
-- [New](bugs/new-adoption-takes-another-groups-volume.md): An adoption could give one group the volume of another.
-- [New](bugs/new-advice-after-a-restore.md): After a restore, `status` gave advice that was wrong or harmful.
-- [New](bugs/new-allowance-outlives-its-resync.md): Writes waited for up to a second after a resync had ended.
-- [New](bugs/new-cache-lacks-a-group.md): A gateway that restarted did not tell a saved point if its cached directory lacked the group.
-- [New](bugs/new-cancelled-move-fails-requests.md): Cancelling a move gave hosts errors while the other site's copy was down.
-- [New](bugs/new-catalog-with-old-hashes.md): A catalog with the old hashes of names was accepted.
-- [New](bugs/new-change-of-access-hides-the-writer.md): After a change of access, a replaced client was not fenced.
-- [New](bugs/new-check-outlives-its-write.md): A check of a host outlives its write, and uses up bytes of the next reply.
-- [New](bugs/new-check-passes-a-former-survivor.md): `node check` passed a former survivor that had yet to save its diverged data.
-- [New](bugs/new-check-passes-a-replaced-copy.md): `node check` passed a replaced copy that had the last copy of a lost block.
 - [New](bugs/new-checker-believes-a-replaced-witness.md): The simulator took a known wait for a new outage.
 - [New](bugs/new-checker-blames-a-paused-full-node.md): The simulator blamed a node that had yet to learn that it was full.
 - [New](bugs/new-checker-counts-an-old-image.md): The simulator took a joiner's old image for a copy of a block that had rotted everywhere.
 - [New](bugs/new-checker-misses-rot-in-a-checkpoint.md): The simulator missed rot in what a checkpoint had just written.
 - [New](bugs/new-checker-wants-needless-diverged-data.md): The simulator asked for diverged data that no promotion had given up.
-- [New](bugs/new-chunk-with-too-many-pieces.md): A resync could stop at a range that had been trimmed block by block.
-- [New](bugs/new-connections-start-in-turn.md): Connections that open and write one volume at once get `EIO`.
-- [New](bugs/new-counter-spoils-backups.md): One node or gateway could make every later backup impossible to restore.
-- [New](bugs/new-cut-of-a-new-group.md): For three seconds after a group was created, `status` gave no advice about a cut.
-- [New](bugs/new-dead-host-keeps-its-permits.md): A host that died during a failover gave other hosts `EIO`.
-- [New](bugs/new-deleted-group-is-awaited.md): After the deletion of a group that no node held, `wait` fails while one of its nodes is down.
-- [New](bugs/new-discard-is-repeated.md): A discard could also erase the diverged data that a node saved after it.
-- [New](bugs/new-distant-witness-closes-the-windows.md): Large reads and writes failed at a survivor whose witness was far away.
-- [New](bugs/new-diverged-complete-without-the-survivor.md): `group diverged` called the set complete while a former survivor was down.
 - [New](bugs/new-diverged-data-lacks-a-write.md): The checker wanted a sector in the diverged data that a write in doubt had replaced.
-- [New](bugs/new-diverged-extents-pass-the-end.md): Diverged extents ran past the end of their volume.
-- [New](bugs/new-diverged-sector-stays-lost.md): Diverged data kept a sector as lost although it had been read since.
-- [New](bugs/new-doctor-passed-where-status-warned.md): `doctor` passed for three faults that the manager knew of.
-- [New](bugs/new-doctor-trusts-a-partial-resync.md): `doctor` said that the witness could be lost while one shard depended on it.
-- [New](bugs/new-dropped-copy-is-offered.md): The witness offered a copy that had been dropped as an image to promote.
-- [New](bugs/new-dropped-replica-forgot.md): A node that dropped its copy forgot its promise and its configuration.
-- [New](bugs/new-empty-witness-believes-an-empty-joiner.md): A witness with an empty disk dropped an admission on the word of a joiner with an empty disk.
-- [New](bugs/new-empty-witness-clears-a-node.md): `node check` cleared the only current copy after the third site had been rebuilt.
-- [New](bugs/new-empty-witness-ignores-an-emptied-member.md): A witness on an empty folder cannot start a lost shard again.
-- [New](bugs/new-epochs-rest-on-the-clock.md): A fence rested on the manager's clock.
-- [New](bugs/new-faulty-node-wins-the-split.md): A node that dropped large packets on all its paths won the split, and served nobody.
-- [New](bugs/new-fenced-client-changes-stamp.md): A fenced client that keeps trying gives the rightful writer `EIO`.
-- [New](bugs/new-fences-stuck-after-a-restore.md): The last image could not be promoted after the restore of a backup from before its move.
-- [New](bugs/new-folder-stays-locked.md): A folder could stay locked for a moment after it had been let go.
-- [New](bugs/new-forgery-outlasts-removal.md): A forged commit stopped a group after its node had been removed.
-- [New](bugs/new-former-survivor-removed.md): `node remove` took a former survivor that had yet to save its diverged data.
-- [New](bugs/new-freezes-never-back-off.md): A joiner with an unreadable block kept a group with several shards frozen, and every other joiner out.
-- [New](bugs/new-full-nodes-swap-a-placement.md): In a crossed group, two full nodes swapped a placement for ever.
-- [New](bugs/new-gateway-forgotten-at-a-restart.md): A restart of the manager made `status` OK while a volume's only gateway at one site was down.
 - [New](bugs/new-given-up-volume-never-converges.md): The simulator never converged once a volume that was given up had been promoted.
-- [New](bugs/new-given-up-volume-resynced-unsaved.md): A resync erased a volume that was given up, if its shard had not started again.
-- [New](bugs/new-given-up-writes-stay-queued.md): A survivor that could not commit kept every write that its gateways had given up.
-- [New](bugs/new-growth-closes-a-connection.md): A growth closed a connection that was made during an outage.
-- [New](bugs/new-growth-over-a-lost-block.md): A volume grew over the lost end of its last block.
-- [New](bugs/new-hold-behind-a-hung-disk.md): A witness with a hung disk stopped a survivor by proposing a hold.
-- [New](bugs/new-hung-disk-stops-the-gateways-sync.md): A gateway whose disk hung stopped hearing the manager.
-- [New](bugs/new-idle-gateway-with-a-broken-path.md): `status` and `doctor` passed while an idle gateway could not reach its own site's node.
-- [New](bugs/new-invented-group-blocks-commands.md): A group that one node invents could stall the manager, and still blocks some commands.
-- [New](bugs/new-joiner-lacks-a-recovered-block.md): An unreadable block of zeros was lost to one read and not to the next.
-- [New](bugs/new-kept-copy-misses-a-promotion.md): A replaced copy saved nothing if a promotion came while it was kept.
-- [New](bugs/new-kept-sectors-are-in-no-report.md): Sectors that a node keeps are in no report, and cannot be given up.
-- [New](bugs/new-last-writes-not-counted.md): The last writes of a survivor that died were never counted as at risk.
-- [New](bugs/new-late-answer-to-a-promotion.md): A late answer to one promotion was taken for the answer to the next.
-- [New](bugs/new-late-disk-hurried-out.md): A late disk that failed no request was removed after 7 s.
-- [New](bugs/new-late-takeover.md): A lost survivor's takeover that arrives late fences the new writer.
-- [New](bugs/new-left-out-member-dropped-unsaved.md): A member that a promotion had left out saved nothing if it was replaced.
-- [New](bugs/new-limit-discards-a-committed-entry.md): A tail limit discarded a committed entry.
-- [New](bugs/new-long-reply-is-cut-short.md): A command that had taken effect reported no answer from the manager.
-- [New](bugs/new-longer-log-resynced-unsaved.md): A copy whose log was longer than the witness knew saved nothing after a promotion.
-- [New](bugs/new-lost-blocks-need-room.md): A resync asked for room for blocks that its source had lost, and stopped at `no-room`.
-- [New](bugs/new-lost-index-needs-twice-the-room.md): The repair of a lost index file fills a disk that is more than half full.
-- [New](bugs/new-lost-reader-spares-the-former-writer.md): A takeover with the rank of a lost reader spared the writer that it replaced.
-- [New](bugs/new-lost-sectors-not-asked-again.md): Sectors that no member could read were not repaired when a copy that had them returned.
-- [New](bugs/new-lost-shard-after-a-restore.md): After `catalog restore`, a group with a lost shard could never be recovered.
-- [New](bugs/new-manager-misses-changes.md): A manager that its nodes had left and come back to showed their old state as fresh.
-- [New](bugs/new-many-connections-delay-handshakes.md): After many connections, a gateway refused the handshakes of a volume that is made exclusive.
-- [New](bugs/new-many-new-writers.md): New connections that keep beginning to write give the volume's other writers `EIO`.
-- [New](bugs/new-many-scrubs-starve-resync.md): The scrubs of many groups keep a node's resyncs from ending.
-- [New](bugs/new-move-back-is-not-counted.md): A manager built with overflow checks panicked when a copy went back to its predecessor.
-- [New](bugs/new-name-given-out-after-adoption.md): After an adoption, a live volume's name was given to an empty one.
-- [New](bugs/new-name-given-out-again.md): A manager with an old catalog gave the name of a live volume to an empty one.
-- [New](bugs/new-neither-witness-settles-a-change.md): Neither of two witnesses can settle a change, after a node and a witness have both lost their disks.
-- [New](bugs/new-no-alert-for-advice.md): No metric or alert followed most of the faults for which `status` is not OK.
-- [New](bugs/new-no-space-on-an-old-lease.md): After its clock had stood still, a removed node refused a write for lack of space.
-- [New](bugs/new-node-dies-as-a-standby-takes-over.md): A node that dies just as a standby takes over stops the group.
-- [New](bugs/new-old-backup-clears-the-last-image.md): After the restore of an old backup, `node check` cleared a group's last image.
-- [New](bugs/new-old-joiner-lets-members-go-on.md): A joiner on an old disk let removed members serve old data.
-- [New](bugs/new-old-report-clears-a-survivor.md): `node check` passed a former survivor on a report from before it had its copy.
-- [New](bugs/new-omitted-source-resumes-a-layer.md): An omitted member could resume its sibling's resync.
-- [New](bugs/new-open-session-hides-a-lost-one.md): A connection that was already open hides one that is lost, and its fenced client takes the volume back.
-- [New](bugs/new-out-of-range-on-an-old-lease.md): After its clock had stood still, a removed node refused a valid write as out of range.
-- [New](bugs/new-overflowed-record-never-clears.md): A record of lost sectors that had overflowed stayed so after every block had been written again.
 - [New](bugs/new-overtaken-promotion-judged.md): The simulator called an image old after a promotion that never served.
-- [New](bugs/new-overtaken-writes-use-up-checks.md): One cut gave `EIO` to a host that was copying a sparse image.
-- [New](bugs/new-path-busy-with-lists-fails.md): A path that was busy with a resync's lists was judged to have failed.
 - [New](bugs/new-planted-bug-never-settles.md): A deliberate bug made a copy loop until the simulator had used all memory.
-- [New](bugs/new-points-dropped-in-silence.md): A gateway dropped saved points in silence if their file was damaged or had the older layout.
-- [New](bugs/new-promotion-discards-a-staged-block.md): A promotion discards a staged block that the promoted image has lost.
-- [New](bugs/new-promotion-forgets-a-fenced-client.md): A promotion forgot a client that the survivor had fenced.
-- [New](bugs/new-promotion-holds-nobody.md): A promotion did not hold the hosts of a `--resume manual` group.
-- [New](bugs/new-queries-wait-in-turn.md): Queued queries each wait for their bad sectors in turn, and hold up the journal.
-- [New](bugs/new-reads-hold-first-write.md): A connection with a queue of reads makes another's first write fail.
-- [New](bugs/new-reads-outrun-repairs.md): Reads of a rotten copy failed although the other copy had every block.
-- [New](bugs/new-recorder-missing-from-an-old-layout.md): A survivor on an old disk did not wait for a recorder that was placed later.
 - [New](bugs/new-removal-demanded-before-a-drop.md): The simulator counted the time for a node's removal from before it had dropped a packet.
-- [New](bugs/new-repaired-block-is-called-lost.md): A read failed for a block that had just been repaired.
-- [New](bugs/new-repeated-export-is-slow.md): Saving a large hole a second time held up all of a node's diverged data.
-- [New](bugs/new-repeats-begin-again.md): A joiner repeated its failed reads anew after each change of members.
 - [New](bugs/new-repeats-outlast-the-convergence-check.md): The simulator's wait for convergence left no time for a joiner's repeated reads.
-- [New](bugs/new-replaced-copy-dropped-early.md): With two copies a site, a replaced copy was dropped before its replacement had read anything.
-- [New](bugs/new-replaced-copy-forgets-it-was-passed-over.md): A copy that was newer than the promoted image, and was replaced while away, saved no diverged data.
-- [New](bugs/new-reply-that-never-arrived.md): A host that gave up on a reply which it never got took its exclusive volume back.
-- [New](bugs/new-request-to-the-wrong-shard.md): A gateway with old placements sent a shard's requests to a copy of another shard.
-- [New](bugs/new-reset-at-the-host.md): A reset that reaches only the host lets a fenced client take its volume back.
-- [New](bugs/new-restarted-site-waits-for-the-others-witness.md): A site that has restarted waits until the other site reaches its last witness.
-- [New](bugs/new-restore-drops-what-the-backup-knew.md): A restore left out the backup's fences, and which nodes keep diverged data.
-- [New](bugs/new-restore-is-not-recalled.md): A restored catalog never reminded a running witness.
-- [New](bugs/new-rolling-restart-on-a-full-link.md): A quick rolling restart on a full link makes a group unavailable for some seconds.
-- [New](bugs/new-rolling-restart-uses-up-checks.md): A rolling restart fails a long write over TCP, because the gateway runs out of checks of its host.
-- [New](bugs/new-salvage-discarded-while-members-are-down.md): The last copy of lost blocks could be discarded while the members were down.
-- [New](bugs/new-salvage-misses-the-log.md): A copy saved older data in place of an acknowledged write that it had only in its log.
-- [New](bugs/new-saved-points-go-unused.md): A gateway that had saved how far it had written did not always stop a group that had gone back.
 - [New](bugs/new-simulated-operator-gave-up.md): The simulated operator did not promote a group whose survivor had rotted.
 - [New](bugs/new-simulated-operator-gives-up.md): The simulated operator did not promote a group whose survivor had a rotten journal.
 - [New](bugs/new-simulated-operator-withholds-a-recorder.md): The simulated operator kept off the node that a survivor waited for.
 - [New](bugs/new-simulator-harms-the-last-image.md): The simulator emptied the only copy that its operator could promote.
-- [New](bugs/new-size-of-a-deleted-volume.md): A handshake named the size of a deleted volume.
-- [New](bugs/new-slow-disks-that-nobody-timed.md): `status` and `doctor` passed while every node's disk was slow, or an idle one had hung.
-- [New](bugs/new-slow-handshakes-during-an-outage.md): Every handshake took 0.8 s while its site was out.
-- [New](bugs/new-slow-to-read.md): A disk that was slow only to read failed its site's reads, beside a sound copy.
-- [New](bugs/new-slow-witness-during-a-change.md): A witness whose disk hangs as a moved copy is admitted stops the group.
-- [New](bugs/new-slow-witness-withholds-an-admission.md): A witness with a slow disk never announced an admission that it had saved.
-- [New](bugs/new-source-forgets-what-it-left-out.md): A source forgot the lost sectors that it left out of a chunk, and counted as in sync without them.
-- [New](bugs/new-staged-trims-in-one-checkpoint.md): One checkpoint folds all the trims that a resync has staged.
-- [New](bugs/new-stale-denial-of-a-joiner.md): A witness dropped an active admission on a report from before it was proposed.
-- [New](bugs/new-standby-believes-two-old-disks.md): A standby dropped an active admission on the word of two copies that had restarted.
-- [New](bugs/new-standby-forgets-a-split.md): A witness that had missed a split still brought back the losing side.
-- [New](bugs/new-standby-promotes-an-older-image.md): A standby that had missed a removal promoted an older image unasked.
-- [New](bugs/new-status-ok-where-doctor-failed.md): `status` said OK for three faults for which `doctor` failed.
-- [New](bugs/new-stuck-saver-queue-grows.md): Each new attempt added to the queue of a node that could not save diverged data.
-- [New](bugs/new-survivor-needs-both-witnesses-at-once.md): A survivor that has restarted needs both witnesses at once.
-- [New](bugs/new-tail-applied-under-a-comparison.md): A replaced copy changed the image on which a comparison rested.
-- [New](bugs/new-tail-grows-with-each-view.md): A survivor's uncommitted tail could grow until no view could open.
-- [New](bugs/new-trims-overflow-the-count-at-risk.md): A host that trimmed without end could keep its group on one site for good.
-- [New](bugs/new-two-names-with-one-hash.md): Two hosts whose names had the same hash did not fence each other.
-- [New](bugs/new-unfence-before-a-promotion.md): A `volume unfence` before a promotion does not lift the fence that it was meant for.
-- [New](bugs/new-unfence-forgets-the-writer.md): `volume unfence` forgot the current writer.
-- [New](bugs/new-unfence-lets-no-new-client-in.md): `volume unfence` may never let a new client in.
-- [New](bugs/new-unread-block-status.md): Block status replies that a host does not read swell the gateway.
-- [New](bugs/new-unreadable-sector-bars-a-replaced-survivor.md): One unreadable sector bars a replaced survivor from its group.
-- [New](bugs/new-unsaved-diverged-data-is-overwritten.md): Diverged data that could not be saved was overwritten once another group had saved its own.
-- [New](bugs/new-unsealed-joiner-looks-wiped.md): A joiner that had given up its seal was taken for a node with an empty disk.
-- [New](bugs/new-unsent-requests-escape-doctor.md): `doctor` missed the requests that failed before they were sent.
-- [New](bugs/new-whole-copy-left-for-being-slow.md): The only copy that had every block left its shard for being slow.
-- [New](bugs/new-wholly-dirty-resync.md): A resync that hosts kept wholly dirty hardly moved on a full link, and its hosts were not slowed.
-- [New](bugs/new-witness-panics-on-a-flipped-bit.md): One flipped bit in a witness's records made it panic at every start.
-- [New](bugs/new-witness-with-many-long-saves.md): A witness was shown as ready although its saves were too slow for a takeover.
-- [New](bugs/new-writes-outrun-a-joiners-saves.md): A diverged copy was never admitted while hosts kept writing a block that it could not read.
-- [New](bugs/new-writes-pile-up-behind-a-recorder.md): A survivor whose recorder saved nothing went on taking writes into memory.

@@ -1,5 +1,7 @@
 # The store's design, chosen again on an aged store
 
+*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+
 ## The problem
 A node must take 400,000 random writes a second, spread over 3,000 thin volumes, and must stay fast when its store is large and has long been
 overwritten. The `load` example of `twinsite-storage` drives one engine with such traffic, and can age its store first. On tmpfs it showed that the

@@ -1,5 +1,7 @@
 # A benchmark with a large site's traffic
 
+*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md). The profiles came back in 0.4.*
+
 **Problem.** Version 0.2 was tuned on 16 small volumes, for 5 s, and carried about 150,000 writes a second there. With thousands of volumes, a connection
 for each, and a few busy groups, the same code carried 71,000, and beyond that its p99 was seconds. The benchmark had hidden this in three ways. Few
 connections let a gateway read many requests with each system call. The generator batched its own sends. And all groups were about equally busy.

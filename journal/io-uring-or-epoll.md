@@ -1,5 +1,7 @@
 # A gateway's sockets: epoll or io_uring
 
+*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+
 ## The problem
 A gateway's NBD thread spends 15 to 20 µs of CPU on each 4 KiB request, over half of it in the kernel. It makes up to
 three system calls for each: `epoll_wait`, `recv` and `writev`. io_uring can replace them with less than one.

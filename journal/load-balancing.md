@@ -1,10 +1,12 @@
 # Moving copies off hot nodes
 
+*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+
 **Problem.** Placement knew sizes and nothing of traffic. In the `peak` profile the busiest group of each site makes about 48,000 writes a second, and the mean node of twelve has a load of 36,000.
 On separate machines 0.2 carried 363,000 of 400,000 writes a second, with a p99 of 11 s, while most nodes had room. A replay of that skew shows why. With copies placed by size, the busiest
 of 12 nodes has 1.5 to 1.8 times the least load that any placement could give it, and over twice when the two busiest groups meet.
 
-[docs/placement.md](../docs/placement.md) states the rules. Options without figures were reasoned about, and not built.
+docs/placement.md states the rules. Options without figures were reasoned about, and not built.
 
 ## Counting
 | Where | For | Against |

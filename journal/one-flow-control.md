@@ -1,5 +1,7 @@
 # One flow control
 
+*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+
 ## The problem
 A write passed 21 mechanisms of flow control in five crates. Each had been added to cure one measured failure, and three of them were feedback loops in series.
 Fairness was done four times, aging twice, and the gateway had four limits on memory. The first ten mechanisms were in the daemon and the NBD server, where the simulator
@@ -100,7 +102,7 @@ Floods of two and five times the limit, beside four journals in other groups (si
   but the slow disk then fell to a fifth of its throughput, and errors are worse than a slow p99. On the model's quiet links the queue stays under 3 ms. The tests' limits guard the figures above, and not the aim.
 - A flood of small writes is not slowed while its queue stays under 20 ms. Nor is anything slowed in front of a node's cores: up to 8 MiB from each lane can wait in the node's socket.
 - Under a lasting overload, writes that need 1.6 s of the link each get 80 to 85% of it. The old code measured 90% in the lab.
-- A group's hosts can still queue more than the budget, and be [answered late without an error](../docs/limits.md#when-an-answer-can-take-longer-than-10-s).
+- A group's hosts can still queue more than the budget, and be answered late without an error.
 - Slow clients keep their own pool of memory. In the one budget, a paused guest would be disconnected whenever a neighbour flooded.
 - **The code did not halve.** The files that hold the write path's flow control had 2,866 lines without their tests, and have about 2,650. Both figures include the sockets' and the shards' other logic.
   Operators' limits add 119 lines, and the description 80. Their named constants fell from 62 to 49, of which 25 are in `tuning.rs` and 16 in the NBD server. The daemon's part fell from 458 lines to 53.

@@ -1,5 +1,7 @@
 # The peak on separate machines
 
+*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+
 ## The question
 The target is `peak` at full scale, 400,000 writes a second, on 12 nodes of 8 cores a site, with a p99 within 1.5 times the floor's. Version 0.2 collapsed there. We wanted to know whether
 [several threads](using-all-cores.md), [the new flow control](one-flow-control.md) and [load balancing](load-balancing.md) had cured that. **They have not, on the machines that we had.**

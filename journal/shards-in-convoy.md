@@ -1,6 +1,6 @@
 # A group's shards resync in convoy
 
-**Problem.** [The audit](../docs/audit.md#findings) saw a busy group of two shards copy thirteen times what was left (A7). A site is admitted
+**Problem.** [The audit](audit-results.md#findings) saw a busy group of two shards copy thirteen times what was left (A7). A site is admitted
 whole, but each shard was copied and paced by itself. The simulator's races (`crates/tools/sim/src/race`) showed two causes:
 
 1. **One shard was queued** behind another group. Its sibling got to the end, and then copied every live write for as long as that

@@ -1,5 +1,7 @@
 # A write's time by stage
 
+*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+
 **The problem.** The metrics had a request's whole latency and a node's journal syncs. They could not say whether a tail came from a queue, a disk or the link.
 
 **The options.** They were compared by reasoning, and only the last was built.

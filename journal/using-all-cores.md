@@ -1,5 +1,7 @@
 # Nodes and gateways on several cores
 
+*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+
 ## The problem
 In 0.2 a node and a gateway each had one thread for the sockets, TLS, the protocol and the store in memory. With the traffic of `peak` that thread was full at about 70,000
 writes a second, while the other cores were idle. A profile of a node showed that the state machine itself took about 1.5 µs of its 11 µs a write. The rest was system calls, copies,
@@ -39,7 +41,7 @@ replicas' state moved from cache to cache while the lock was held, but we did no
 **The pipeline** keeps the state machine on one thread under load, and moves everything that depends on the payload's size to others. We chose it because it does not care how
 skewed the load is, and because the protocol, its one journal and its one lease for each pair of processes stay as they were.
 
-With the new store and flow control, `f6d35eb0` carried [242,000 to 250,000](../docs/performance.md#results).
+With the new store and flow control, `f6d35eb0` carried 242,000 to 250,000.
 
 ## How it works
 - **A step is a `Stage`.** It runs small batches on the thread that queued them, and large ones on its own. With one write in flight, a node goes from socket to socket on one thread.

@@ -18,7 +18,7 @@ So the witness must know beforehand. A survivor uses a stale copy only once a wi
 **Test.** `tests/histories/survivor.rs` in the protocol crate. The simulator's script `survivor_is_rolled_back` takes a survivor back by anything from 1 ms, and catches the planted bugs `CommitUnrecorded`, `UseUnlistedRecorder` and `HearOneWitness`.
 Its scenario `rollbacks` does the same among random faults, and also rots a survivor's last batch.
 
-**Cost.** While a group is on one site, each batch of writes waits for a round trip to the nearest recorder and a sync there. [Measured](../../docs/performance.md#what-the-fixes-of-03-cost) with the lab's witness 10 ms away, a lone write went from 0.3 to 11.7 ms. The protocol has two new messages, and the records of nodes and witnesses have new fields. Three cases now wait:
+**Cost.** While a group is on one site, each batch of writes waits for a round trip to the nearest recorder and a sync there. [Measured](../performance-results.md#what-the-fixes-of-03-cost) with the lab's witness 10 ms away, a lone write went from 0.3 to 11.7 ms. The protocol has two new messages, and the records of nodes and witnesses have new fields. Three cases now wait:
 
 | Faults | Until |
 |---|---|

@@ -12,7 +12,7 @@ We did not take the cheaper rule, which asks for one check for each new connecti
 **Test.** The simulator's P5 now requires that a shard which needs both sites answers nothing that is issued after a cut, and catches the planted bug `ReadOnLease`. That allows no use of an old lease at all. Its scenario `stopped-clocks` also stops the clocks of nodes, gateways and witnesses, and found [a refusal that rested on a lease](new-out-of-range-on-an-old-lease.md).
 
 **Cost.** Every read takes one or two round trips over the link longer, 1.5 to 3 ms at 40 km. At a survivor those are round trips to the witness, unless the stale copy is nearer. Heartbeats have two more fields.
-[Measured](../../docs/performance.md#what-the-fixes-of-03-cost), a lone read went from 0.16 to 1.8 ms, and to 10.6 ms at a survivor.
+[Measured](../performance-results.md#what-the-fixes-of-03-cost), a lone read went from 0.16 to 1.8 ms, and to 10.6 ms at a survivor.
 
 **What remains.** Writes rested on the clock in two ways. A write that had failed [could land late](L13-failed-write-lands-late.md).
 A node that was removed while its clock stood still also [put late writes into its log](L13-late-write-is-promoted.md).
