@@ -104,6 +104,8 @@ impl Comparison<'_> {
             }
             (Struct(old), Struct(new)) if old.len() == new.len() => self.members(old, new),
             (Enum(old), Enum(new)) if old.len() <= new.len() => self.members(old, new),
+            // Both are varints.
+            (Shape::U32, Shape::U64) => Ok(()),
             _ if old == new => Ok(()),
             _ => Err("has changed".into()),
         }

@@ -135,7 +135,9 @@ impl FromStr for Role {
     fn from_str(text: &str) -> Result<Role, Error> {
         let parse = || {
             Some(match text.split('/').collect::<Vec<_>>()[..] {
-                ["node", site, id] => Role::Node(site.parse().ok()?, NodeId(id.parse().ok()?)),
+                ["node", site, id] => {
+                    Role::Node(site.parse().ok()?, NodeId(id.parse::<u32>().ok()?.into()))
+                }
                 ["gateway", site, id] => {
                     Role::Gateway(site.parse().ok()?, GatewayId(id.parse().ok()?))
                 }

@@ -42,7 +42,7 @@ impl Check for NodeSettings {
         split("listen", &self.listen)?;
         managers(&self.manager)?;
         nodes(&self.nodes)?;
-        self.site().ok_or(Problem::Unlisted(self.id.0))?;
+        self.site().ok_or(Problem::Unlisted(self.id.number()))?;
         self.witnesses.first().ok_or(Problem::NoWitness)?;
         unique("witnesses", "id", self.witnesses.iter().map(|witness| witness.id.0))?;
         unique("witnesses", "address", self.witnesses.iter().map(|witness| &witness.address))?;

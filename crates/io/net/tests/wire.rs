@@ -72,7 +72,7 @@ fn blobs() -> impl Strategy<Value = Vec<Blob>> {
 fn hello() -> impl Strategy<Value = Hello> {
     let peer = || {
         prop_oneof![
-            any::<u32>().prop_map(|id| Peer::Node(NodeId(id))),
+            (0..1u64 << 40).prop_map(|id| Peer::Node(NodeId(id))),
             any::<u32>().prop_map(|id| Peer::Gateway(GatewayId(id))),
             any::<u8>().prop_map(|id| Peer::Witness(WitnessId(id))),
         ]

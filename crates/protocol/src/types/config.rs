@@ -312,7 +312,7 @@ impl Config {
     /// sibling.
     pub fn site_leader(&self, shard: ShardIndex, site: Site) -> Option<NodeId> {
         let draw = |node: &NodeId| {
-            Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.0)).next_u64()
+            Rng::new(u64::from(self.leader_seed) << 32 | u64::from(node.number())).next_u64()
         };
         let at_site = self.members_of(shard).filter(|placement| placement.site == site);
         at_site.map(|placement| placement.node).min_by_key(draw)

@@ -14,8 +14,13 @@ macro_rules! newtype {
 pub(crate) use newtype;
 
 newtype! {
-    /// A storage node. The name outlives the node's disk.
-    NodeId(u32)
+    /// One lane of a storage node, which is a state machine of its own. The low 32 bits are the node's
+    /// number, and the [`Lane`] lies above them. The name outlives the node's disk.
+    NodeId(u64)
+}
+newtype! {
+    /// One of a process's lanes, counted from zero.
+    Lane(u8)
 }
 newtype! {
     /// A gateway. At most one process runs under this name at a time.
@@ -40,6 +45,43 @@ newtype! {
 newtype! {
     /// The number of a record in a node's journal. The first is 1, and 0 means none.
     Lsn(u64)
+}
+
+impl NodeId {
+    pub const fn new(number: u32, lane: Lane) -> NodeId {
+        NodeId((lane.0 as u64) << u32::BITS | number as u64)
+    }
+
+    /// The number by which the operator knows the node.
+    pub const fn number(self) -> u32 {
+        self.0 as u32
+    }
+
+    pub const fn lane(self) -> Lane {
+        Lane((self.0 >> u32::BITS) as u8)
+    }
+
+    pub const fn with_lane(self, lane: Lane) -> NodeId {
+        NodeId::new(self.number(), lane)
+    }
+
+    /// The node's first lane, whose id also names the whole process and its disk.
+    pub const fn disk(self) -> NodeId {
+        self.with_lane(Lane(0))
+    }
+
+    pub const fn shares_disk_with(self, other: NodeId) -> bool {
+        self.number() == other.number()
+    }
+}
+
+impl std::fmt::Display for NodeId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.lane() {
+            Lane(0) => write!(f, "{}", self.number()),
+            Lane(lane) => write!(f, "{}.{lane}", self.number()),
+        }
+    }
 }
 
 /// A group. It is a hash of a random [`GroupKey`], so that a group created again is a different group.

@@ -127,7 +127,7 @@ pub enum InvalidLayout {
     TooManyCopies,
     #[error("shard {} has no copy in site {site}", shard.0)]
     MissingCopy { shard: ShardIndex, site: Site },
-    #[error("node {} is given more than one copy", .0.0)]
+    #[error("node {0} is given more than one copy")]
     RepeatedNode(NodeId),
     #[error("volume {:x} is listed twice, or both as wanted and as deleted", .0.0)]
     RepeatedVolume(VolumeId),

@@ -26,7 +26,7 @@ struct Scene {
 impl Scene {
     fn new(seed: u64) -> Scene {
         let (shards, copies) = [(2, 1), (3, 1), (2, 2)][seed as usize % 3];
-        let placement = |node: u32| Placement {
+        let placement = |node: u64| Placement {
             shard: ShardIndex((node / (2 * copies)) as u16),
             site: Site::BOTH[(node / copies % 2) as usize],
             node: NodeId(node),

@@ -11,12 +11,12 @@ use crate::cluster::{Cluster, WITNESS};
 use crate::common::layout;
 
 /// A shard has an even node at site a, and an odd one at site b.
-fn place(shard: u16, node: u32) -> Placement {
+fn place(shard: u16, node: u64) -> Placement {
     let site = Site::BOTH[node as usize % 2];
     Placement { shard: ShardIndex(shard), site, node: NodeId(node) }
 }
 
-fn peer(node: u32) -> Peer {
+fn peer(node: u64) -> Peer {
     Peer::Node(NodeId(node))
 }
 
@@ -36,7 +36,7 @@ fn all_serve(cluster: &Cluster, placements: &[Placement]) -> bool {
 }
 
 /// Founds a group on `first`, beside empty nodes up to `nodes`.
-fn founded(first: &Layout, nodes: u32) -> Cluster {
+fn founded(first: &Layout, nodes: u64) -> Cluster {
     let mut cluster = Cluster::new(&with(&Vec::from_iter((0..nodes).map(|it| place(0, it)))), 1);
     (0..nodes).for_each(|node| cluster.restart_on(peer(node), Vec::new()));
     tell_all(&mut cluster, first);
@@ -60,7 +60,7 @@ fn interrupt(cluster: &mut Cluster, members: usize, is_saved: bool) {
 }
 
 /// The members commit without the witness, and the change is finished when that is back.
-fn goes_on(first: Layout, next: Layout, nodes: u32, proposed: usize) {
+fn goes_on(first: Layout, next: Layout, nodes: u64, proposed: usize) {
     for is_saved in [false, true] {
         let mut cluster = founded(&first, nodes);
         let next = Layout { revision: 2, founded: true, ..next.clone() };
@@ -318,7 +318,7 @@ fn and_one_whose_joiner_has_given_up_its_seal() {
 }
 
 /// The joiner and these `members` restart before its acceptance is durable. Only the witness loses its disk.
-fn moves_although_the_joiner_restarts_beside(members: &[u32]) {
+fn moves_although_the_joiner_restarts_beside(members: &[u64]) {
     let (first, next) = moved();
     let mut cluster = founded(&first, 4);
     let next = Layout { revision: 2, founded: true, ..next };

@@ -8,7 +8,7 @@ use crate::node::NodeDisk;
 use crate::scenario::Start::{self, After};
 use crate::script::{Script, WITNESS};
 
-const BOTH: &[u32] = &[0, 1];
+const BOTH: &[u64] = &[0, 1];
 
 fn group(sites: &'static [Site], witnesses: u8, start: Start) -> Scenario {
     let bounds = "terms=99 health_checks=99 proposals=99 seals=99 delays=99 cuts=99 reboots=50 \

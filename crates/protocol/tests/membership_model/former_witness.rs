@@ -9,7 +9,7 @@ use crate::node::NodeDisk;
 use crate::scenario::Start::{self, After};
 use crate::script::{STANDBY, Script, WITNESS};
 
-const BOTH: &[u32] = &[0, 1];
+const BOTH: &[u64] = &[0, 1];
 
 fn pair(start: Start, bounds: &str) -> Scenario {
     let scenario = Scenario::new(PAIR, 2, start, bounds);

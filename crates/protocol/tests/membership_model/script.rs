@@ -56,20 +56,20 @@ impl Script {
         self
     }
 
-    fn each(&mut self, nodes: &[u32], action: impl Fn(NodeId) -> Action) -> &mut Self {
+    fn each(&mut self, nodes: &[u64], action: impl Fn(NodeId) -> Action) -> &mut Self {
         nodes.iter().fold(self, |script, node| script.offer(action(NodeId(*node))))
     }
 
-    pub(crate) fn report(&mut self, to: WitnessId, nodes: &[u32], suspects: u8) -> &mut Self {
+    pub(crate) fn report(&mut self, to: WitnessId, nodes: &[u64], suspects: u8) -> &mut Self {
         self.each(nodes, |from| Action::Report { from, to, suspects, pace: Pace::Prompt })
     }
 
-    pub(crate) fn rule(&mut self, from: WitnessId, nodes: &[u32], then: Sequel) -> &mut Self {
+    pub(crate) fn rule(&mut self, from: WitnessId, nodes: &[u64], then: Sequel) -> &mut Self {
         self.each(nodes, |to| Action::Rule { from, to, then })
     }
 
     /// The nodes promise the witness if they can, and hear its active configuration.
-    pub(crate) fn talk(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn talk(&mut self, witness: WitnessId, nodes: &[u64]) -> &mut Self {
         for _ in 0..3 {
             self.report(witness, nodes, 0).rule(witness, nodes, Sequel::Nothing);
         }
@@ -77,7 +77,7 @@ impl Script {
     }
 
     /// The witness talks to the nodes until it has made a proposal active, and tells none of them so.
-    pub(crate) fn inherit(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn inherit(&mut self, witness: WitnessId, nodes: &[u64]) -> &mut Self {
         let before = self.world.history.chain.len();
         for _ in 0..5 {
             if self.report(witness, nodes, 0).world.history.chain.len() > before {
@@ -89,7 +89,7 @@ impl Script {
     }
 
     /// Each of the nodes hears where the others stand, and comes to be trusted if it can.
-    pub(crate) fn meet(&mut self, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn meet(&mut self, nodes: &[u64]) -> &mut Self {
         for from in nodes {
             let peers: Vec<_> = nodes.iter().copied().filter(|to| to != from).collect();
             self.each(&peers, |to| Action::PeerStatus { from: NodeId(*from), to });
@@ -99,7 +99,7 @@ impl Script {
     }
 
     /// The nodes complain of all the others and answer a health check, so that the witness may make a proposal.
-    pub(crate) fn complain(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn complain(&mut self, witness: WitnessId, nodes: &[u64]) -> &mut Self {
         let others = !nodes.iter().map(|node| 1 << node).sum::<u8>();
         let is_proposed = |script: &Script| {
             let announcement =
@@ -121,11 +121,11 @@ impl Script {
         self
     }
 
-    pub(crate) fn ask(&mut self, to: WitnessId, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn ask(&mut self, to: WitnessId, nodes: &[u64]) -> &mut Self {
         self.each(nodes, |from| Action::Ask { from, to })
     }
 
-    pub(crate) fn disconnect(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn disconnect(&mut self, witness: WitnessId, nodes: &[u64]) -> &mut Self {
         self.each(nodes, |node| Action::Disconnect(witness, node))
     }
 
@@ -133,12 +133,12 @@ impl Script {
         self.offer(Action::Step(witness, Wait::TooLong))
     }
 
-    pub(crate) fn accept(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn accept(&mut self, witness: WitnessId, nodes: &[u64]) -> &mut Self {
         self.rule(witness, nodes, Sequel::Accept).report(witness, nodes, 0)
     }
 
     /// The nodes have all the others removed, if the witness will do that.
-    pub(crate) fn go_on_with(&mut self, witness: WitnessId, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn go_on_with(&mut self, witness: WitnessId, nodes: &[u64]) -> &mut Self {
         self.complain(witness, nodes).accept(witness, nodes).talk(witness, nodes).meet(nodes)
     }
 
@@ -146,7 +146,7 @@ impl Script {
         self.offer(Action::Write { omits: None })
     }
 
-    pub(crate) fn set_aside(&mut self, nodes: &[u32]) -> &mut Self {
+    pub(crate) fn set_aside(&mut self, nodes: &[u64]) -> &mut Self {
         self.each(nodes, Action::SetAside)
     }
 
@@ -154,19 +154,19 @@ impl Script {
         self.offer(Action::SetQuorum { may_omit: true })
     }
 
-    pub(crate) fn write_without(&mut self, node: u32) -> &mut Self {
+    pub(crate) fn write_without(&mut self, node: u64) -> &mut Self {
         self.offer(Action::Write { omits: Some(NodeId(node)) })
     }
 
-    pub(crate) fn confirm(&mut self, node: u32) -> &mut Self {
+    pub(crate) fn confirm(&mut self, node: u64) -> &mut Self {
         self.offer(Action::Confirm(NodeId(node)))
     }
 
-    pub(crate) fn back_up(&mut self, node: u32) -> &mut Self {
+    pub(crate) fn back_up(&mut self, node: u64) -> &mut Self {
         self.offer(Action::BackUp(NodeId(node)))
     }
 
-    pub(crate) fn restart(&mut self, nodes: &[u32], disk: NodeDisk) -> &mut Self {
+    pub(crate) fn restart(&mut self, nodes: &[u64], disk: NodeDisk) -> &mut Self {
         self.each(nodes, |node| Action::RestartNode(node, disk))
     }
 
@@ -175,7 +175,7 @@ impl Script {
     }
 
     /// Whether exactly these members could acknowledge a write.
-    pub(crate) fn is_serving(&self, nodes: &[u32]) -> bool {
+    pub(crate) fn is_serving(&self, nodes: &[u64]) -> bool {
         View::serving(&self.world)
             .any(|view| view.members(&self.world).map(|it| it.id().0).eq(nodes.iter().copied()))
     }

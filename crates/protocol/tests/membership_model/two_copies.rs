@@ -11,9 +11,9 @@ use crate::scenario::Restriction;
 use crate::scenario::Start::{self, After};
 use crate::script::{STANDBY, Script, WITNESS};
 
-const ALL: &[u32] = &[0, 1, 2, 3];
-const SITE_A: &[u32] = &[0, 1];
-const SITE_B: &[u32] = &[2, 3];
+const ALL: &[u64] = &[0, 1, 2, 3];
+const SITE_A: &[u64] = &[0, 1];
+const SITE_B: &[u64] = &[2, 3];
 
 /// The watermark lags, so the disk of the only member is spared.
 fn four(witnesses: u8, start: Start, bounds: &str) -> Scenario {
@@ -119,7 +119,7 @@ mod goes_on {
     use super::*;
 
     #[track_caller]
-    fn ends_with(nodes: &[u32], history: fn(&mut Script)) {
+    fn ends_with(nodes: &[u64], history: fn(&mut Script)) {
         let scenario = four(1, After(history), "");
         let outcome = scenario.run(|| {
             let script = Script::start(&scenario);

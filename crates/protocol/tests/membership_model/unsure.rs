@@ -10,7 +10,7 @@ use crate::scenario::Start::After;
 use crate::scenario::Waiting;
 use crate::script::{Script, WITNESS};
 
-const BOTH: &[u32] = &[0, 1];
+const BOTH: &[u64] = &[0, 1];
 const SOUND: Waiting = Waiting { loser_runs_on: false, members_restart: false };
 
 fn both_disks_go_back(waiting: Waiting) -> Scenario {

@@ -71,7 +71,7 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
     match command {
         Command::List { format } => format.print(&client.nodes()?, list),
         Command::Add { name, id, site, rack, host, format } => {
-            let request = AddNode { name, id: NodeId(id), site, rack, host };
+            let request = AddNode { name, id: NodeId(id.into()), site, rack, host };
             format.print(&client.add_node(&request)?, |_| {
                 format!("Added {}. `twinsite rebalance` moves copies to it.", request.name)
             })

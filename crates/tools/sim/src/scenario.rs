@@ -465,7 +465,7 @@ impl Weather {
 /// Every node may have a placement in every group, but the groups deal the shards out differently.
 pub(crate) fn draw_layout(rng: &mut Rng, group: u32, topology: Topology, shards: u32) -> Layout {
     let placement = |node: NodeId| Placement {
-        shard: ShardIndex(((node.0 / 2 + group * (node.0 % 2)) % shards) as u16),
+        shard: ShardIndex(((node.number() / 2 + group * (node.number() % 2)) % shards) as u16),
         site: Site::BOTH[node.0 as usize % 2],
         node,
     };

@@ -14,7 +14,7 @@ pub(crate) struct Topology {
 
 impl Topology {
     pub(crate) fn nodes(self) -> impl Iterator<Item = NodeId> {
-        (0..self.nodes).map(NodeId)
+        (0..self.nodes.into()).map(NodeId)
     }
 
     pub(crate) fn gateways(self) -> impl Iterator<Item = GatewayId> {
@@ -42,7 +42,7 @@ impl Topology {
     /// A process's place in [`Topology::peers`].
     pub(crate) fn index(self, peer: Peer) -> usize {
         (match peer {
-            Peer::Node(node) => node.0,
+            Peer::Node(node) => node.number(),
             Peer::Gateway(gateway) => self.nodes + gateway.0,
             Peer::Witness(witness) => self.nodes + self.gateways + u32::from(witness.0),
         }) as usize
@@ -51,9 +51,8 @@ impl Topology {
 
 pub(crate) fn site_of(peer: Peer) -> Option<Site> {
     match peer {
-        Peer::Node(NodeId(number)) | Peer::Gateway(GatewayId(number)) => {
-            Some(Site::BOTH[number as usize % 2])
-        }
+        Peer::Node(node) => Some(Site::BOTH[node.number() as usize % 2]),
+        Peer::Gateway(gateway) => Some(site_of_gateway(gateway)),
         Peer::Witness(_) => None,
     }
 }
@@ -75,7 +74,7 @@ impl From<NodeId> for Name {
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
-            Peer::Node(node) => write!(f, "n{}", node.0)?,
+            Peer::Node(node) => write!(f, "n{node}")?,
             Peer::Gateway(gateway) => write!(f, "g{}", gateway.0)?,
             Peer::Witness(witness) => write!(f, "w{}", witness.0)?,
         }

@@ -37,7 +37,7 @@ pub enum HelloError {
 }
 
 impl Hello {
-    pub const LEN: usize = 34;
+    pub const LEN: usize = 42;
     const CHECKED_LEN: usize = Hello::LEN - size_of::<u32>();
 
     pub fn encode(&self) -> [u8; Hello::LEN] {
@@ -81,17 +81,17 @@ impl Hello {
 fn put_peer(fields: &mut impl BufMut, peer: Peer) {
     let (role, id) = match peer {
         Peer::Node(NodeId(id)) => (b'n', id),
-        Peer::Gateway(GatewayId(id)) => (b'g', id),
+        Peer::Gateway(GatewayId(id)) => (b'g', id.into()),
         Peer::Witness(WitnessId(id)) => (b'w', id.into()),
     };
     fields.put_u8(role);
-    fields.put_u32_le(id);
+    fields.put_u64_le(id);
 }
 
 fn get_peer(fields: &mut impl Buf) -> Result<Peer, HelloError> {
-    match (fields.get_u8(), fields.get_u32_le()) {
-        (b'n', id) => Ok(Peer::Node(NodeId(id))),
-        (b'g', id) => Ok(Peer::Gateway(GatewayId(id))),
+    match (fields.get_u8(), fields.get_u64_le()) {
+        (b'n', id @ ..=0xff_ffff_ffff) => Ok(Peer::Node(NodeId(id))),
+        (b'g', id @ ..=0xffff_ffff) => Ok(Peer::Gateway(GatewayId(id as u32))),
         (b'w', id @ ..=255) => Ok(Peer::Witness(WitnessId(id as u8))),
         _ => Err(HelloError::Damaged),
     }

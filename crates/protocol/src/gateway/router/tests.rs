@@ -113,7 +113,7 @@ impl Fixture {
 
     fn tick_node(&mut self, node: usize) {
         let Some(route) = self.routes[node] else { return };
-        let (connections, peer) = (&mut self.nodes[node], Peer::Node(NodeId(node as u32)));
+        let (connections, peer) = (&mut self.nodes[node], Peer::Node(NodeId(node as u64)));
         connections.handle::<()>(self.now, Event::Tick);
         if !std::mem::replace(&mut self.connected[node], true) {
             connections.handle::<()>(self.now, Event::Connected(GATEWAY));
@@ -670,7 +670,7 @@ impl Fixture {
     fn restart(&mut self, node: usize) {
         let (open, mut stopped) = (self.routes, self.routes);
         stopped[node] = None;
-        self.gateway.handle(self.now, Event::Disconnected(Peer::Node(NodeId(node as u32))));
+        self.gateway.handle(self.now, Event::Disconnected(Peer::Node(NodeId(node as u64))));
         self.connected[node] = false;
         self.run_and_pass_check(stopped);
         self.run_and_pass_check(open);

@@ -204,8 +204,8 @@ impl Cluster {
     }
 
     /// Founds a group with two copies a site, and waits until it serves. [`NODES`] have the first shard.
-    pub(crate) fn serving(shards: u32) -> Cluster {
-        let placement = |node: u32| Placement {
+    pub(crate) fn serving(shards: u64) -> Cluster {
+        let placement = |node: u64| Placement {
             shard: ShardIndex(node as u16 / 4),
             site: if node % 4 < 2 { Site::A } else { Site::B },
             node: NodeId(node),
@@ -220,13 +220,13 @@ impl Cluster {
     /// and no stores.
     pub(crate) fn new(layout: &Layout, witnesses: u8) -> Cluster {
         let disk = |id| vec![Record::Layout(NodeId(id), layout.clone().into())];
-        let disks = (0..layout.placements.len() as u32).map(disk).collect();
+        let disks = (0..layout.placements.len() as u64).map(disk).collect();
         Cluster::on(layout.clone(), disks, witnesses)
     }
 
     fn on(layout: Layout, disks: Vec<Disk>, witnesses: u8) -> Cluster {
         let now = Instant(0);
-        let host = |(id, journal): (u32, Disk)| Host {
+        let host = |(id, journal): (u64, Disk)| Host {
             node: start(NodeId(id), &journal, witnesses.into(), now),
             journal,
             store: Store::default(),

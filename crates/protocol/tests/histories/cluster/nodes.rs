@@ -21,11 +21,11 @@ impl Cluster {
     }
 
     pub(crate) fn all_nodes(&self) -> Vec<Peer> {
-        (0..self.hosts.len() as u32).map(|node| Peer::Node(NodeId(node))).collect()
+        (0..self.hosts.len() as u64).map(|node| Peer::Node(NodeId(node))).collect()
     }
 
     pub(super) fn running_nodes(&self) -> Vec<NodeId> {
-        let all = (0..self.hosts.len() as u32).map(NodeId);
+        let all = (0..self.hosts.len() as u64).map(NodeId);
         all.filter(|it| !self.stopped.contains(&it.peer())).collect()
     }
 
@@ -67,7 +67,7 @@ impl Cluster {
         let host = &mut self.hosts[index(node)];
         host.answers.clear();
         (host.syncing, host.unsynced) = (None, None);
-        let fresh = start(NodeId(index(node) as u32), &disk, self.witnesses.len(), self.now);
+        let fresh = start(NodeId(index(node) as u64), &disk, self.witnesses.len(), self.now);
         self.wake(node, (fresh, disk))
     }
 

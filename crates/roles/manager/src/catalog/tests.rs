@@ -63,7 +63,7 @@ impl Drop for Member {
     }
 }
 
-fn put(id: u32, name: &str) -> Edit {
+fn put(id: u64, name: &str) -> Edit {
     let (id, name, duty) = (NodeId(id), name.to_owned(), AdminState::InService);
     Edit::Put(Record::Node(Node {
         id,
@@ -76,7 +76,7 @@ fn put(id: u32, name: &str) -> Edit {
     }))
 }
 
-fn contents(catalog: &mut impl Catalog) -> BTreeMap<u32, String> {
+fn contents(catalog: &mut impl Catalog) -> BTreeMap<u64, String> {
     let entry = |record| match record {
         Record::Node(node) => (node.id.0, node.name),
         other => panic!("nobody wrote {other:?}"),
@@ -329,7 +329,7 @@ fn a_deletion_whose_commit_failed_between_its_syncs_is_not_ordered_after_a_resta
     let (folder, syncs) = (TempDir::new().unwrap(), Arc::<Syncs>::default());
     let mut catalog = open_with_failing_syncs(&folder, syncs.clone());
     let place =
-        |site: Site| Placement { shard: ShardIndex(0), site, node: NodeId(site.index() as u32) };
+        |site: Site| Placement { shard: ShardIndex(0), site, node: NodeId(site.index() as u64) };
     let placements = Site::BOTH.map(place).to_vec();
     let mut group = Group::new("g".parse().unwrap(), Site::A, Default::default(), placements);
     group.founded = true;

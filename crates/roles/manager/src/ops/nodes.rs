@@ -93,7 +93,7 @@ pub(crate) async fn add(manager: Manager, request: AddNode) -> Result<Nodes, Err
         for known in alike {
             let misplaces_a_copy = known.site != site && holdings(state).contains_key(&id);
             if (known.id, &known.name) != (id, &node.name) || misplaces_a_copy {
-                let (name, id, site) = (known.name.clone(), known.id.0, known.site);
+                let (name, id, site) = (known.name.clone(), known.id.number(), known.site);
                 return Err(Error::NodeExists { name, id, site });
             }
             duty = if known.duty == AdminState::Draining { known.duty } else { duty };

@@ -119,7 +119,7 @@ mod tests {
         let place = |site: Site| Placement {
             shard: ShardIndex(0),
             site,
-            node: NodeId(site.index() as u32),
+            node: NodeId(site.index() as u64),
         };
         for number in 0..groups {
             let (name, placements) = (format!("g{number}"), Site::BOTH.map(place).to_vec());

@@ -384,7 +384,7 @@ impl State {
     pub(crate) fn check_site(&self, node: &Node) -> Result<(), Error> {
         match self.reports.certified_site(node.id, self.now) {
             Some(certified) if certified != node.site => {
-                let (name, id, listed) = (node.name.clone(), node.id.0, node.site);
+                let (name, id, listed) = (node.name.clone(), node.id.number(), node.site);
                 Err(Error::WrongSite { name, id, listed, certified })
             }
             _ => Ok(()),

@@ -58,7 +58,7 @@ mod tests {
     use super::*;
 
     /// Five nodes in site a. Each step is a second and the nodes heard then; `repair_after` is 10 s.
-    fn lost_after(steps: &[(u64, &[u32])]) -> Vec<u32> {
+    fn lost_after(steps: &[(u64, &[u64])]) -> Vec<u64> {
         let node = |id| NodeEntry {
             id: NodeId(id),
             name: String::new(),
@@ -83,7 +83,7 @@ mod tests {
 
     #[test]
     fn a_node_is_lost_only_if_it_stays_away_while_its_site_is_heard() {
-        let (all, four, three, two): (&[u32], &[u32], &[u32], &[u32]) =
+        let (all, four, three, two): (&[u64], &[u64], &[u64], &[u64]) =
             (&[0, 1, 2, 3, 4], &[0, 1, 2, 3], &[0, 1, 2], &[0, 1]);
         for (why, steps, lost) in [
             ("not for long enough", &[(0, four), (9, four)][..], &[][..]),

@@ -49,7 +49,14 @@ impl Deployment {
         let node = |id: u32| {
             let site = Site::BOTH[id as usize % 2];
             let name = format!("{site}-node-{}", id / 2);
-            NodeEntry { id: NodeId(id), name, site, address: String::new(), rack: None, host: None }
+            NodeEntry {
+                id: NodeId(id.into()),
+                name,
+                site,
+                address: String::new(),
+                rack: None,
+                host: None,
+            }
         };
         let (authority, credential) = (Authority::generate().unwrap(), folder.path().join("pem"));
         let identity = Identity::new("manager", Role::Manager).unwrap();
@@ -82,7 +89,7 @@ impl Deployment {
             world: Arc::default(),
             _folder: folder,
         };
-        (0..2 * nodes_per_site).for_each(|id| deployment.start_node(NodeId(id)));
+        (0..2 * nodes_per_site).for_each(|id| deployment.start_node(NodeId(id.into())));
         deployment.start_witness();
         deployment.start_gateway();
         deployment.await_roles();

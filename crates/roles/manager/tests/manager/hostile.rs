@@ -520,7 +520,7 @@ fn largest_config(key: GroupKey) -> Config {
     let placement = |node: u32| Placement {
         shard: ShardIndex((node / 8) as u16),
         site: Site::BOTH[node as usize / 4 % 2],
-        node: NodeId(node),
+        node: NodeId(node.into()),
     };
     let placements = (0..1024).map(placement).collect();
     Config::first(&Layout { placements, ..invented(key, VolumeId(1)) })

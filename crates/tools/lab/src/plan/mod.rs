@@ -78,7 +78,12 @@ impl Plan {
         for site in Site::BOTH {
             let id = |index| id(site, index);
             for index in 0..topology.nodes_per_site {
-                plan.add(Role::Node, index, Some(site.into()), Some(Peer::Node(NodeId(id(index)))));
+                plan.add(
+                    Role::Node,
+                    index,
+                    Some(site.into()),
+                    Some(Peer::Node(NodeId(id(index).into()))),
+                );
             }
             for index in 0..topology.gateways_per_site {
                 let peer = Peer::Gateway(GatewayId(id(index)));
@@ -101,7 +106,7 @@ impl Plan {
                     Role::Node,
                     index,
                     Some(site.into()),
-                    Some(Peer::Node(NodeId(id(site, index)))),
+                    Some(Peer::Node(NodeId(id(site, index).into()))),
                 );
                 self.members.last_mut().expect("it has just been added").address = address;
             }

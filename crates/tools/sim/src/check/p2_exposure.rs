@@ -278,7 +278,7 @@ mod tests {
     fn after(steps: &[&[u32]]) -> Evidence {
         let mut layout = plain_layout(GROUP);
         let placement =
-            |n: u32| Placement { shard: SHARD, site: Site::BOTH[n as usize % 2], node: NodeId(n) };
+            |n: u64| Placement { shard: SHARD, site: Site::BOTH[n as usize % 2], node: NodeId(n) };
         layout.placements = (0..4).map(placement).collect();
         let topology = Topology { nodes: 4, gateways: 2, witnesses: 2 };
         let weather = Weather::Scripted(Default::default());
@@ -295,7 +295,7 @@ mod tests {
     /// Rival promotions have the same number, and are ordered by their terms.
     fn promotion(evidence: &Evidence, term: u32, members: &[u32]) -> Config {
         let mut config = Config::first(evidence.layout(GROUP));
-        config.members.retain(|it| members.contains(&it.node.0));
+        config.members.retain(|it| members.contains(&it.node.number()));
         config.id.timeline.promotions = term.min(1);
         config.id.timeline.term.counter = term;
         config

@@ -55,7 +55,11 @@ struct Shard {
 
 impl Shard {
     fn placement(self, index: ShardIndex, site: Site) -> Placement {
-        Placement { shard: index, site, node: NodeId(2 * self.pair + site.index() as u32) }
+        Placement {
+            shard: index,
+            site,
+            node: NodeId(2 * u64::from(self.pair) + site.index() as u64),
+        }
     }
 }
 

@@ -173,7 +173,7 @@ impl<'a> Writer<'a> {
     }
 
     fn any_node(&mut self) -> NodeId {
-        NodeId(self.rng.within(0..=self.topology.nodes - 1))
+        NodeId(self.rng.within(0..=self.topology.nodes - 1).into())
     }
 
     fn nodes_of(&self, shard: u16, site: Site) -> Vec<NodeId> {

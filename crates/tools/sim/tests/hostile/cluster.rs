@@ -37,13 +37,13 @@ pub(crate) const VOLUME_SIZE: u64 = 1 << 20;
 const GEOMETRY: Geometry = Geometry { journal_bytes: 256 << 10, ..Geometry::TINY };
 
 const fn node(id: u32) -> Peer {
-    Peer::Node(NodeId(id))
+    Peer::Node(NodeId(id.into()))
 }
 
 /// Nodes 0 and 1 are in site a.
 pub(crate) fn placement(shard: u16, node: u32) -> Placement {
     let site = if node < 2 { Site::A } else { Site::B };
-    Placement { shard: ShardIndex(shard), site, node: NodeId(node) }
+    Placement { shard: ShardIndex(shard), site, node: NodeId(node.into()) }
 }
 
 pub(crate) fn layout(address: VolumeAddress, placements: Vec<Placement>) -> Layout {
@@ -212,7 +212,7 @@ impl Cluster {
     pub(crate) fn remove(&mut self, node: Peer) {
         self.isolate(node);
         for gateway in &mut self.gateways {
-            let removed = RouterInput::Removed([NodeId(index(node) as u32)].into());
+            let removed = RouterInput::Removed([NodeId(index(node) as u64)].into());
             gateway.handle(self.now, Event::Local(removed));
         }
     }

@@ -8,7 +8,7 @@ use crate::types::status::ImageAge;
 use crate::types::time::WallTime;
 use crate::util::tables::SmallVec;
 
-fn placement(node: u32) -> Placement {
+fn placement(node: u64) -> Placement {
     let site = if node == 0 { Site::B } else { Site::A };
     Placement { shard: ShardIndex(0), site, node: NodeId(node) }
 }
@@ -18,7 +18,7 @@ fn log_point(index: u64) -> LogPoint {
 }
 
 /// A removed copy whose time of leaving equals its log index.
-fn removed_replica(node: u32, index: u64) -> RemovedReplica {
+fn removed_replica(node: u64, index: u64) -> RemovedReplica {
     RemovedReplica {
         node: NodeId(node),
         at: WallTime(index),
@@ -51,7 +51,7 @@ fn base() -> Config {
     })
 }
 
-fn left_behind(node: u32) -> Acceptor {
+fn left_behind(node: u64) -> Acceptor {
     Acceptor { image: Image::Stale, ..Acceptor::founder(NodeId(node), base()) }
 }
 
@@ -250,7 +250,7 @@ fn four_members() -> Config {
     config
 }
 
-fn member_report(node: u32, fitness: Fitness, omitted: &[NodeId]) -> Report {
+fn member_report(node: u64, fitness: Fitness, omitted: &[NodeId]) -> Report {
     let config = four_members();
     let placement = config.placements().find(|placement| placement.node == NodeId(node)).unwrap();
     let mut report =
@@ -260,7 +260,7 @@ fn member_report(node: u32, fitness: Fitness, omitted: &[NodeId]) -> Report {
     report
 }
 
-fn images_at_a(proposer: &Proposer) -> Vec<(u32, ImageAge)> {
+fn images_at_a(proposer: &Proposer) -> Vec<(u64, ImageAge)> {
     let [at_a, _] = proposer.promoted_images(&|_| None);
     at_a.iter().map(|image| (image.placement.node.0, image.age)).collect()
 }
@@ -379,7 +379,7 @@ fn only_the_witness_that_would_know_of_a_removal_calls_a_member_current() {
 /// process restarted on its own disk. At least one of the witnesses must be able to decide.
 #[test]
 fn two_unfinished_proposals_of_two_witnesses_do_not_stop_both() {
-    let at = |node: u32| Placement {
+    let at = |node: u64| Placement {
         shard: ShardIndex(node as u16 / 2),
         site: Site::BOTH[node as usize % 2],
         node: NodeId(node),
@@ -387,7 +387,7 @@ fn two_unfinished_proposals_of_two_witnesses_do_not_stop_both() {
     let mut active = base();
     active.members = (0..4).map(at).collect();
     (active.absent, active.removed_replicas, active.fallback) = Default::default();
-    let proposal = |kept: [u32; 2], counter, witness| {
+    let proposal = |kept: [u64; 2], counter, witness| {
         let mut proposal = active.keeping(kept.map(at).to_vec());
         let term = Term { counter, witness: WitnessId(witness), nonce: 0 };
         proposal.id = ConfigId { term, epoch: 1, ..active.id };
@@ -427,7 +427,7 @@ fn that_promotion_can_be_repeated_if_the_witness_restarts_before_it_is_active() 
 }
 
 fn start_a_lost_shard_again(restarts: bool) {
-    let at = |node: u32| Placement {
+    let at = |node: u64| Placement {
         shard: ShardIndex(node as u16 / 2),
         site: Site::BOTH[node as usize % 2],
         node: NodeId(node),

@@ -9,7 +9,7 @@ use super::*;
 const NAMES: [&str; 4] = ["a0", "b0", "a1", "b1"];
 
 fn node(name: &str) -> NodeId {
-    NodeId(NAMES.iter().position(|known| *known == name).unwrap() as u32)
+    NodeId(NAMES.iter().position(|known| *known == name).unwrap() as u64)
 }
 
 fn site(node: NodeId) -> Site {

@@ -30,7 +30,7 @@ impl Cluster {
     fn add_nodes(&mut self, per_site: u32) {
         let first = self.infos.len() as u32;
         self.infos.extend((first..first + 2 * per_site).map(|id| NodeInfo {
-            node: NodeId(id),
+            node: NodeId(id.into()),
             site: Site::BOTH[id as usize % 2],
             rack: Some(RACKS[id as usize / 2 % RACKS.len()]),
             host: None,
@@ -91,7 +91,7 @@ impl Cluster {
     }
 
     fn copies_on(&self, node: u32) -> usize {
-        self.groups.iter().filter(|group| group.wants(NodeId(node))).count()
+        self.groups.iter().filter(|group| group.wants(NodeId(node.into()))).count()
     }
 
     /// The lowest and highest load as shares of the mean, and the most partners.
