@@ -165,8 +165,7 @@ fn site_of(peer: Peer) -> Option<Site> {
 fn start(id: NodeId, journal: &[Record], witnesses: usize, now: Instant) -> Node {
     let mut durable_state = DurableState::default();
     journal.iter().for_each(|record| durable_state.apply(record, &mut Vec::new()));
-    let (witnesses, seed) =
-        ((0..witnesses as u8).map(WitnessId).collect(), now.0 + u64::from(id.0));
+    let (witnesses, seed) = ((0..witnesses as u8).map(WitnessId).collect(), now.0 + id.0);
     Node::new(NodeOptions { id, witnesses, seed }, durable_state, Lsn(0), now)
 }
 

@@ -37,7 +37,7 @@ pub(crate) const VOLUME_SIZE: u64 = 1 << 20;
 const GEOMETRY: Geometry = Geometry { journal_bytes: 256 << 10, ..Geometry::TINY };
 
 const fn node(id: u32) -> Peer {
-    Peer::Node(NodeId(id.into()))
+    Peer::Node(NodeId(id as u64))
 }
 
 /// Nodes 0 and 1 are in site a.
