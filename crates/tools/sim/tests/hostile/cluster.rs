@@ -390,7 +390,7 @@ fn assert_fits(command: &Command, outcome: &Outcome) {
 
 impl RunningNode {
     fn start(id: NodeId, mut disk: SimDisk, now: Instant) -> RunningNode {
-        let seed = now.0 + u64::from(id.0);
+        let seed = now.0 + id.0;
         let Recovered { durable_state, last, journal, store, .. } =
             recover(&mut disk, GEOMETRY, id, seed).expect("the node can start");
         let options = NodeOptions { id, witnesses: vec![WitnessId(0)], seed };
