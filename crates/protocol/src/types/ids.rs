@@ -13,11 +13,11 @@ macro_rules! newtype {
 }
 pub(crate) use newtype;
 
-newtype! {
-    /// One lane of a storage node, which is a state machine of its own. The low 32 bits are the node's
-    /// number, and the [`Lane`] lies above them. The name outlives the node's disk.
-    NodeId(u64)
-}
+/// One lane of a storage node, which is a state machine of its own. The low 32 bits are the node's
+/// number, and the [`Lane`] lies above them. The name outlives the node's disk.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
 newtype! {
     /// One of a process's lanes, counted from zero.
     Lane(u8)
@@ -72,6 +72,25 @@ impl NodeId {
 
     pub const fn shares_disk_with(self, other: NodeId) -> bool {
         self.number() == other.number()
+    }
+}
+
+/// By the node first, so that every shard breaks a tie between two disks in the same way.
+impl Ord for NodeId {
+    fn cmp(&self, other: &NodeId) -> std::cmp::Ordering {
+        self.0.rotate_left(u32::BITS).cmp(&other.0.rotate_left(u32::BITS))
+    }
+}
+
+impl PartialOrd for NodeId {
+    fn partial_cmp(&self, other: &NodeId) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl std::fmt::Debug for NodeId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "NodeId({self})")
     }
 }
 

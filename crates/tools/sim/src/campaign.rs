@@ -13,9 +13,11 @@ use twinsite_protocol::mutants::Mutant;
 
 use crate::check::Violation;
 use crate::coverage::{Coverage, Reach};
+use crate::lanes::Lanes;
 use crate::scenario::Family;
+use crate::service::Service;
 use crate::simulation::Simulation;
-use crate::trace::{Trace, trace};
+use crate::trace::trace;
 
 /// How many failures of each kind a summary shows.
 const EXAMPLES: usize = 5;
@@ -26,6 +28,7 @@ pub struct Options {
     /// Whether a trace shows heartbeats too.
     pub heartbeats: bool,
     pub family: Family,
+    pub lanes: Lanes,
     /// Whether the known issues of stopped clocks and of aftershocks count as failures.
     pub strict: bool,
     /// It has an effect only in a build with debug assertions.
@@ -41,6 +44,7 @@ pub struct Run {
     pub events: u64,
     pub trace: String,
     pub coverage: Coverage,
+    pub service: Service,
 }
 
 /// What came of many.
@@ -52,6 +56,7 @@ pub struct Summary {
     /// By kind, and then by seed: when and what.
     pub failures: BTreeMap<String, BTreeMap<u64, (Duration, String)>>,
     pub reach: Reach,
+    pub service: Service,
 }
 
 thread_local! {
@@ -62,20 +67,20 @@ thread_local! {
 pub fn run(seed: u64, options: Options) -> Run {
     catch_panics();
     plant(options.bug);
-    let mut simulation =
-        Simulation::new(seed, options.family, options.strict, Trace::new(options.trace));
+    let mut simulation = Simulation::new(seed, options);
     simulation.world.trace_heartbeats = options.heartbeats;
     SEED.set(Some(seed));
     let verdict = panic::catch_unwind(AssertUnwindSafe(|| simulation.run()));
     SEED.set(None);
     plant(None);
     let violation = verdict.map_or_else(|_| PANIC.take(), Result::err);
+    let service = simulation.service();
     let Simulation { mut world, events, .. } = simulation;
     if let Some(Violation { kind, detail }) = &violation {
         trace!(world, "FAILED", "{kind}: {detail}");
     }
     let trace = world.trace.take();
-    Run { seed, violation, ended: world.now, events, trace, coverage: world.coverage }
+    Run { seed, violation, ended: world.now, events, trace, coverage: world.coverage, service }
 }
 
 /// Runs the seeds in order on `threads` threads, until they are done or `failures_max` have failed.
@@ -110,6 +115,7 @@ impl Summary {
         self.simulated += run.ended;
         self.events += run.events;
         self.reach.add(&run.coverage);
+        self.service.add(run.service);
         if let Some(Violation { kind, detail }) = run.violation {
             self.failures.entry(kind).or_default().insert(run.seed, (run.ended, detail));
         }
@@ -128,6 +134,7 @@ impl fmt::Display for Summary {
                 writeln!(f, "    seed {seed} at {at:.3?}: {detail}")?;
             }
         }
+        writeln!(f, "{}", self.service)?;
         let Summary { seeds, events, simulated, .. } = self;
         let (failed, hours) = (self.failed(), simulated.as_secs_f64() / 3600.0);
         write!(f, "{failed} of {seeds} seeds failed; {events} events in {hours:.1} simulated hours")

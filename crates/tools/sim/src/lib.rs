@@ -5,6 +5,7 @@
 //! exactly.
 //!
 //! - `scenario` draws what a seed is about, and `script` those whose faults are fixed in advance.
+//!   `lanes` then gives the nodes several lanes.
 //! - `world` runs the machines on a simulated network and disks.
 //! - `actors` are the clients and the manager; `faults` is the nemesis, with its `budget`.
 //! - `evidence` is what can be known from outside; `check` holds it against each promise, when the
@@ -19,12 +20,14 @@ mod check;
 mod coverage;
 mod evidence;
 mod faults;
+mod lanes;
 #[cfg(test)]
 mod race;
 mod referee;
 mod rng;
 mod scenario;
 mod script;
+mod service;
 mod simulation;
 mod topology;
 mod trace;
@@ -33,4 +36,6 @@ mod world;
 pub use campaign::{Options, Run, Summary, run, sweep};
 pub use check::Violation;
 pub use coverage::{Coverage, Reach};
+pub use lanes::Lanes;
 pub use scenario::Family;
+pub use service::Service;

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use twinsite_protocol::mutants::Mutant;
-use twinsite_sim::{Family, Options};
+use twinsite_sim::{Family, Lanes, Options};
 
 /// Runs twinsite under seeded faults, and checks every promise.
 ///
@@ -44,6 +44,8 @@ struct Arguments {
     /// Which kind of scenario to run.
     #[arg(long, value_enum, default_value_t)]
     scenario: Family,
+    #[command(flatten)]
+    lanes: Lanes,
     /// Count the known issues of stopped clocks and aftershocks as failures.
     // This shows the failures that the checks excuse. There is no gain to measure. It is off
     // because they would hide new ones in a campaign, so turn it on to reproduce one or to test its
@@ -65,8 +67,8 @@ fn parse_bug(name: &str) -> Result<Mutant, String> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let Arguments { trace, heartbeats, scenario, strict, bug, .. } = arguments;
-    let options = Options { trace, heartbeats, family: scenario, strict, bug };
+    let Arguments { trace, heartbeats, scenario, lanes, strict, bug, .. } = arguments;
+    let options = Options { trace, heartbeats, family: scenario, lanes, strict, bug };
     let (text, passed) = match arguments.seed {
         Some(seed) if arguments.trace => {
             let run = twinsite_sim::run(seed, options);

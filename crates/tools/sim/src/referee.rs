@@ -13,7 +13,7 @@ use crate::agenda::Time;
 use crate::check::{
     Verdict, Violation, p1_durable, p2_diverged, p2_exposure, p2_previews, p3_fresh_reads,
     p4_write_order, p5_one_winner, p6_short_stall, p7_isolation, p8_humble_resync, p9_recovery,
-    p10_fences, require,
+    p10_fences, require, together,
 };
 use crate::coverage::Mark;
 use crate::evidence::{Evidence, Image, Inquest, Reign, Verb};
@@ -129,6 +129,7 @@ impl Referee {
         p10_fences::on_copy(world, evidence, copy);
         p5_one_winner::on_copy(world, evidence, copy)?;
         p5_one_winner::on_omissions(world, copy)?;
+        together::on_copy(world, evidence, copy)?;
         p8_humble_resync::on_copy(evidence, copy)?;
         p9_recovery::on_copy(evidence, copy)
     }
@@ -164,6 +165,7 @@ impl Referee {
         }
         trace!(world, "config", "{group:?} {config:?}");
         p5_one_winner::on_succession(evidence, group, config)?;
+        together::on_succession(evidence, group, config)?;
         p8_humble_resync::on_succession(group, membership.newest(), config)?;
         if config.id.timeline != membership.newest().id.timeline {
             self.on_promotion(world, evidence, group, config.clone())?;
@@ -194,7 +196,7 @@ impl Referee {
     ) -> Verdict {
         match peer {
             Peer::Node(node) => {
-                evidence.copies[node.0 as usize].clear();
+                evidence.copies[node].clear();
                 // No other node may need a limit to keep the order of writes.
                 let mut salvage = match evidence.history.has_stopped_clock(node) {
                     true => world.salvage_for_promotion(node),

@@ -94,6 +94,8 @@ pub(crate) struct Scenario {
     pub(crate) placements: Vec<Vec<Placement>>,
     /// Whether the manager moves copies, adds shards and changes the preferred site.
     pub(crate) moves: bool,
+    /// Whether a fault or a move may take one lane of a node, and spare the others.
+    pub(crate) lone_lanes: bool,
     /// Whether there is one more volume, whose hosts move between gateways and are detached.
     pub(crate) fenced_volume: bool,
     /// Whether hosts leave writes unanswered, and change the stamp for a new connection.
@@ -241,6 +243,7 @@ impl Scenario {
         let (groups, shards, copies) = (one_or_two(0.2), one_or_two(0.2), one_or_two(0.2));
         let topology = Topology {
             nodes: 2 * shards * copies,
+            lanes: 1,
             gateways: 2 * one_or_two(0.3),
             witnesses: one_or_two(0.15) as u8,
         };
@@ -273,6 +276,7 @@ impl Scenario {
             moves,
             fenced_volume,
             failovers: false,
+            lone_lanes: false,
             recalls: rng.chance(0.5),
             aftershocks: 0,
             weather,
@@ -285,7 +289,8 @@ impl Scenario {
 
     /// Rot is repaired at the first read, so it meets a resync only if there is much of both.
     pub(crate) fn decay(rng: &mut Rng) -> Scenario {
-        let topology = Topology { nodes: rng.one_of(&[4, 4, 6]), gateways: 2, witnesses: 1 };
+        let topology =
+            Topology { nodes: rng.one_of(&[4, 4, 6]), lanes: 1, gateways: 2, witnesses: 1 };
         let mut layout = draw_layout(rng, 0, topology, 1);
         let placements = vec![layout.placements.clone()];
         layout.placements = draw_first_placements(rng, &layout.placements);
@@ -300,6 +305,7 @@ impl Scenario {
             moves: true,
             fenced_volume: false,
             failovers: false,
+            lone_lanes: false,
             recalls: false,
             aftershocks: 0,
             weather: Weather::Stormy { faults, gap, ambush },
@@ -312,7 +318,8 @@ impl Scenario {
 
     /// Files go bad again and again, among many restarts, and mostly under data that has its own CRC.
     pub(crate) fn bad_files(rng: &mut Rng) -> Scenario {
-        let topology = Topology { nodes: rng.one_of(&[2, 2, 4]), gateways: 2, witnesses: 1 };
+        let topology =
+            Topology { nodes: rng.one_of(&[2, 2, 4]), lanes: 1, gateways: 2, witnesses: 1 };
         let layout = draw_layout(rng, 0, topology, 1);
         let others = [
             Fault::BadRedundantFile,
@@ -327,6 +334,7 @@ impl Scenario {
         Scenario {
             fenced_volume: false,
             failovers: false,
+            lone_lanes: false,
             recalls: false,
             aftershocks: 0,
             topology,
@@ -381,7 +389,7 @@ impl Scenario {
     fn under(rng: &mut Rng, faults: Vec<Fault>) -> Scenario {
         let (shards, copies) = rng.one_of(&[(1, 1), (1, 1), (1, 2), (1, 2), (2, 1)]);
         let witnesses = rng.one_of(&[1, 1, 1, 2]);
-        let topology = Topology { nodes: 2 * shards * copies, gateways: 2, witnesses };
+        let topology = Topology { nodes: 2 * shards * copies, lanes: 1, gateways: 2, witnesses };
         let layout = draw_layout(rng, 0, topology, shards);
         let (gap, ambush) = (rng.spread(ms(600)..=ms(3000)), rng.one_of(&[0.02, 0.06, 0.15]));
         let storm = ms(3000)..rng.within(ms(12_000)..=ms(22_000));
@@ -390,7 +398,7 @@ impl Scenario {
 
     /// With two nodes a site, each can tell that the other site is still there.
     pub(crate) fn blip(rng: &mut Rng) -> Scenario {
-        let topology = Topology { nodes: 4, gateways: 2, witnesses: 1 };
+        let topology = Topology { nodes: 4, lanes: 1, gateways: 2, witnesses: 1 };
         let layout = draw_layout(rng, 0, topology, 1);
         Scenario::of_one_group(topology, layout, Weather::Benign(Fault::Blip), ms(3000)..ms(7000))
     }
@@ -399,8 +407,12 @@ impl Scenario {
     fn witness_storm(rng: &mut Rng) -> Scenario {
         use Fault::*;
         let shards = rng.one_of(&[1, 1, 2]);
-        let topology =
-            Topology { nodes: 4 * shards, gateways: 2, witnesses: rng.one_of(&[1, 1, 1, 2]) };
+        let topology = Topology {
+            nodes: 4 * shards,
+            lanes: 1,
+            gateways: 2,
+            witnesses: rng.one_of(&[1, 1, 1, 2]),
+        };
         let layout = draw_layout(rng, 0, topology, shards);
         let outages = [NodeKill, PowerLoss, Departure, Pause, PairCut, LinkCut, SiteLoss, Blackout];
         let disks = [OldNodeDisk, EmptyNodeDisk, OldWitnessDisk, EmptyWitnessDisk, SlowDisk];
@@ -429,6 +441,7 @@ impl Scenario {
             moves: false,
             fenced_volume: false,
             failovers: false,
+            lone_lanes: false,
             recalls: false,
             aftershocks: 0,
             weather,

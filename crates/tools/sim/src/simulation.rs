@@ -14,6 +14,7 @@ use twinsite_protocol::witness::PromotionRefused;
 
 use crate::actors::{Clients, Hosts, Manager, sockets};
 use crate::agenda::{Time, ms};
+use crate::campaign::Options;
 use crate::check::p9_aftershocks::{self, Situation};
 use crate::check::{Verdict, Violation, p2_exposure, p6_short_stall, p9_recovery, require};
 use crate::coverage::{self, Mark};
@@ -21,7 +22,7 @@ use crate::evidence::{Evidence, Verb};
 use crate::faults::Nemesis;
 use crate::referee::Referee;
 use crate::rng::Rng;
-use crate::scenario::Family;
+use crate::service::Service;
 use crate::topology::Name;
 use crate::trace::{Trace, trace};
 use crate::world::{Notice, World};
@@ -57,9 +58,10 @@ pub(crate) struct Simulation {
 }
 
 impl Simulation {
-    pub(crate) fn new(seed: u64, family: Family, is_strict: bool, trace: Trace) -> Simulation {
+    pub(crate) fn new(seed: u64, options: Options) -> Simulation {
         let mut rng = Rng::new(seed);
-        let scenario = family.draw(&mut rng);
+        let scenario = options.family.draw(&mut rng).widened(options.lanes, &mut rng);
+        let trace = Trace::new(options.trace);
         let mut world =
             World::new(scenario.topology, scenario.medium, scenario.times_bulk(), rng, trace);
         world.witnesses_await_recall = scenario.recalls;
@@ -70,10 +72,14 @@ impl Simulation {
             hosts: Hosts::new(&scenario),
             manager: Manager::new(&scenario),
             nemesis: Nemesis::new(&mut world, &scenario),
-            evidence: Evidence::new(scenario, is_strict),
+            evidence: Evidence::new(scenario, options.strict),
             events: 0,
             world,
         }
+    }
+
+    pub(crate) fn service(&self) -> Service {
+        Service::of(&self.evidence, self.world.now)
     }
 
     pub(crate) fn run(&mut self) -> Verdict {
@@ -397,10 +403,10 @@ impl Simulation {
     }
 
     fn take_copies(&mut self, node: NodeId, copies: Vec<ReplicaStatus>) -> Verdict {
-        if self.evidence.copies[node.0 as usize] == copies {
+        if self.evidence.copies[node] == copies {
             return Ok(());
         }
-        let before = std::mem::replace(&mut self.evidence.copies[node.0 as usize], copies.clone());
+        let before = std::mem::replace(&mut self.evidence.copies[node], copies.clone());
         for copy in copies.iter().filter(|copy| !before.contains(copy)) {
             trace!(self.world, "status", "{} {}", Name::from(node), summary(copy));
             let old = before.iter().find(|old| old.group == copy.group);

@@ -1,20 +1,40 @@
 //! Which processes there are, and where.
 
 use std::fmt;
+use std::ops::{Index, IndexMut};
 
-use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, Peer, Site, WitnessId};
 
 /// Both sites are alike. Even numbers are in site a and odd ones in site b.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Topology {
     pub(crate) nodes: u32,
+    /// Of each node. Every lane is a peer of its own.
+    pub(crate) lanes: u8,
     pub(crate) gateways: u32,
     pub(crate) witnesses: u8,
 }
 
 impl Topology {
+    /// Every lane of every node.
     pub(crate) fn nodes(self) -> impl Iterator<Item = NodeId> {
-        (0..self.nodes.into()).map(NodeId)
+        (0..self.nodes.into()).flat_map(move |number| self.lanes_of(NodeId(number)))
+    }
+
+    pub(crate) fn lanes_of(self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        (0..self.lanes).map(move |lane| node.with_lane(Lane(lane)))
+    }
+
+    /// The peers that run in one process with `peer`.
+    pub(crate) fn process_of(self, peer: Peer) -> Vec<Peer> {
+        match peer {
+            Peer::Node(node) => self.lanes_of(node).map(Peer::Node).collect(),
+            _ => vec![peer],
+        }
+    }
+
+    pub(crate) fn for_each_node<T>(self, item: impl FnMut(NodeId) -> T) -> ByNode<T> {
+        ByNode { topology: self, items: self.nodes().map(item).collect() }
     }
 
     pub(crate) fn gateways(self) -> impl Iterator<Item = GatewayId> {
@@ -41,11 +61,46 @@ impl Topology {
 
     /// A process's place in [`Topology::peers`].
     pub(crate) fn index(self, peer: Peer) -> usize {
+        let lanes = u32::from(self.lanes);
         (match peer {
-            Peer::Node(node) => node.number(),
-            Peer::Gateway(gateway) => self.nodes + gateway.0,
-            Peer::Witness(witness) => self.nodes + self.gateways + u32::from(witness.0),
+            Peer::Node(node) => node.number() * lanes + u32::from(node.lane().0),
+            Peer::Gateway(gateway) => self.nodes * lanes + gateway.0,
+            Peer::Witness(witness) => self.nodes * lanes + self.gateways + u32::from(witness.0),
         }) as usize
+    }
+}
+
+/// One item for each lane of each node.
+pub(crate) struct ByNode<T> {
+    topology: Topology,
+    items: Vec<T>,
+}
+
+impl<T> ByNode<T> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.iter()
+    }
+}
+
+impl<T> Index<NodeId> for ByNode<T> {
+    type Output = T;
+
+    fn index(&self, node: NodeId) -> &T {
+        &self.items[self.topology.index(Peer::Node(node))]
+    }
+}
+
+impl<T> IndexMut<NodeId> for ByNode<T> {
+    fn index_mut(&mut self, node: NodeId) -> &mut T {
+        &mut self.items[self.topology.index(Peer::Node(node))]
+    }
+}
+
+/// The peer that stands for the whole process.
+pub(crate) fn first_lane(peer: Peer) -> Peer {
+    match peer {
+        Peer::Node(node) => Peer::Node(node.disk()),
+        _ => peer,
     }
 }
 

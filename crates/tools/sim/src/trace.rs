@@ -81,7 +81,7 @@ fn replace<'a>(text: &'a str, long: &str, short: &str) -> Option<(String, &'a st
     let mut rest = text.strip_prefix(literals.next()?)?;
     let mut filled = short.to_owned();
     for literal in literals {
-        let (word, after) = rest.split_at(rest.find(|c: char| !c.is_alphanumeric())?);
+        let (word, after) = rest.split_at(rest.find(|c: char| !c.is_alphanumeric() && c != '.')?);
         filled = filled.replacen('#', word, 1);
         rest = after.strip_prefix(literal)?;
     }

@@ -88,7 +88,10 @@ impl Shared {
         last: Lsn,
         now: Instant,
     ) -> Shared {
-        let mut rng = Rng::new(options.seed);
+        let incarnation = Incarnation(Rng::new(options.seed).next_u32());
+        let mut rng = Rng::new(options.seed ^ u64::from(options.id.lane().0) << u32::BITS);
+        // The first lane's first number is the incarnation.
+        rng.next_u32();
         let mut connections = Connections::new(now);
         let mut witnesses = options.witnesses.clone();
         witnesses.sort();
@@ -97,7 +100,7 @@ impl Shared {
         }
         Shared {
             id: options.id,
-            incarnation: Incarnation(rng.next_u32()),
+            incarnation,
             rng,
             view_nonces: 0,
             connections,

@@ -281,7 +281,7 @@ impl Manager {
             } else if calm {
                 mover::want(layout, possible.clone());
             } else if !mover::tidy(layout, evidence.memberships[index].newest()) {
-                mover::rearrange(&mut world.rng, layout, possible);
+                mover::rearrange(&mut world.rng, layout, &evidence.scenario);
             }
             self.publish(world, evidence, group);
         }

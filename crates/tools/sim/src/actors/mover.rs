@@ -7,7 +7,9 @@ use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::layout::{Layout, Placement};
 
+use crate::lanes;
 use crate::rng::Rng;
+use crate::scenario::Scenario;
 
 /// The placements that a group is founded with. They may leave shards to be added later.
 pub(crate) fn draw_first_placements(rng: &mut Rng, possible: &[Placement]) -> Vec<Placement> {
@@ -16,10 +18,17 @@ pub(crate) fn draw_first_placements(rng: &mut Rng, possible: &[Placement]) -> Ve
     draw_placements(rng, &first.collect::<Vec<_>>())
 }
 
-pub(super) fn rearrange(rng: &mut Rng, layout: &mut Layout, possible: &[Placement]) {
+pub(super) fn rearrange(rng: &mut Rng, layout: &mut Layout, scenario: &Scenario) {
+    let possible = &scenario.placements[layout.group.0 as usize];
     match rng.chance(0.25) {
         true => layout.prefer = rng.one_of(&Site::BOTH),
-        false => want(layout, draw_placements(rng, possible)),
+        false if scenario.lone_lanes && rng.chance(0.5) => {
+            want(layout, draw_placements(rng, possible))
+        }
+        false => {
+            let disks = draw_placements(rng, &lanes::one_for_each_disk(possible));
+            want(layout, lanes::on_disks_of(&disks, possible))
+        }
     }
 }
 

@@ -15,6 +15,7 @@ pub(crate) mod p7_isolation;
 pub(crate) mod p8_humble_resync;
 pub(crate) mod p9_aftershocks;
 pub(crate) mod p9_recovery;
+pub(crate) mod together;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -280,7 +280,7 @@ mod tests {
         let placement =
             |n: u64| Placement { shard: SHARD, site: Site::BOTH[n as usize % 2], node: NodeId(n) };
         layout.placements = (0..4).map(placement).collect();
-        let topology = Topology { nodes: 4, gateways: 2, witnesses: 2 };
+        let topology = Topology { nodes: 4, lanes: 1, gateways: 2, witnesses: 2 };
         let weather = Weather::Scripted(Default::default());
         let scenario = Scenario::of_one_group(topology, layout, weather, ms(0)..ms(1));
         let mut evidence = Evidence::new(scenario, false);

@@ -207,7 +207,7 @@ fn check_group(
     // With two copies a site, three members need no witness.
     let down = old.members.iter().filter(|it| !now.running.contains(&it.node));
     let has_three = now.is_link_up
-        && down.count() <= 1
+        && BTreeSet::from_iter(down.map(|it| it.node.disk())).len() <= 1
         && old.members.iter().all(|it| old.has_two_a_site(it.shard));
     require!(
         is_served || !(*all_served && (has_a_winner || has_three)),

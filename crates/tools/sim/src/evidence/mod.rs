@@ -16,7 +16,7 @@ mod watermarks;
 use std::collections::{BTreeMap, BTreeSet};
 
 use twinsite_protocol::types::config::{Config, Seal, Timeline};
-use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::layout::{Layout, Placement};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus};
 
@@ -32,6 +32,7 @@ use self::unreadable::Unreadable;
 use self::watermarks::Watermarks;
 use crate::agenda::Time;
 use crate::scenario::Scenario;
+use crate::topology::ByNode;
 use crate::world::World;
 
 pub(crate) struct Evidence {
@@ -45,7 +46,7 @@ pub(crate) struct Evidence {
     /// Indexed by group.
     pub(crate) memberships: Vec<Membership>,
     /// The latest report of each living node.
-    pub(crate) copies: Vec<Vec<ReplicaStatus>>,
+    pub(crate) copies: ByNode<Vec<ReplicaStatus>>,
     /// The latest report of each living witness.
     pub(crate) verdicts: Vec<Vec<GroupStatus>>,
     /// Copies whose disk was harmed or that were admitted by a seal which they gave up, and which have not
@@ -90,7 +91,7 @@ impl Evidence {
             connections: Connections::default(),
             layouts: scenario.layouts.clone(),
             memberships: scenario.layouts.iter().map(Membership::new).collect(),
-            copies: scenario.topology.nodes().map(|_| Vec::new()).collect(),
+            copies: scenario.topology.for_each_node(|_| Vec::new()),
             verdicts: scenario.topology.witnesses().map(|_| Vec::new()).collect(),
             harmed: BTreeSet::new(),
             seals: BTreeSet::new(),
@@ -174,11 +175,11 @@ impl Evidence {
     }
 
     pub(crate) fn placement(&self, group: GroupId, node: NodeId) -> Placement {
-        self.scenario.placements[group.0 as usize][node.0 as usize]
+        self.scenario.placements[group.0 as usize][self.scenario.topology.index(Peer::Node(node))]
     }
 
     pub(crate) fn copy(&self, group: GroupId, node: NodeId) -> Option<&ReplicaStatus> {
-        self.copies[node.0 as usize].iter().find(|copy| copy.group == group)
+        self.copies[node].iter().find(|copy| copy.group == group)
     }
 
     pub(crate) fn verdict(&self, group: GroupId, witness: WitnessId) -> Option<&GroupStatus> {

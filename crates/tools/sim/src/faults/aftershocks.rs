@@ -10,6 +10,7 @@ use crate::world::{Death, World};
 impl Nemesis {
     /// Begins one fault or ends one. The more there are, the likelier it is that one ends.
     pub(crate) fn aftershock(&mut self, world: &mut World, evidence: &mut Evidence) {
+        self.scenario.lone_lanes = false;
         if world.rng.chance(self.aftershocks.len() as f64 * 0.25) {
             let index = world.rng.within(0..=self.aftershocks.len() - 1);
             for outage in self.aftershocks.swap_remove(index) {
@@ -34,7 +35,7 @@ fn draw(world: &mut World) -> Vec<Outage> {
     let node = Peer::Node(rng.pick(topology.nodes()).expect("there is a node"));
     let witness = Peer::Witness(rng.pick(topology.witnesses()).expect("there is a witness"));
     let (site, death) = (rng.one_of(&Site::BOTH), rng.one_of(&[Death::Kill, Death::PowerLoss]));
-    let nodes_of_site = topology.nodes_at(site).map(Peer::Node);
+    let nodes_of_site = topology.nodes_at(site).filter(|it| *it == it.disk()).map(Peer::Node);
     match rng.within(0..=8) {
         0..2 => vec![Outage::Stopped(node, death)],
         2..4 => vec![Outage::Stopped(witness, death)],

@@ -74,7 +74,9 @@ impl Budget {
         let informed = evidence.groups().all(|it| could_inform_standbys(world, evidence, it));
         let allowed = match harm {
             Harm::NodeDisk(node) | Harm::Rot(node) => {
-                informed && evidence.groups().all(|group| is_spare(world, evidence, group, node))
+                let is_spare =
+                    |lane| evidence.groups().all(|it| is_spare(world, evidence, it, lane));
+                informed && world.topology.lanes_of(node).all(is_spare)
             }
             Harm::WitnessDisk(_) => true,
             Harm::Promotion => informed,
@@ -85,7 +87,7 @@ impl Budget {
         };
         let founded = evidence.layouts.iter().all(|layout| layout.founded);
         let goes_with = |other: &Harm| match (harm, *other) {
-            (Harm::NodeDisk(one), Harm::NodeDisk(other)) => one == other,
+            (Harm::NodeDisk(one), Harm::NodeDisk(other)) => one.shares_disk_with(other),
             (Harm::WitnessDisk(one), Harm::WitnessDisk(other)) => one == other,
             (Harm::WitnessDisk(_), Harm::NodeDisk(_) | Harm::Rot(_))
             | (Harm::NodeDisk(_) | Harm::Rot(_), Harm::WitnessDisk(_)) => evidence.scenario.recalls,
@@ -159,7 +161,7 @@ fn knows_better(
         let group_record = world
             .saved_group_record(witness, group)
             .filter(|it| it.active_config().id.timeline == timeline);
-        let disk = &capture.nodes[node.0 as usize];
+        let disk = &capture.nodes[node];
         group_record.and_then(|it| it.watermark(node)) > world.log_end_on(disk, node, group)
     };
     world.is_awake(route.to)
@@ -206,7 +208,7 @@ fn is_repaired(harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
         }
         Harm::Calamity => false,
         Harm::WitnessDisk(witness) => knows_all(world, evidence, witness),
-        Harm::Rot(node) => {
+        Harm::Rot(node) => world.topology.lanes_of(node).all(|node| {
             let mut salvage = world.salvage(node);
             let mut volumes = evidence.history.live_volumes();
             !salvage.is_damaged()
@@ -216,6 +218,6 @@ fn is_repaired(harm: Harm, world: &mut World, evidence: &Evidence) -> bool {
                     let placement = evidence.placement(group, node);
                     !Image::of(&mut salvage, group, placement, &evidence.history).has_lost_sectors()
                 })
-        }
+        }),
     }
 }

@@ -74,7 +74,7 @@ impl Nemesis {
                 self.fell(world, [Peer::Node(node)], Death::PowerLoss, until);
             }
             let backup = world.rng.pick(&backups).map(|index| &self.captures[*index]);
-            let backup = backup.map(|it| &it.nodes[node.0 as usize]);
+            let backup = backup.map(|it| &it.nodes[node]);
             let damage = self.draw_damage(world, node);
             if befall(world, evidence, node, fate, backup, damage) {
                 trace!(world, "fault", "{} is {fate:?}", Name::from(node));

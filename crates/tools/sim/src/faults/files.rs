@@ -75,7 +75,7 @@ impl Nemesis {
     pub(super) fn draw_damage(&self, world: &mut World, node: NodeId) -> FileDamage {
         let capture = world.rng.pick(&self.captures);
         let (taken, old) = capture.map_or((Time::ZERO, SimDisk::new()), |capture| {
-            (capture.taken, capture.nodes[node.0 as usize].clone())
+            (capture.taken, capture.nodes[node].clone())
         });
         let fault = match world.rng.chance(0.3) {
             true => FileFault::RolledBack,

@@ -9,7 +9,7 @@ use crate::agenda::{Time, ms};
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::scenario::{Fault, Weather};
-use crate::topology::Name;
+use crate::topology::{ByNode, Name};
 use crate::trace::trace;
 use crate::world::{Death, GroupRecords, World};
 
@@ -20,7 +20,7 @@ pub(super) type Captures = Vec<Capture>;
 
 pub(super) struct Capture {
     pub(super) taken: Time,
-    pub(super) nodes: Vec<SimDisk>,
+    pub(super) nodes: ByNode<SimDisk>,
     witnesses: Vec<GroupRecords>,
     /// Whether every copy served, so that no disk knew of a split that was to come.
     pub(super) was_in_sync: bool,
@@ -32,7 +32,7 @@ impl Capture {
         Capture {
             was_in_sync: evidence.is_all_in_sync(),
             taken: world.now,
-            nodes: topology.nodes().map(|node| world.copy_disk(node)).collect(),
+            nodes: topology.for_each_node(|node| world.copy_disk(node)),
             witnesses: topology.witnesses().map(|id| world.group_records(id).clone()).collect(),
         }
     }
@@ -97,7 +97,9 @@ impl Nemesis {
         if self.budget.spend(harm, world, evidence) {
             let death = world.rng.one_of(&[Death::Kill, Death::PowerLoss]);
             self.fell(world, [Peer::Node(node)], death, blow.until);
-            self.undo_at(world, evidence, blow.fault, node, capture);
+            for lane in self.struck_lanes(world, node) {
+                self.undo_at(world, evidence, blow.fault, lane, capture);
+            }
             self.harm_witness_too(world, evidence, blow);
         }
     }
@@ -114,7 +116,7 @@ impl Nemesis {
         let capture = &self.captures[capture];
         if fault != Fault::LastBatchRot {
             swap_disk(world, evidence, node, Some(capture));
-        } else if world.rot_newest_batches(node, &capture.nodes[node.0 as usize]) {
+        } else if world.rot_newest_batches(node, &capture.nodes[node]) {
             evidence.rot.push((world.now, node));
             evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
         }
@@ -184,11 +186,13 @@ impl Nemesis {
                 self.fell(world, [Peer::Node(node)], Death::Kill, blow.until);
                 let during_repair =
                     self.during_repair.as_ref().filter(|_| old && world.rng.chance(0.4));
-                if during_repair.is_some() && evidence.has_rotted(node) {
-                    evidence.rot.push((world.now, node));
-                }
                 let disk = during_repair.or(capture.map(|index| &self.captures[index]));
-                swap_disk(world, evidence, node, disk);
+                for lane in self.struck_lanes(world, node) {
+                    if during_repair.is_some() && evidence.has_rotted(lane) {
+                        evidence.rot.push((world.now, lane));
+                    }
+                    swap_disk(world, evidence, lane, disk);
+                }
                 self.harm_witness_too(world, evidence, blow);
             }
             Harm::WitnessDisk(_) | Harm::Promotion | Harm::Calamity => {
@@ -229,6 +233,6 @@ pub(super) fn swap_disk(
 ) {
     let taken = capture.map(|capture| capture.taken);
     trace!(world, "fault", "{} gets the disk of {taken:?}", Name::from(node));
-    world.swap_disk(node, capture.map(|capture| &capture.nodes[node.0 as usize]));
+    world.swap_disk(node, capture.map(|capture| &capture.nodes[node]));
     evidence.harmed.extend(evidence.groups().map(|group| (node, group)));
 }

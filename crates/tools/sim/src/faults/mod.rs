@@ -24,7 +24,7 @@ use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::scenario::{Fault, Scenario, Weather};
 use crate::script::{Action, Outage};
-use crate::topology::{Name, site_of};
+use crate::topology::{Name, first_lane, site_of};
 use crate::trace::trace;
 use crate::world::{Death, DiskHealth, Input, Obstacle, Route, World};
 
@@ -41,9 +41,9 @@ pub(crate) struct Nemesis {
     siege: Option<Siege>,
     pub(crate) promotions: Promotions,
     ambushes: u32,
-    /// The outages of a script that have begun and not ended.
-    outages: Vec<Outage>,
-    /// Likewise for each aftershock.
+    /// The outages of a script that have begun and not ended, each with its parts for single lanes.
+    outages: Vec<(Outage, Vec<Outage>)>,
+    /// The outages of each aftershock.
     aftershocks: Vec<Vec<Outage>>,
 }
 
@@ -139,7 +139,9 @@ impl Nemesis {
                 world.start(peer)
             }
             Some(Step::SeeOff(node, latest, until)) => {
-                if world.has_handed_over(node) || world.now >= latest {
+                if world.topology.lanes_of(node).all(|it| world.has_handed_over(it))
+                    || world.now >= latest
+                {
                     self.fell(world, [Peer::Node(node)], Death::Kill, until.max(world.now));
                 } else {
                     self.agenda.add(world.now + ms(25), Step::SeeOff(node, latest, until));
@@ -253,9 +255,7 @@ impl Nemesis {
             Fault::Departure => {
                 let node = blow.node(world);
                 trace!(world, "fault", "{} departs", Name::from(node));
-                evidence.departures.begin(node, evidence.groups());
-                world.tell(Peer::Node(node), Input::Node(NodeInput::Shutdown));
-                self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), until));
+                self.shut_down(world, evidence, node, until);
                 true
             }
             _ => {
@@ -268,6 +268,40 @@ impl Nemesis {
         } else {
             trace!(world, "fault", "{fault:?} is called off");
         }
+    }
+
+    fn shut_down(&mut self, world: &mut World, evidence: &mut Evidence, node: NodeId, until: Time) {
+        for lane in world.topology.lanes_of(node) {
+            evidence.departures.begin(lane, evidence.groups());
+            world.tell(Peer::Node(lane), Input::Node(NodeInput::Shutdown));
+        }
+        self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), until));
+    }
+
+    /// The lanes that a fault of `node` takes: all of them, or any one.
+    fn struck_lanes(&self, world: &mut World, node: NodeId) -> Vec<NodeId> {
+        let lanes = world.topology.lanes_of(node);
+        if self.scenario.lone_lanes && world.rng.chance(0.6) {
+            world.coverage.count(Mark::new("fault", "OneLane"));
+            return Vec::from_iter(world.rng.pick(lanes));
+        }
+        lanes.collect()
+    }
+
+    fn struck(&self, world: &mut World, peer: Peer) -> Vec<Peer> {
+        match peer {
+            Peer::Node(node) => {
+                self.struck_lanes(world, node).into_iter().map(Peer::Node).collect()
+            }
+            _ => vec![peer],
+        }
+    }
+
+    fn struck_routes(&self, world: &mut World, route: Route) -> Vec<Route> {
+        let ends = world.topology.process_of(route.to);
+        let from_one = |from| ends.iter().map(move |to| Route { from, to: *to });
+        let routes = self.struck(world, route.from).into_iter().flat_map(from_one);
+        routes.filter(|it| it.from != it.to).collect()
     }
 
     /// The faults that destroy nothing, of which there may be any number.
@@ -293,9 +327,11 @@ impl Nemesis {
             Fault::Blackout => self.fell(world, topology.peers(), Death::PowerLoss, until),
             Fault::Pause => {
                 let (victim, before_poll) = (blow.victim(world, |_| true), world.rng.chance(0.5));
-                trace!(world, "fault", "{} pauses, before a poll: {before_poll}", Name(victim));
-                world.pause(victim, before_poll);
-                self.agenda.add(until, Step::Resume(victim));
+                for victim in self.struck(world, victim) {
+                    trace!(world, "fault", "{} pauses, before a poll: {before_poll}", Name(victim));
+                    world.pause(victim, before_poll);
+                    self.agenda.add(until, Step::Resume(victim));
+                }
             }
             Fault::SlowDisk => {
                 let longest = if self.scenario.is_stormy() { ms(2000) } else { ms(300) };
@@ -321,7 +357,7 @@ impl Nemesis {
         // Now and then the whole site stands still, as when its machines share a host.
         let victims: Vec<_> = match world.rng.chance(0.3) {
             true => world.topology.peers_at(site_of(victim)).collect(),
-            false => vec![victim],
+            false => world.topology.process_of(victim),
         };
         for peer in victims {
             freeze(world, evidence, peer);
@@ -342,6 +378,8 @@ impl Nemesis {
         death: Death,
         until: Time,
     ) {
+        let mut peers = Vec::from_iter(peers);
+        peers.dedup_by_key(|peer| first_lane(*peer));
         for peer in peers {
             world.stop(peer, death);
             self.agenda.add(until + world.rng.spread(ms(1)..=ms(1000)), Step::Start(peer));
@@ -350,9 +388,11 @@ impl Nemesis {
 
     fn sicken(&mut self, world: &mut World, blow: Blow, health: DiskHealth) {
         let victim = blow.victim(world, |peer| !matches!(peer, Peer::Gateway(_)));
-        trace!(world, "fault", "{} has a disk that is {health:?}", Name(victim));
-        world.set_disk_health(victim, health);
-        self.agenda.add(blow.until, Step::Cure(victim));
+        for victim in self.struck(world, victim) {
+            trace!(world, "fault", "{} has a disk that is {health:?}", Name(victim));
+            world.set_disk_health(victim, health);
+            self.agenda.add(blow.until, Step::Cure(victim));
+        }
     }
 
     /// Too short to notice, about as long as a lease or an arbitration, or long.
@@ -388,7 +428,11 @@ fn freeze(world: &mut World, evidence: &mut Evidence, peer: Peer) {
 impl Blow {
     /// The process aimed at if it fits, and otherwise any that does.
     fn victim(self, world: &mut World, fits: fn(Peer) -> bool) -> Peer {
-        let any = world.rng.pick(world.topology.peers().filter(|peer| fits(*peer)));
+        let processes = world.topology.peers().filter(|peer| *peer == first_lane(*peer));
+        let mut any = world.rng.pick(processes.filter(|peer| fits(*peer)));
+        if let Some(process) = any.filter(|_| world.topology.lanes > 1) {
+            any = world.rng.pick(world.topology.process_of(process));
+        }
         self.aim.filter(|peer| fits(*peer)).or(any).expect("every role has a process")
     }
 

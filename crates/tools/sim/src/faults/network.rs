@@ -7,7 +7,7 @@ use crate::actors::sockets;
 use crate::agenda::{Time, ms};
 use crate::evidence::Evidence;
 use crate::scenario::Fault;
-use crate::topology::{Name, Topology};
+use crate::topology::{Name, Topology, first_lane};
 use crate::trace::trace;
 use crate::world::{Obstacle, Route, World};
 
@@ -19,22 +19,25 @@ impl Nemesis {
         let (routes, obstacle) = match blow.fault {
             Fault::LinkCut => (both_ways(link), Obstacle::Cut),
             Fault::OneWayCut => (link, Obstacle::Cut),
-            Fault::PairCut => (some_ways(pair(world, blow), world), Obstacle::Cut),
+            Fault::PairCut => (some_ways(self.pair(world, blow), world), Obstacle::Cut),
             Fault::Blip => {
                 let from = Peer::Node(blow.node(world));
-                let others = topology.peers().filter(|to| *to != from && is_node(*to));
+                let others = topology
+                    .peers()
+                    .filter(|to| first_lane(*to) != first_lane(from) && is_node(*to));
                 let route = world.rng.pick(others).map(|to| Route { from, to });
-                (some_ways(route.into_iter().collect(), world), Obstacle::Cut)
+                let routes = route.map(|it| self.struck_routes(world, it));
+                (some_ways(routes.unwrap_or_default(), world), Obstacle::Cut)
             }
             Fault::WitnessCut => (some_ways(to_witness, world), Obstacle::Cut),
             Fault::Isolation => (some_ways([link, to_witness].concat(), world), Obstacle::Cut),
             Fault::StuckDataChannel => {
-                (some_ways(pair(world, blow), world), Obstacle::StuckDataChannel)
+                (some_ways(self.pair(world, blow), world), Obstacle::StuckDataChannel)
             }
             Fault::Lag => {
                 let longest = if self.scenario.is_stormy() { ms(1000) } else { ms(100) };
                 let lag = Obstacle::Lag(world.rng.spread(ms(10)..=longest));
-                let choices = [link, to_witness, pair(world, blow)];
+                let choices = [link, to_witness, self.pair(world, blow)];
                 (both_ways(world.rng.pick(choices).unwrap_or_default()), lag)
             }
             Fault::Flapping => {
@@ -43,13 +46,22 @@ impl Nemesis {
             }
             Fault::Stragglers => return self.hold_up_writes(world, link, blow.site),
             Fault::Reset => {
-                let routes = if world.rng.chance(0.7) { pair(world, blow) } else { link };
+                let routes = if world.rng.chance(0.7) { self.pair(world, blow) } else { link };
                 return routes.into_iter().for_each(|route| world.reset(route));
             }
             other => unreachable!("{other:?} is not a fault of the network"),
         };
         obstruct(world, &routes, obstacle);
         self.agenda.add(blow.until, Step::Clear(routes, obstacle));
+    }
+
+    fn pair(&self, world: &mut World, blow: Blow) -> Vec<Route> {
+        let from = blow.victim(world, |_| true);
+        let others = world.topology.peers().filter(|to| *to == first_lane(*to));
+        let partners =
+            others.filter(|to| *to != first_lane(from) && (is_node(from) || is_node(*to)));
+        let route = world.rng.pick(partners).map(|to| Route { from, to });
+        route.map(|it| self.struck_routes(world, it)).unwrap_or_default()
     }
 
     /// For longer than a write lives, but not so long that the connection is given up.
@@ -104,13 +116,6 @@ pub(super) fn between(topology: Topology, from: Option<Site>, to: Option<Site>) 
     let from_one = |from| topology.peers_at(to).map(move |to| Route { from, to });
     let is_used = |route: &Route| is_node(route.from) || is_node(route.to);
     topology.peers_at(from).flat_map(from_one).filter(is_used).collect()
-}
-
-fn pair(world: &mut World, blow: Blow) -> Vec<Route> {
-    let from = blow.victim(world, |_| true);
-    let partners =
-        world.topology.peers().filter(|to| *to != from && (is_node(from) || is_node(*to)));
-    world.rng.pick(partners).map(|to| Route { from, to }).into_iter().collect()
 }
 
 fn is_node(peer: Peer) -> bool {

@@ -7,11 +7,10 @@ use twinsite_protocol::types::layout::{Placement, ResyncLimit};
 
 use super::harm::swap_disk;
 use super::{Nemesis, Step, freeze, network};
-use crate::agenda::ms;
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
 use crate::script::{Action, Disk, Outage};
-use crate::topology::Topology;
+use crate::topology::{Topology, first_lane};
 use crate::trace::trace;
 use crate::world::{Death, DiskHealth, Input, Obstacle, Route, World};
 
@@ -19,29 +18,48 @@ impl Nemesis {
     pub(super) fn act(&mut self, world: &mut World, evidence: &mut Evidence, action: Action) {
         trace!(world, "fault", "{action:?}");
         match action {
-            Action::Begin(outage) => self.begin_outage(world, evidence, outage),
-            Action::End(outage) => self.end_outage(world, outage),
+            Action::Begin(outage) => {
+                let parts = self.parts_of(world, outage);
+                parts.iter().for_each(|part| self.begin_outage(world, evidence, *part));
+                self.outages.push((outage, parts));
+            }
+            Action::End(outage) => {
+                let index = self.outages.iter().position(|(open, _)| *open == outage);
+                let (_, parts) =
+                    self.outages.remove(index.expect("an outage begins before it ends"));
+                parts.into_iter().for_each(|part| self.end_outage(world, part));
+            }
             Action::Reset(from, to) => {
-                world.reset(Route { from: Peer::Node(from), to: Peer::Node(to) });
+                let route = Route { from: Peer::Node(from), to: Peer::Node(to) };
+                self.struck_routes(world, route).into_iter().for_each(|it| world.reset(it));
             }
             Action::Capture => self.take_capture(world, evidence),
             Action::ReplaceSpareDisk(node, disk) => {
-                if evidence.groups().all(|group| is_spare(world, evidence, group, node)) {
+                let lanes = self.struck_lanes(world, node);
+                let are_spare =
+                    |group| lanes.iter().all(|it| is_spare(world, evidence, group, *it));
+                if evidence.groups().all(are_spare) {
                     world.coverage.count(Mark::new("script", "NodeDiskReplaced"));
                     world.stop(Peer::Node(node), Death::Kill);
                     let capture = self.captures.last().filter(|_| disk == Disk::Old);
-                    swap_disk(world, evidence, node, capture);
+                    lanes.into_iter().for_each(|it| swap_disk(world, evidence, it, capture));
                 }
             }
-            Action::RollBack(node) => swap_disk(world, evidence, node, self.captures.last()),
-            Action::Wipe(node) => swap_disk(world, evidence, node, None),
+            Action::RollBack(node) | Action::Wipe(node) => {
+                let capture = self.captures.last().filter(|_| action == Action::RollBack(node));
+                for lane in self.struck_lanes(world, node) {
+                    swap_disk(world, evidence, lane, capture);
+                }
+            }
             Action::ReplaceWitnessDisk(disk) => {
                 let capture = self.captures.len().checked_sub(1).filter(|_| disk == Disk::Old);
                 self.swap_witness_disk(world, evidence, WitnessId(0), capture);
             }
             Action::PauseResync(node, paused) => {
                 let limit = ResyncLimit { paused, bytes_per_second: None };
-                world.tell(Peer::Node(node), Input::Node(NodeInput::ResyncLimit(limit)));
+                for lane in world.topology.lanes_of(node) {
+                    world.tell(Peer::Node(lane), Input::Node(NodeInput::ResyncLimit(limit)));
+                }
             }
             Action::PromoteRegardless(site) => {
                 for group in evidence.groups() {
@@ -58,15 +76,36 @@ impl Nemesis {
         }
     }
 
+    /// A script names whole nodes. This gives the outage for each lane that it takes.
+    fn parts_of(&self, world: &mut World, outage: Outage) -> Vec<Outage> {
+        let each =
+            |lanes: Vec<Peer>, part: &dyn Fn(Peer) -> Outage| lanes.into_iter().map(part).collect();
+        match outage {
+            Outage::Paused(peer) => each(self.struck(world, peer), &Outage::Paused),
+            Outage::Isolated(peer) => each(self.struck(world, peer), &Outage::Isolated),
+            Outage::BadDisk(peer, health) => {
+                each(self.struck(world, peer), &|lane| Outage::BadDisk(lane, health))
+            }
+            Outage::ClockStopped(peer) => {
+                each(world.topology.process_of(peer), &Outage::ClockStopped)
+            }
+            Outage::PairCut(from, to)
+            | Outage::OneWayCut(from, to)
+            | Outage::BadPath(from, to, _) => {
+                let part = |Route { from, to }| match outage {
+                    Outage::OneWayCut(..) => Outage::OneWayCut(from, to),
+                    _ => Outage::BadPath(from, to, obstacle(outage)),
+                };
+                self.struck_routes(world, Route { from, to }).into_iter().map(part).collect()
+            }
+            _ => vec![outage],
+        }
+    }
+
     fn begin_outage(&mut self, world: &mut World, evidence: &mut Evidence, outage: Outage) {
-        self.outages.push(outage);
         match outage {
             Outage::Stopped(peer, death) => world.stop(peer, death),
-            Outage::Departed(node) => {
-                evidence.departures.begin(node, evidence.groups());
-                world.tell(Peer::Node(node), Input::Node(NodeInput::Shutdown));
-                self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), world.now));
-            }
+            Outage::Departed(node) => self.shut_down(world, evidence, node, world.now),
             Outage::Paused(peer) => {
                 let before_poll = world.rng.chance(0.5);
                 world.pause(peer, before_poll);
@@ -78,8 +117,6 @@ impl Nemesis {
     }
 
     fn end_outage(&mut self, world: &mut World, outage: Outage) {
-        let index = self.outages.iter().position(|open| *open == outage);
-        self.outages.remove(index.expect("an outage begins before it ends"));
         match outage {
             Outage::Stopped(peer, _) => self.agenda.add(world.now, Step::Start(peer)),
             Outage::Departed(node) => self.agenda.add(world.now, Step::Start(Peer::Node(node))),
@@ -91,9 +128,9 @@ impl Nemesis {
 
     /// Whether an outage that has not ended keeps the process from starting.
     pub(super) fn is_kept_down(&self, peer: Peer) -> bool {
-        self.outages.iter().any(|outage| match *outage {
-            Outage::Stopped(stopped, _) => stopped == peer,
-            Outage::Departed(node) => Peer::Node(node) == peer,
+        self.outages.iter().any(|(outage, _)| match *outage {
+            Outage::Stopped(stopped, _) => first_lane(stopped) == first_lane(peer),
+            Outage::Departed(node) => Peer::Node(node.disk()) == first_lane(peer),
             _ => false,
         })
     }

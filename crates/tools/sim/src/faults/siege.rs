@@ -72,7 +72,8 @@ impl Nemesis {
                 None => "SurvivorWiped",
             };
             world.coverage.count(Mark::new("fault", ruin));
-            for node in world.topology.nodes_at(site) {
+            let disks = world.topology.nodes_at(site).filter(|it| *it == it.disk());
+            for node in Vec::from_iter(disks.flat_map(|it| self.struck_lanes(world, it))) {
                 match capture {
                     Some(capture) => self.undo_at(world, evidence, blow.fault, node, capture),
                     None => swap_disk(world, evidence, node, None),
@@ -121,7 +122,7 @@ impl Nemesis {
         for node in world.topology.nodes_at(site) {
             self.fell(world, [Peer::Node(node)], Death::PowerLoss, world.now);
             let capture = &self.captures[index];
-            let held = world.groups_on(&capture.nodes[node.0 as usize], node);
+            let held = world.groups_on(&capture.nodes[node], node);
             if !evidence.groups().all(|group| held.contains(&group)) || world.rng.chance(0.2) {
                 continue;
             }

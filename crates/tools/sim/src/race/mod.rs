@@ -29,7 +29,7 @@ use crate::world::{Input, Medium, Notice, Obstacle, Route, World};
 const MIB: u64 = 1 << 20;
 const LINK: u64 = 16 * MIB;
 const WRITE: u64 = 8 * BLOCK;
-const TOPOLOGY: Topology = Topology { nodes: 6, gateways: 1, witnesses: 1 };
+const TOPOLOGY: Topology = Topology { nodes: 6, lanes: 1, gateways: 1, witnesses: 1 };
 const GATEWAY: Peer = Peer::Gateway(GatewayId(0));
 
 /// A survivor's writes wait for a recorder, which takes a dozen times as long as its disk. So a

@@ -131,7 +131,7 @@ struct Writer<'a> {
 impl<'a> Writer<'a> {
     /// One group with so many shards, and so many copies of each in a site.
     fn new(rng: &'a mut Rng, shards: u32, copies: u32) -> Writer<'a> {
-        let topology = Topology { nodes: 2 * shards * copies, gateways: 2, witnesses: 1 };
+        let topology = Topology { nodes: 2 * shards * copies, lanes: 1, gateways: 2, witnesses: 1 };
         let layout = draw_layout(rng, 0, topology, shards);
         let now = START + rng.within(ms(0)..=ms(1000));
         Writer { rng, topology, layout, now, script: Script::default(), open: Vec::new() }

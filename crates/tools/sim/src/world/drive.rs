@@ -76,11 +76,11 @@ impl Drive {
 /// What a node does with its disk.
 impl World {
     pub(super) fn boot_node(&mut self, id: NodeId, seed: u64, now: Instant) -> Node {
-        let drive = &mut self.drives[id.0 as usize];
+        let drive = &mut self.drives[id];
         if let Some(damage) = drive.damage_at_start.take().filter(|_| !drive.watch.harmed) {
             self.damage_redundant_file(id, &damage);
         }
-        let (drive, rng) = (&mut self.drives[id.0 as usize], &mut self.rng);
+        let (drive, rng) = (&mut self.drives[id], &mut self.rng);
         drive.disk.set_full(false);
         if drive.disk.names_of(FileKind::Checkpoint).contains(&FileId::Parts(0)) {
             self.coverage.count(Mark::new("disk", "DirtyMapFilesInRecovery"));
@@ -121,7 +121,7 @@ impl World {
     }
 
     pub(super) fn submit(&mut self, node: NodeId, output: NodeOutput) {
-        let Drive { engine: Some(engine), watch, .. } = &mut self.drives[node.0 as usize] else {
+        let Drive { engine: Some(engine), watch, .. } = &mut self.drives[node] else {
             return;
         };
         match output {
@@ -171,7 +171,7 @@ impl World {
 
     pub(super) fn work(&mut self, node: NodeId, worker: Worker) {
         let health = self.disk_health(Peer::Node(node));
-        let drive = &mut self.drives[node.0 as usize];
+        let drive = &mut self.drives[node];
         let Some(engine) = drive.engine.as_mut().filter(|_| health != DiskHealth::Hung) else {
             return self.schedule(node, worker);
         };
@@ -214,12 +214,12 @@ impl World {
     }
 
     pub(crate) fn export_failed_at(&self, node: NodeId) -> Option<Time> {
-        self.drives[node.0 as usize].export_failed_at
+        self.drives[node].export_failed_at
     }
 
     /// The storage threads' own timers.
     pub(super) fn watch_drive(&mut self, node: NodeId) {
-        let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
+        let Some(engine) = &mut self.drives[node].engine else { return };
         if self.now > engine.last_record + IDLE {
             engine.journal.seal();
         }
@@ -238,7 +238,7 @@ impl World {
 
     /// Often the end comes in the middle of a step.
     pub(super) fn crash_drive(&mut self, node: NodeId, death: Death) {
-        let (drive, rng) = (&mut self.drives[node.0 as usize], &mut self.rng);
+        let (drive, rng) = (&mut self.drives[node], &mut self.rng);
         if let Some(mut engine) = drive.engine.take()
             && let Some(worker) = rng.pick(WORKERS.into_iter().filter(|w| engine.has_work(*w)))
         {
@@ -252,7 +252,7 @@ impl World {
     }
 
     fn reply(&mut self, node: NodeId) {
-        let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
+        let Some(engine) = &mut self.drives[node].engine else { return };
         if engine.journal.take_checkpoint_due() {
             engine.replies.push(NodeInput::CheckpointDue);
         }
@@ -262,7 +262,7 @@ impl World {
                 self.coverage.count(Mark::new("disk", "BlocksLost"));
             }
             if let NodeInput::Synced(lsn) = input {
-                self.drives[node.0 as usize].watch.on_synced(lsn);
+                self.drives[node].watch.on_synced(lsn);
             }
             self.tell(Peer::Node(node), Input::Node(input));
         }
@@ -271,7 +271,7 @@ impl World {
 
     fn rouse(&mut self, node: NodeId) {
         for worker in WORKERS {
-            let Some(engine) = &mut self.drives[node.0 as usize].engine else { return };
+            let Some(engine) = &mut self.drives[node].engine else { return };
             if engine.busy_since[worker as usize].is_none() && engine.has_work(worker) {
                 engine.busy_since[worker as usize] = Some(self.now);
                 self.schedule(node, worker);
@@ -290,19 +290,19 @@ impl World {
 /// What faults and checkers do with it.
 impl World {
     pub(crate) fn fail_next_sync(&mut self, node: NodeId, until: Time) {
-        self.drives[node.0 as usize].sync_fails_until = until;
+        self.drives[node].sync_fails_until = until;
     }
 
     /// The disk as it would be after a power loss now.
     pub(crate) fn copy_disk(&mut self, node: NodeId) -> SimDisk {
-        let mut disk = self.drives[node.0 as usize].disk.clone();
+        let mut disk = self.drives[node].disk.clone();
         disk.set_full(false);
         crash(&mut disk, Death::PowerLoss, &mut self.rng);
         disk
     }
 
     pub(crate) fn salvage(&mut self, node: NodeId) -> Salvage {
-        Salvage::new(self.copy_disk(node), self.drives[node.0 as usize].geometry, node)
+        Salvage::new(self.copy_disk(node), self.drives[node].geometry, node)
     }
 
     /// The same, as a promotion would find it if the node had heard what others have said of its
@@ -315,7 +315,7 @@ impl World {
 
     /// The disk with all that has been written to it, as a node finds it that was only killed.
     pub(crate) fn salvage_unsynced(&self, node: NodeId) -> Salvage {
-        let Drive { disk, geometry, .. } = &self.drives[node.0 as usize];
+        let Drive { disk, geometry, .. } = &self.drives[node];
         let mut disk = disk.clone();
         disk.set_full(false);
         disk.revive();
@@ -323,11 +323,11 @@ impl World {
     }
 
     pub(crate) fn log_end_on(&self, disk: &SimDisk, node: NodeId, group: GroupId) -> Option<Index> {
-        Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).log_end(group)
+        Salvage::new(disk.clone(), self.drives[node].geometry, node).log_end(group)
     }
 
     pub(crate) fn groups_on(&self, disk: &SimDisk, node: NodeId) -> Vec<GroupId> {
-        Salvage::new(disk.clone(), self.drives[node.0 as usize].geometry, node).into_groups()
+        Salvage::new(disk.clone(), self.drives[node].geometry, node).into_groups()
     }
 
     /// Says whether any node's disk has been harmed since the last call.
@@ -337,23 +337,23 @@ impl World {
 
     /// Gives a stopped node an old disk, or an empty one.
     pub(crate) fn swap_disk(&mut self, node: NodeId, disk: Option<&SimDisk>) {
-        self.drives[node.0 as usize].disk = disk.cloned().unwrap_or_default();
-        self.drives[node.0 as usize].watch.on_swap();
+        self.drives[node].disk = disk.cloned().unwrap_or_default();
+        self.drives[node].watch.on_swap();
         self.has_harmed_a_disk = true;
     }
 
     pub(crate) fn pick_file(&mut self, node: NodeId, kind: FileKind) -> Option<FileId> {
-        self.rng.pick(self.drives[node.0 as usize].disk.names_of(kind))
+        self.rng.pick(self.drives[node].disk.names_of(kind))
     }
 
     pub(crate) fn damage_file(&mut self, node: NodeId, file: FileId, damage: &FileDamage) {
-        self.drives[node.0 as usize].watch.on_file_fault(file, damage.fault, damage.taken);
+        self.drives[node].watch.on_file_fault(file, damage.fault, damage.taken);
         self.has_harmed_a_disk = true;
         self.inject(node, file, damage);
     }
 
     pub(crate) fn damage_redundant_file_at_start(&mut self, node: NodeId, damage: FileDamage) {
-        self.drives[node.0 as usize].damage_at_start = Some(damage);
+        self.drives[node].damage_at_start = Some(damage);
     }
 
     fn damage_redundant_file(&mut self, node: NodeId, damage: &FileDamage) {
@@ -373,18 +373,18 @@ impl World {
     ) {
         trace!(self, "fault", "{} {file} is {fault:?}, as of {taken:?}", Name::from(node));
         self.coverage.count(Mark::of("file", fault));
-        self.drives[node.0 as usize].disk.inject(file, *fault, old, |bound| self.rng.below(bound));
+        self.drives[node].disk.inject(file, *fault, old, |bound| self.rng.below(bound));
     }
 
     pub(crate) fn rot(&mut self, node: NodeId, kind: FileKind) {
-        self.drives[node.0 as usize].watch.on_rot(kind);
+        self.drives[node].watch.on_rot(kind);
         self.has_harmed_a_disk = true;
-        if let Some(engine) = &mut self.drives[node.0 as usize].engine {
+        if let Some(engine) = &mut self.drives[node].engine {
             let is_store = matches!(kind, FileKind::Data | FileKind::Index);
             engine.has_rotted_in_checkpoint |= is_store && engine.is_checkpointing();
         }
         let unreadable = kind != FileKind::Journal && self.rng.chance(0.3);
-        let (disk, rng) = (&mut self.drives[node.0 as usize].disk, &mut self.rng);
+        let (disk, rng) = (&mut self.drives[node].disk, &mut self.rng);
         let random = |bound| rng.below(bound);
         let file = if unreadable { disk.ruin(kind, random) } else { disk.rot(kind, random) };
         trace!(self, "fault", "{} rots in {file:?}, unreadable: {unreadable}", Name::from(node));
@@ -393,7 +393,7 @@ impl World {
     /// Flips a bit that the journal has been given since the disk was `old`, and often one of the last.
     /// Says whether there was any.
     pub(crate) fn rot_newest_batches(&mut self, node: NodeId, old: &SimDisk) -> bool {
-        let Drive { disk, geometry, watch, .. } = &mut self.drives[node.0 as usize];
+        let Drive { disk, geometry, watch, .. } = &mut self.drives[node];
         disk.set_full(false);
         let [old, new] = [&mut old.clone(), &mut *disk].map(|disk| {
             let mut ring = vec![0; geometry.journal_bytes as usize];
@@ -412,7 +412,7 @@ impl World {
 
     /// Whether a running node could read all of an extent. Recovery can hide rot, by writing again.
     pub(crate) fn is_readable(&mut self, node: NodeId, volume: ImageId, extent: Extent) -> bool {
-        let Drive { disk, engine: Some(engine), .. } = &mut self.drives[node.0 as usize] else {
+        let Drive { disk, engine: Some(engine), .. } = &mut self.drives[node] else {
             return false;
         };
         read(&engine.store, disk, volume, extent).is_ok_and(|all| !all.iter().any(Piece::is_lost))
@@ -425,7 +425,7 @@ impl World {
         volume: ImageId,
         extent: Extent,
     ) -> bool {
-        let Drive { disk, engine, .. } = &mut self.drives[node.0 as usize];
+        let Drive { disk, engine, .. } = &mut self.drives[node];
         engine.as_ref().is_some_and(|it| has_lost_staged(&it.store, disk, volume, extent))
     }
 }

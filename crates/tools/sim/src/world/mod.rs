@@ -39,7 +39,7 @@ pub(crate) use self::wire::Medium;
 use crate::agenda::{Agenda, Time, ms, us};
 use crate::coverage::{Coverage, Mark};
 use crate::rng::Rng;
-use crate::topology::Topology;
+use crate::topology::{ByNode, Topology};
 use crate::trace::Trace;
 
 pub(crate) struct World {
@@ -57,7 +57,9 @@ pub(crate) struct World {
     network: network::Network,
     processes: Vec<process::Process>,
     disk_health: Vec<DiskHealth>,
-    drives: Vec<drive::Drive>,
+    drives: ByNode<drive::Drive>,
+    /// The seed that the lanes of each running node share.
+    node_seeds: BTreeMap<NodeId, u64>,
     has_harmed_a_disk: bool,
     /// All that a member has sent to a copy, or a witness has saved.
     tail_limits: Vec<(GroupId, TailLimit)>,
@@ -129,6 +131,8 @@ impl DiskHealth {
 
 /// A number after a process is the run that the happening belongs to.
 enum Happening {
+    /// A further lane has recovered, in the run with this seed.
+    Boot(NodeId, u64),
     Tick(Peer, u32),
     Poll(Peer, u32),
     Disk(NodeId, u32, engine::Worker),
@@ -160,7 +164,8 @@ impl World {
             network: network::Network::new(topology, medium),
             processes: topology.peers().map(|_| Default::default()).collect(),
             disk_health: topology.peers().map(|_| DiskHealth::Good).collect(),
-            drives: topology.nodes().map(|_| drive::Drive::new(&mut rng, roomy)).collect(),
+            drives: topology.for_each_node(|_| drive::Drive::new(&mut rng, roomy)),
+            node_seeds: BTreeMap::new(),
             has_harmed_a_disk: false,
             tail_limits: Vec::new(),
             gateway_folders: BTreeMap::new(),
@@ -180,6 +185,11 @@ impl World {
 
     pub(crate) fn step(&mut self) {
         match self.agenda.pop() {
+            Some(Happening::Boot(lane, seed))
+                if self.node_seeds.get(&lane.disk()) == Some(&seed) =>
+            {
+                self.boot(Peer::Node(lane), Some(seed));
+            }
             Some(Happening::Tick(peer, run)) if self.process(peer).run == run => self.tick(peer),
             Some(Happening::Poll(peer, run)) if self.process(peer).run == run => self.poll(peer),
             Some(Happening::Disk(node, run, worker))

@@ -107,17 +107,31 @@ impl World {
         matches!(&process.program, Some(Program::Node(node)) if node.has_handed_over())
     }
 
+    /// Starts the whole process. A node's lanes take different times to recover.
     pub(crate) fn start(&mut self, peer: Peer) {
-        if self.is_up(peer) {
+        let lanes = self.topology.process_of(peer);
+        if lanes.iter().any(|lane| self.is_up(*lane)) {
             return;
         }
-        if let Peer::Node(node) = peer
-            && self.disk_health(peer).is_stuck()
-        {
+        let Peer::Node(node) = peer else {
+            self.boot(peer, None);
+            return;
+        };
+        if lanes.iter().any(|lane| self.disk_health(*lane).is_stuck()) {
             return self.notices.push_back(Notice::Aborted(node));
         }
+        let seed = self.boot(peer, None);
+        self.node_seeds.insert(node.disk(), seed);
+        for lane in self.topology.lanes_of(node).filter(|lane| *lane != node) {
+            let delay = self.rng.spread(us(10)..=ms(100));
+            self.after(delay, Happening::Boot(lane, seed));
+        }
+    }
+
+    /// Returns the seed of the run.
+    pub(super) fn boot(&mut self, peer: Peer, seed: Option<u64>) -> u64 {
         let clock = Clock::incarnation(&mut self.rng, self.now);
-        let (seed, now) = (self.rng.seed(), clock.read(self.now));
+        let (seed, now) = (seed.unwrap_or_else(|| self.rng.seed()), clock.read(self.now));
         trace!(self, "process", "{} starts at {now:?}", Name(peer));
         let program = match peer {
             Peer::Node(id) => Program::Node(Box::new(self.boot_node(id, seed, now))),
@@ -136,11 +150,20 @@ impl World {
         *self.process(peer) = Process { program: Some(program), run, clock, ..Process::default() };
         self.after(us(1), Happening::Tick(peer, run));
         self.notices.push_back(Notice::Started(peer));
+        seed
     }
 
+    /// Ends the whole process.
     pub(crate) fn stop(&mut self, peer: Peer, death: Death) {
+        self.topology.process_of(peer).into_iter().for_each(|lane| self.stop_lane(lane, death));
+    }
+
+    fn stop_lane(&mut self, peer: Peer, death: Death) {
         match peer {
-            Peer::Node(node) => self.crash_drive(node, death),
+            Peer::Node(node) => {
+                self.node_seeds.remove(&node.disk());
+                self.crash_drive(node, death)
+            }
             Peer::Witness(witness) => self.crash_cabinet(witness),
             Peer::Gateway(_) => {}
         }
