@@ -216,6 +216,14 @@ pub enum Mutant {
     AdmitPartOfSite,
     /// A group that needs both sites takes writes, which spoils each site's ordered image.
     WriteWithComplements,
+    /// A lane is removed without the others of its disk.
+    RemoveLaneAlone,
+    /// A lane is admitted without the others of its disk.
+    AdmitLaneAlone,
+    /// A lane that has restarted serves before the others of its disk are trusted.
+    TrustLaneAlone,
+    /// Two lanes of one disk are enough to show that a proposal is void.
+    VoidOnOneDisk,
 }
 
 impl Mutant {
@@ -288,6 +296,9 @@ impl Mutant {
         Mutant::ServeCrossedAfterPromotion,
         Mutant::AdmitPartOfSite,
         Mutant::WriteWithComplements,
+        Mutant::RemoveLaneAlone,
+        Mutant::AdmitLaneAlone,
+        Mutant::TrustLaneAlone,
     ];
 }
 

@@ -34,7 +34,7 @@ pub use self::quorum::Omissions;
 pub use self::rearrange::TargetLayout;
 use crate::mutants::{self, Mutant};
 use crate::types::config::{Config, ConfigId, LogPoint, Seal, TailLimit, Term};
-use crate::types::ids::{Incarnation, NodeId, Site, WitnessId, newtype};
+use crate::types::ids::{Incarnation, NodeId, ShardIndex, Site, WitnessId, count_disks, newtype};
 use crate::types::layout::Placement;
 use crate::types::position::{Index, Position};
 use crate::types::scrub::{Completeness, LostSectors};
@@ -116,8 +116,9 @@ pub struct Report {
     /// The joiners whose resync from this copy is nearly complete, each with its seal if it has
     /// one.
     pub joiners: Vec<(NodeId, Option<Seal>)>,
-    /// The backlog of the resync that this copy feeds at the absent site, if the group has several
-    /// shards.
+    /// If the copy is out, the shards that its layout places on its disk.
+    pub disk_shards: SmallVec<ShardIndex, 8>,
+    /// The backlog of the resync that this copy feeds, if its joiner must return with other shards.
     pub backlog: Option<Backlog>,
     /// Whether the copy asks to be removed, because its node is shutting down, or its disk is full
     /// or too slow.
@@ -143,6 +144,16 @@ pub enum Fitness {
     Doubtful,
     /// A member that holds every acknowledged write, unless it has been [omitted](Omissions).
     Trusted,
+}
+
+/// What the members on one disk have reported of themselves, in the present run of its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiskTrust {
+    Unknown,
+    /// All are [trusted](Fitness::Trusted).
+    Trusted,
+    /// One is [doubtful](Fitness::Doubtful).
+    Doubtful,
 }
 
 /// A witness's state for one group, as sent to one copy.
@@ -171,6 +182,8 @@ pub struct Announcement {
     pub lost: Option<LostSectors>,
     /// For a member, the laps that the replaced copies of its shard wait for.
     pub laps: SmallVec<LapId>,
+    /// For a copy whose disk has other members.
+    pub disk_trust: DiskTrust,
     /// The highest commit index of the shard that the witness has been told of, if any.
     pub watermark: Option<Index>,
     /// For a copy that is out, the limit that the members have given its tail. No rule here reads it.
@@ -178,6 +191,10 @@ pub struct Announcement {
 }
 
 impl Report {
+    fn count_disks<'a>(reports: impl Iterator<Item = &'a Report>) -> usize {
+        count_disks(reports.map(|it| it.placement.node))
+    }
+
     fn active_config_id(&self) -> Option<ConfigId> {
         self.active_config.as_ref().map(|config| config.id)
     }

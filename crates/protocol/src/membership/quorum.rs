@@ -3,13 +3,15 @@
 //! The two sets must intersect, as in Flexible Paxos. A change keeps a member of every shard, and two
 //! if each site has two. A new term hears so many members that the rest could not have
 //! formed a configuration by themselves. `journal/two-faults.md` shows that neither can be relaxed.
+//!
+//! Members that share a disk count as one.
 
 use serde::{Deserialize, Serialize};
 
 use super::{Fitness, Report};
 use crate::mutants::{self, Mutant};
 use crate::types::config::Config;
-use crate::types::ids::{NodeId, ShardIndex, Site};
+use crate::types::ids::{NodeId, ShardIndex, Site, count_disks};
 use crate::types::layout::Placement;
 use crate::util::tables::SmallVec;
 
@@ -34,7 +36,7 @@ impl Omissions {
         let kept = || base.members_of(shard).filter(|placement| next.has(placement.node));
         let keeps_any_of =
             |nodes: &[NodeId]| kept().any(|placement| nodes.contains(&placement.node));
-        let keeps_enough = match kept().count() {
+        let keeps_enough = match base.count_disks_of(shard, |it| next.has(it.node)) {
             ..2 => !self.may_be_omitted,
             2 => {
                 !keeps_any_of(&self.reconnected) || mutants::active(Mutant::AcceptForgottenProposal)
@@ -55,11 +57,13 @@ impl Omissions {
 }
 
 impl Config {
+    fn count_disks_of(&self, shard: ShardIndex, counts: impl Fn(&Placement) -> bool) -> usize {
+        count_disks(self.members_of(shard).filter(counts).map(|it| it.node))
+    }
+
     /// Whether each site has two members of `shard`, so that any three of them span both sites.
     pub fn has_two_a_site(&self, shard: ShardIndex) -> bool {
-        let count =
-            |site| self.members_of(shard).filter(|placement| placement.site == site).count();
-        Site::BOTH.into_iter().all(|site| count(site) >= 2)
+        Site::BOTH.into_iter().all(|site| self.count_disks_of(shard, |it| it.site == site) >= 2)
     }
 
     /// Whether all the members of `shard` may go on under this configuration, although some have
@@ -67,7 +71,7 @@ impl Config {
     pub fn may_outlast(&self, next: &Config, shard: ShardIndex) -> bool {
         let stays_mirrored = self.exposed.is_empty()
             && (next.exposed.is_empty() || mutants::active(Mutant::SetAsideSplit));
-        let kept = self.members_of(shard).filter(|placement| next.has(placement.node)).count();
+        let kept = self.count_disks_of(shard, |it| next.has(it.node));
         let keeps_enough =
             kept >= 3 || !self.has_two_a_site(shard) || mutants::active(Mutant::SetAsidePair);
         self.id.timeline == next.id.timeline && stays_mirrored && keeps_enough
@@ -80,7 +84,7 @@ impl Config {
 
     pub(super) fn keeps_enough_of(&self, shard: ShardIndex, kept: impl Fn(NodeId) -> bool) -> bool {
         let needed = if self.has_two_a_site(shard) { 2 } else { 1 };
-        self.members_of(shard).filter(|placement| kept(placement.node)).count() >= needed
+        self.count_disks_of(shard, |it| kept(it.node)) >= needed
     }
 
     /// Whether the reports show that `kept` hold every acknowledged write. Each shard needs a trusted
@@ -99,19 +103,25 @@ impl Config {
             let trusted: SmallVec<_, 4> =
                 reports.filter(|it| it.fitness == Fitness::Trusted).collect();
             let is_cleared_by_two = |node| {
-                let others = self.members_of(member.shard).filter(|it| it.node != node);
+                let others =
+                    self.members_of(member.shard).filter(|it| !it.node.shares_disk_with(node));
                 let reports: SmallVec<_, 4> = others.map(|it| report(it.node)).collect();
                 let heard = reports.iter().flatten();
                 let clearing =
                     heard.filter(|it| !it.is_out() && !it.omissions.omitted.contains(&node));
-                let undamaged = clearing.clone().filter(|it| !it.damaged).count();
+                let undamaged =
+                    Report::count_disks(clearing.clone().copied().filter(|it| !it.damaged));
                 let is_all_heard = reports.iter().all(Option::is_some);
-                undamaged >= 2 || (undamaged == 1 && clearing.count() >= 2 && is_all_heard)
+                undamaged >= 2
+                    || (undamaged == 1
+                        && Report::count_disks(clearing.copied()) >= 2
+                        && is_all_heard)
             };
-            trusted.len() >= 2
+            Report::count_disks(trusted.iter().copied()) >= 2
                 || trusted.iter().any(|report| {
                     !report.omissions.may_be_omitted
-                        || (kept().count() >= 2 && is_cleared_by_two(report.placement.node))
+                        || (count_disks(kept().map(|it| it.node)) >= 2
+                            && is_cleared_by_two(report.placement.node))
                         || mutants::active(Mutant::KeepOmitted)
                 })
         })

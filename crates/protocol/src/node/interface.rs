@@ -11,6 +11,7 @@ pub struct NodeOptions {
     pub id: NodeId,
     pub witnesses: Vec<WitnessId>,
     /// A random number that is fresh at every start. All of the node's randomness comes from it.
+    /// The lanes of a process must be given the same one, by which they are known to be of one run.
     pub seed: u64,
 }
 

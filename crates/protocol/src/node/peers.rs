@@ -95,6 +95,13 @@ impl PeerReplica {
             .map(|_| peer_status.member_state)
     }
 
+    pub(super) fn is_trusted_in(&self, config: &Config) -> bool {
+        matches!(
+            self.member_state(config),
+            Some(MemberState::Member { credit: Credit::Trusted, .. })
+        )
+    }
+
     /// The proposal that the peer has set aside, if its active configuration is `config`.
     pub(super) fn set_aside(&self, config: &Config) -> Option<ConfigId> {
         self.member_state(config).and(self.peer_status.as_ref()?.set_aside)
@@ -257,13 +264,9 @@ impl PeerReplicas {
     }
 
     pub(super) fn trusted_in<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = NodeId> {
-        let is_trusted = |peer: &&PeerReplica| {
-            matches!(
-                peer.member_state(config),
-                Some(MemberState::Member { credit: Credit::Trusted, .. })
-            )
-        };
-        self.members(config).filter(is_trusted).map(|peer| peer.placement.node)
+        self.members(config)
+            .filter(|peer| peer.is_trusted_in(config))
+            .map(|peer| peer.placement.node)
     }
 
     /// Notes the leases outstanding as a view ends. Later ones do not cover that view.

@@ -301,6 +301,16 @@ impl Config {
         self.members.iter().copied().filter(move |placement| placement.shard == shard)
     }
 
+    /// The members on the disk of `node`.
+    pub(crate) fn members_on(&self, node: NodeId) -> impl Iterator<Item = Placement> + '_ {
+        self.members.iter().copied().filter(move |it| it.node.shares_disk_with(node))
+    }
+
+    /// Whether another member lies on the disk of `node`.
+    pub(crate) fn has_other_lanes(&self, node: NodeId) -> bool {
+        self.members_on(node).any(|it| it.node != node)
+    }
+
     /// Whether `node` is the only member of its shard.
     pub(crate) fn is_alone(&self, node: NodeId) -> bool {
         let own = self.members.iter().find(|member| member.node == node);

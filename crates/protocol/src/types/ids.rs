@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::util::tables::SmallVec;
+
 /// Declares an integer that cannot be mistaken for another.
 macro_rules! newtype {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -73,6 +75,18 @@ impl NodeId {
     pub const fn shares_disk_with(self, other: NodeId) -> bool {
         self.number() == other.number()
     }
+}
+
+/// How many disks these copies lie on. The lanes of one disk fail and go back together, so a rule that
+/// needs several copies counts this.
+pub(crate) fn count_disks(copies: impl Iterator<Item = NodeId>) -> usize {
+    let mut disks = SmallVec::<u32, 8>::new();
+    for copy in copies {
+        if !disks.contains(&copy.number()) {
+            disks.push(copy.number());
+        }
+    }
+    disks.len()
 }
 
 /// By the node first, so that every shard breaks a tie between two disks in the same way.

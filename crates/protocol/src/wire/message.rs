@@ -315,6 +315,8 @@ pub struct PeerStatus {
     pub disk: DiskSpeed,
     /// Whether a witness that can decide is within its reach.
     pub has_witness: bool,
+    /// Whether it is trusted, but does not know that of the other members on its disk.
+    pub awaits_lanes: bool,
     /// Given only by a trusted member of an established view.
     pub tail_limits: Vec<TailLimit>,
     /// The last two runs that it has heard of each other copy, from which a run can tell that it has

@@ -288,6 +288,7 @@ impl Validate for PeerStatus {
             full: _,
             disk: _,
             has_witness: _,
+            awaits_lanes: _,
             tail_limits: limits,
             heard_runs,
         } = self;
@@ -346,6 +347,7 @@ impl Validate for Report {
             reaches_other_site: _,
             met,
             joiners,
+            disk_shards,
             backlog: _,
             shutting_down: _,
             clean_exit: _,
@@ -357,7 +359,7 @@ impl Validate for Report {
         }
         at_most(trusted_members.len(), SHARD_MEMBERS_MAX).and(per_copy(laps))?;
         placement.validate().and(log_point.validate()).and(final_log_end.validate())?;
-        offered_log_end.validate()?;
+        offered_log_end.validate().and(per_copy(disk_shards))?;
         at_most(unheard_witnesses.len().max(cleared_by.len()), 1 << u8::BITS)?;
         sealed.map(|(_, log_point)| log_point).validate().and(lost.validate())?;
         active_config.validate().and(accepted.validate()).and(target.validate())
@@ -374,6 +376,7 @@ impl Validate for Announcement {
             inherits: _,
             decides: _,
             is_abandoned: _,
+            disk_trust: _,
             health_check: _,
             sealing,
             group_backlog: _,

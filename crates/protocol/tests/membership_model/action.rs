@@ -7,7 +7,7 @@
 use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
 use crate::node::NodeDisk;
-use crate::scenario::{NODES_MAX, Scenario};
+use crate::scenario::{NODES_MAX, Scenario, slot};
 use crate::witness::Wait;
 
 /// A witness may be rolled back to any of the first so many configurations.
@@ -80,11 +80,13 @@ pub(crate) enum Action {
     Write {
         omits: Option<NodeId>,
     },
+    WriteToSecondShard,
     /// It asks the others to go on without it.
     Shutdown(NodeId),
     BackUp(NodeId),
     /// As if the node had been backed up so many changes ago. Only a random walk does this.
     Recall(NodeId, u8),
+    /// Its other lane restarts too, and goes back with it if that has a backup.
     RestartNode(NodeId, NodeDisk),
 }
 
@@ -118,7 +120,8 @@ pub(crate) enum WitnessDisk {
 pub(crate) fn all(scenario: &Scenario) -> Vec<Action> {
     let nodes: Vec<_> = scenario.placements().iter().map(|placement| placement.node).collect();
     let mut actions = vec![Action::Write { omits: None }];
-    if nodes.len() == NODES_MAX {
+    actions.extend((scenario.lanes > 1).then_some(Action::WriteToSecondShard));
+    if scenario.sites.len() == NODES_MAX {
         actions.extend([false, true].map(|may_omit| Action::SetQuorum { may_omit }));
         for node in nodes.iter().copied() {
             let omits = Some(node);
@@ -150,6 +153,11 @@ fn of_witness(witness: WitnessId, scenario: &Scenario) -> Vec<Action> {
     actions
 }
 
+/// The other copies of its shard.
+fn peers_of(node: NodeId, nodes: &[NodeId]) -> impl Iterator<Item = &NodeId> {
+    nodes.iter().filter(move |peer| **peer != node && peer.lane() == node.lane())
+}
+
 fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
     let mut actions = vec![
         Action::DelayAnnouncement { from: witness, to: node },
@@ -157,11 +165,12 @@ fn between(node: NodeId, witness: WitnessId, nodes: &[NodeId]) -> Vec<Action> {
         Action::Announce { from: node, to: witness },
         Action::Disconnect(witness, node),
     ];
-    for suspects in (0..1 << nodes.len()).filter(|suspects| suspects >> node.0 & 1 == 0) {
+    let all: u8 = peers_of(node, nodes).map(|peer| 1 << slot(*peer)).sum();
+    for suspects in (0..=all).filter(|suspects| suspects & !all == 0) {
         let report = |pace| Action::Report { from: node, to: witness, suspects, pace };
         actions.extend([Pace::Prompt, Pace::Batched, Pace::Delayed].map(report));
     }
-    let seals = nodes.iter().filter(|peer| **peer != node).map(|peer| Sequel::Seal(*peer));
+    let seals = peers_of(node, nodes).map(|peer| Sequel::Seal(*peer));
     let sequels = [Sequel::Nothing, Sequel::Accept].into_iter().chain(seals);
     actions.extend(sequels.map(|then| Action::Rule { from: witness, to: node, then }));
     actions
@@ -171,7 +180,7 @@ fn of_node(node: NodeId, nodes: &[NodeId]) -> Vec<Action> {
     let mut actions =
         vec![Action::Trust(node), Action::Thaw(node), Action::Shutdown(node), Action::BackUp(node)];
     actions.push(Action::SetAside(node));
-    let peers = nodes.iter().filter(|peer| **peer != node);
+    let peers = peers_of(node, nodes);
     actions.extend(peers.map(|peer| Action::PeerStatus { from: *peer, to: node }));
     actions.extend([false, true].map(|resigns| Action::OpenView { with: node, resigns }));
     let disks = [NodeDisk::Intact, NodeDisk::Old, NodeDisk::Empty];

@@ -20,6 +20,8 @@ pub(crate) enum Violation {
     TwoWinners,
     /// A member that may serve, or be chosen as a survivor, lacks an acknowledged write.
     LostWrite,
+    /// A disk has both members and absent copies, although no two disks have lost anything.
+    PartedLanes,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -56,6 +58,7 @@ pub(crate) fn violation(world: &World, scenario: &Scenario) -> Option<Violation>
             && (newest.sole_site().is_none()
                 || scenario.flaw == Some(Flaw::Planted(Mutant::SetAsideSplit)))
     };
+    let has_member_on = |disk| newest.members.iter().any(|it| it.node.shares_disk_with(disk));
     if world.history.forked && !scenario.overlooks_forks {
         Some(Violation::Fork)
     } else if View::serving(world).any(|view| view.config.id != newest.id && !outlasts(view)) {
@@ -64,6 +67,8 @@ pub(crate) fn violation(world: &World, scenario: &Scenario) -> Option<Violation>
         || View::serving(world).any(is_behind)
     {
         Some(Violation::LostWrite)
+    } else if newest.absent.iter().any(|it| has_member_on(it.node)) {
+        Some(Violation::PartedLanes)
     } else {
         None
     }

@@ -3,7 +3,7 @@
 use twinsite_protocol::membership::{Announcement, Report};
 use twinsite_protocol::types::ids::{NodeId, WitnessId};
 
-use crate::scenario::NODES_MAX;
+use crate::scenario::{NODES_MAX, slot};
 use crate::shared::Shared;
 
 /// At most one message each way on each connection, by witness and node.
@@ -15,7 +15,7 @@ pub(crate) struct InFlight {
 
 impl Shared<InFlight> {
     pub(crate) fn report(&self, witness: WitnessId, node: NodeId) -> Option<Shared<Report>> {
-        self.reports[usize::from(witness.0)][node.0 as usize].clone()
+        self.reports[usize::from(witness.0)][slot(node)].clone()
     }
 
     pub(crate) fn announcement(
@@ -23,7 +23,7 @@ impl Shared<InFlight> {
         witness: WitnessId,
         node: NodeId,
     ) -> Option<Shared<Announcement>> {
-        self.announcements[usize::from(witness.0)][node.0 as usize].clone()
+        self.announcements[usize::from(witness.0)][slot(node)].clone()
     }
 
     pub(crate) fn with_report(
@@ -32,7 +32,7 @@ impl Shared<InFlight> {
         node: NodeId,
         new: Option<Shared<Report>>,
     ) -> Self {
-        self.with(|it| it.reports[usize::from(witness.0)][node.0 as usize] = new)
+        self.with(|it| it.reports[usize::from(witness.0)][slot(node)] = new)
     }
 
     pub(crate) fn with_announcement(
@@ -41,7 +41,7 @@ impl Shared<InFlight> {
         node: NodeId,
         new: Option<Shared<Announcement>>,
     ) -> Self {
-        self.with(|it| it.announcements[usize::from(witness.0)][node.0 as usize] = new)
+        self.with(|it| it.announcements[usize::from(witness.0)][slot(node)] = new)
     }
 
     pub(crate) fn without_reports_to(&self, witness: WitnessId) -> Self {

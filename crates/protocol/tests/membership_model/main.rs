@@ -18,6 +18,7 @@ mod both_restarted;
 mod check;
 mod former_witness;
 mod in_flight;
+mod lanes;
 mod node;
 mod scenario;
 mod script;

@@ -9,11 +9,11 @@ use twinsite_protocol::membership::{
 };
 use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::types::config::{Config, ConfigId, Seal, Term};
-use twinsite_protocol::types::ids::{Incarnation, NodeId, WitnessId};
+use twinsite_protocol::types::ids::{Incarnation, NodeId, ShardIndex, WitnessId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::position::{Index, Position};
 
-use crate::scenario::{Flaw, Scenario};
+use crate::scenario::{Flaw, Scenario, slot};
 use crate::shared::{Shared, memo};
 
 /// How many of its past disks a node keeps for a random walk.
@@ -38,6 +38,7 @@ struct Disk {
 pub(crate) struct Node {
     placement: Placement,
     flaw: Option<Flaw>,
+    lanes: u8,
     has_standby: bool,
     asks_witnesses: bool,
     watermark_lags: bool,
@@ -148,6 +149,7 @@ impl Node {
         Node {
             placement,
             flaw: scenario.flaw,
+            lanes: scenario.lanes,
             has_standby: scenario.witnesses > 1,
             asks_witnesses: scenario.asks_witnesses,
             watermark_lags: scenario.watermark_lags,
@@ -161,6 +163,10 @@ impl Node {
 
     pub(crate) fn id(&self) -> NodeId {
         self.placement.node
+    }
+
+    pub(crate) fn shard(&self) -> ShardIndex {
+        self.placement.shard
     }
 
     pub(crate) fn acceptor(&self) -> &Acceptor {
@@ -294,7 +300,8 @@ impl Node {
     fn testify(&self, suspects: u8) -> Report {
         let Acceptor { promised, active_config, accepted, reaccepted, image, .. } =
             self.acceptor().clone();
-        let members = self.acceptor().membership().into_iter().flat_map(|it| &it.members);
+        let members =
+            self.acceptor().membership().into_iter().flat_map(|it| it.members_of(self.shard()));
         let peers = members.map(|placement| placement.node).filter(|node| *node != self.id());
         Report {
             placement: self.placement,
@@ -318,7 +325,7 @@ impl Node {
             was_sealed: self.acceptor().was_sealed,
             is_founding: self.acceptor().promised.is_none(),
             answered: self.run.answered,
-            suspects: peers.clone().filter(|node| suspects >> node.0 & 1 == 1).collect(),
+            suspects: peers.clone().filter(|node| suspects >> slot(*node) & 1 == 1).collect(),
             has_sole_witness: self.run.witness_has_decided || !self.has_standby,
             can_go_back: self.run.earlier_promise.is_some(),
             unheard_witnesses: self
@@ -330,9 +337,10 @@ impl Node {
             cleared_by: self.run.cleared_by.iter().copied().collect(),
             omissions: self.omissions(),
             trusted_members: Default::default(),
-            reaches_other_site: false,
+            reaches_other_site: self.lanes > 1,
             met: peers.filter_map(|node| Some((node, *self.run.met.get(&node)?))).collect(),
             joiners: self.joiners().map(|it| (it, self.run.seals.get(&it).copied())).collect(),
+            disk_shards: (0..self.lanes.into()).map(ShardIndex).collect(),
             backlog: None,
             completeness: Default::default(),
             lost: Default::default(),

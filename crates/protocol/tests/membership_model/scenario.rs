@@ -1,20 +1,27 @@
 //! What is explored: a group, where it starts, and how much may happen to it.
 
 use twinsite_protocol::mutants::Mutant;
-use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::ids::{Lane, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 
 use crate::script::Script;
 
 pub(crate) const NODES_MAX: usize = 4;
 
+/// A copy's place among the [placements](Scenario::placements). Only a pair of nodes has lanes.
+pub(crate) fn slot(node: NodeId) -> usize {
+    node.number() as usize + 2 * usize::from(node.lane().0)
+}
+
 /// Overrides some of a scenario's bounds, as in `MODEL_BOUNDS="terms=3 delays=1"`.
 const OVERRIDES: &str = "MODEL_BOUNDS";
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Scenario {
-    /// The site of each node. The group has one shard, and prefers site a.
+    /// The site of each node. The group prefers site a.
     pub(crate) sites: &'static [Site],
+    /// Of each node. The group has a shard for each.
+    pub(crate) lanes: u8,
     pub(crate) witnesses: u8,
     pub(crate) start: Start,
     pub(crate) bounds: Bounds,
@@ -115,6 +122,7 @@ impl Scenario {
         let bounds = Bounds::default().with(bounds);
         Scenario {
             sites,
+            lanes: 1,
             witnesses,
             start,
             bounds,
@@ -158,9 +166,14 @@ impl Scenario {
     }
 
     pub(crate) fn placements(&self) -> Vec<Placement> {
-        let placement =
-            |(site, node): (&Site, _)| Placement { shard: ShardIndex(0), site: *site, node };
-        self.sites.iter().zip((0..).map(NodeId)).map(placement).collect()
+        let of_lane = |lane: u8| {
+            self.sites.iter().zip(0..).map(move |(site, number)| Placement {
+                shard: ShardIndex(lane.into()),
+                site: *site,
+                node: NodeId::new(number, Lane(lane)),
+            })
+        };
+        (0..self.lanes).flat_map(of_lane).collect()
     }
 }
 

@@ -6,7 +6,7 @@ use twinsite_protocol::types::ids::{NodeId, WitnessId};
 use crate::action::{Action, Pace, Sequel, WitnessDisk};
 use crate::check::{self, Violation};
 use crate::node::NodeDisk;
-use crate::scenario::{Bounds, Scenario, Start};
+use crate::scenario::{Bounds, Scenario, Start, slot};
 use crate::view::View;
 use crate::witness::Wait;
 use crate::world::World;
@@ -31,7 +31,8 @@ impl Script {
         let mut script =
             Script { scenario: *scenario, world: World::founded(scenario), violation: None };
         script.world.budget = Bounds::default().with(AMPLE).budget;
-        let all: Vec<_> = scenario.placements().iter().map(|placement| placement.node.0).collect();
+        let all: Vec<_> =
+            scenario.placements().iter().map(|placement| slot(placement.node) as u64).collect();
         if !matches!(scenario.start, Start::Founded) {
             script.talk(WITNESS, &all).meet(&all).talk(WITNESS, &all);
         }
@@ -56,8 +57,12 @@ impl Script {
         self
     }
 
+    pub(crate) fn id(&self, slot: u64) -> NodeId {
+        self.scenario.placements()[slot as usize].node
+    }
+
     fn each(&mut self, nodes: &[u64], action: impl Fn(NodeId) -> Action) -> &mut Self {
-        nodes.iter().fold(self, |script, node| script.offer(action(NodeId(*node))))
+        nodes.iter().fold(self, |script, node| script.offer(action(script.id(*node))))
     }
 
     pub(crate) fn report(&mut self, to: WitnessId, nodes: &[u64], suspects: u8) -> &mut Self {
@@ -92,7 +97,8 @@ impl Script {
     pub(crate) fn meet(&mut self, nodes: &[u64]) -> &mut Self {
         for from in nodes {
             let peers: Vec<_> = nodes.iter().copied().filter(|to| to != from).collect();
-            self.each(&peers, |to| Action::PeerStatus { from: NodeId(*from), to });
+            let from = self.id(*from);
+            self.each(&peers, |to| Action::PeerStatus { from, to });
         }
         self.each(nodes, |with| Action::OpenView { with, resigns: false })
             .each(nodes, Action::Trust)
@@ -105,8 +111,9 @@ impl Script {
             let announcement =
                 script.world.witnesses[usize::from(witness.0)].announcement(NodeId(0));
             let proposal = announcement.and_then(|announcement| announcement.proposal.clone());
-            proposal
-                .is_some_and(|it| it.members.iter().map(|it| it.node.0).eq(nodes.iter().copied()))
+            proposal.is_some_and(|it| {
+                it.members.iter().map(|it| slot(it.node) as u64).eq(nodes.iter().copied())
+            })
         };
         // The first round may only end an earlier health check or proposal.
         for _ in 0..2 {
@@ -155,15 +162,15 @@ impl Script {
     }
 
     pub(crate) fn write_without(&mut self, node: u64) -> &mut Self {
-        self.offer(Action::Write { omits: Some(NodeId(node)) })
+        self.offer(Action::Write { omits: Some(self.id(node)) })
     }
 
     pub(crate) fn confirm(&mut self, node: u64) -> &mut Self {
-        self.offer(Action::Confirm(NodeId(node)))
+        self.offer(Action::Confirm(self.id(node)))
     }
 
     pub(crate) fn back_up(&mut self, node: u64) -> &mut Self {
-        self.offer(Action::BackUp(NodeId(node)))
+        self.offer(Action::BackUp(self.id(node)))
     }
 
     pub(crate) fn restart(&mut self, nodes: &[u64], disk: NodeDisk) -> &mut Self {
@@ -176,7 +183,8 @@ impl Script {
 
     /// Whether exactly these members could acknowledge a write.
     pub(crate) fn is_serving(&self, nodes: &[u64]) -> bool {
-        View::serving(&self.world)
-            .any(|view| view.members(&self.world).map(|it| it.id().0).eq(nodes.iter().copied()))
+        View::serving(&self.world).any(|view| {
+            view.members(&self.world).map(|it| slot(it.id()) as u64).eq(nodes.iter().copied())
+        })
     }
 }

@@ -9,7 +9,7 @@ use twinsite_protocol::types::status::Rule;
 use crate::action::{self, Action, Pace};
 use crate::check::{self, Landmark, Violation};
 use crate::node::NodeDisk;
-use crate::scenario::{Bounds, Scenario};
+use crate::scenario::{Bounds, Scenario, slot};
 use crate::script::Script;
 use crate::trace;
 use crate::world::World;
@@ -60,20 +60,22 @@ pub(crate) fn step(
     action: Action,
     scenario: &Scenario,
 ) -> Option<(World, Option<Rule>)> {
-    let suspects_of = |node: NodeId| Some(scenario.restriction?.suspects[node.0 as usize]);
+    let suspects_of = |node: NodeId| Some(scenario.restriction?.suspects[slot(node)]);
     let is_ruled_out = match action {
         Action::Report { from, suspects, .. } => suspects_of(from).is_some_and(|it| it != suspects),
         Action::Write { omits: Some(node) } | Action::Readmit(node) => {
             scenario.restriction.is_some_and(|it| it.omittable != node)
         }
         Action::SetQuorum { .. } => scenario.restriction.is_some(),
-        _ => {
+        Action::RestartNode(node, disk) => world.harmed_lanes(node, disk).any(|lane| {
+            let action = Action::RestartNode(lane, disk);
             let forgets_proposal = scenario.asks_witnesses && forgets_newest(world, action);
             scenario.spares_lone_member
                 && !forgets_proposal
                 && (robs_lone_member(world, action)
                     || scenario.witnesses > 1 && forgets_lone_membership(world, action))
-        }
+        }),
+        _ => false,
     };
     let mut after = (!is_ruled_out).then(|| world.clone())?;
     let mut enacted = after.apply(action)?;
@@ -105,7 +107,11 @@ fn forgets_newest(world: &World, action: Action) -> bool {
     let Action::RestartNode(node, NodeDisk::Old) = action else { return false };
     world.node(node).backup().is_some_and(|backup| {
         let mut known = backup.active_config.iter().chain(&backup.accepted);
-        known.all(|it| it.id < world.history.newest().id && it.members.len() > 1)
+        known.all(|it| {
+            it.id < world.history.newest().id
+                && it.members.iter().any(|it| !it.node.shares_disk_with(node))
+                && it.members.len() > 1
+        })
     })
 }
 
@@ -119,7 +125,8 @@ fn robs_lone_member(world: &World, action: Action) -> bool {
     let restored =
         restored.filter(|config| world.history.chain.iter().any(|it| it.id == config.id));
     let mut configs = accepted.chain([world.history.newest()]).chain(restored);
-    configs.any(|config| config.members.iter().all(|placement| placement.node == node))
+    configs
+        .any(|config| config.members.iter().all(|placement| placement.node.shares_disk_with(node)))
 }
 
 /// Whether `action` rolls a node back to before a configuration of which it was the only member,
@@ -132,9 +139,10 @@ fn forgets_lone_membership(world: &World, action: Action) -> bool {
     world.history.chain.windows(2).any(|pair| {
         let (base, lone) = (&pair[0], &pair[1]);
         let is_older = |known: Option<&Config>| known.is_none_or(|known| known.id < lone.id);
-        let mut removed = base.members.iter().filter(|placement| placement.node != node);
+        let mut removed =
+            base.members.iter().filter(|placement| !placement.node.shares_disk_with(node));
         Some(lone.id) > newest_known
-            && lone.members.iter().all(|placement| placement.node == node)
+            && lone.members.iter().all(|placement| placement.node.shares_disk_with(node))
             && removed.all(|it| is_older(world.node(it.node).acceptor().active_config.as_ref()))
             && world.witnesses.iter().any(|witness| is_older(witness.proposer.active_config()))
     })

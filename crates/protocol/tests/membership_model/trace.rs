@@ -5,6 +5,7 @@ use twinsite_protocol::types::config::{Config, Term};
 use twinsite_protocol::types::ids::NodeId;
 
 use crate::action::Action;
+use crate::scenario::slot;
 use crate::world::World;
 
 pub(crate) fn show(action: Action, after: &World) -> String {
@@ -19,7 +20,7 @@ fn term(term: Term) -> String {
 /// A configuration is shown as `term.epoch[members]`.
 fn name(config: Option<&Config>) -> String {
     config.map_or("-".to_owned(), |config| {
-        let members: Vec<_> = config.members.iter().map(|placement| placement.node.0).collect();
+        let members: Vec<_> = config.members.iter().map(|placement| slot(placement.node)).collect();
         format!("{}.{}{members:?}", term(config.id.term), config.id.epoch)
     })
 }
@@ -27,7 +28,7 @@ fn name(config: Option<&Config>) -> String {
 fn describe(world: &World) -> String {
     let nodes = world.nodes().map(|node| {
         let it = node.acceptor();
-        let (id, promised) = (node.id().0, term(it.promised.unwrap_or_default()));
+        let (id, promised) = (slot(node.id()), term(it.promised.unwrap_or_default()));
         let (active_config, accepted) =
             (name(it.active_config.as_ref()), name(it.accepted.as_ref()));
         let flags = [

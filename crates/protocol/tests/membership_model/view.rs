@@ -2,7 +2,7 @@
 
 use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 
 use crate::node::Node;
 use crate::scenario::Flaw;
@@ -12,6 +12,7 @@ use crate::world::World;
 #[derive(Clone, Copy)]
 pub(crate) struct View<'a> {
     pub(crate) config: &'a Config,
+    pub(crate) shard: ShardIndex,
     pub(crate) omits: Option<NodeId>,
 }
 
@@ -22,7 +23,7 @@ impl<'a> View<'a> {
             let config = node.member_state()?;
             let omittable = config.members.iter().filter(|_| node.may_omit());
             let choices = omittable.map(|placement| Some(placement.node)).chain([None]);
-            let views = choices.map(move |omits| View { config, omits });
+            let views = choices.map(move |omits| View { config, shard: node.shard(), omits });
             Some(views.filter(move |view| view.members(world).next() == Some(node)))
         };
         world.nodes().filter_map(views_of).flatten().filter(|view| {
@@ -44,11 +45,11 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn has(self, node: NodeId) -> bool {
-        self.config.has(node) && self.omits != Some(node)
+        self.config.members_of(self.shard).any(|it| it.node == node) && self.omits != Some(node)
     }
 
     pub(crate) fn members(self, world: &'a World) -> impl Iterator<Item = &'a Shared<Node>> {
-        world.members(self.config).filter(move |node| self.omits != Some(node.id()))
+        world.members(self.config).filter(move |node| self.has(node.id()))
     }
 }
 

@@ -23,7 +23,7 @@ use twinsite_protocol::types::layout::Placement;
 use crate::action::{self, Action, Pace, Sequel};
 use crate::check::{self, Violation};
 use crate::node::{Node, NodeDisk, PAST_MAX};
-use crate::scenario::{Budget, Scenario};
+use crate::scenario::{Budget, Scenario, slot};
 use crate::script::Script;
 use crate::search::{Findings, step};
 use crate::shared::Shared;
@@ -220,7 +220,7 @@ impl Walker<'_> {
         while placements.len() > 1 && rng.random_bool(if is_faulty { 0.5 } else { 0.2 }) {
             placements.swap_remove(below(rng, placements.len()));
         }
-        let others = !placements.iter().map(|placement| 1 << placement.node.0).sum::<u8>();
+        let others = !placements.iter().map(|placement| 1 << slot(placement.node)).sum::<u8>();
         let suspects = if is_faulty && rng.random_bool(0.3) { 0 } else { others };
         let meets = !is_faulty || rng.random();
         let mute = (is_faulty && rng.random_bool(0.3)).then(|| pick(rng, &placements).node);
@@ -345,7 +345,7 @@ fn outline(world: &World) -> (u64, u64) {
             node.has_set_aside(),
         );
         let has_restarted =
-            world.witnesses.iter().any(|it| it.links[node.id().0 as usize] == Link::HalfOpen);
+            world.witnesses.iter().any(|it| it.links[slot(node.id())] == Link::HalfOpen);
         let disks = (disk(node.acceptor()), node.is_complete());
         FxBuildHasher.hash_one((disks, run, has_restarted))
     };

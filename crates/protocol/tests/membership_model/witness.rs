@@ -6,7 +6,7 @@ use twinsite_protocol::types::ids::{NodeId, WitnessId};
 use twinsite_protocol::types::status::Rule;
 use twinsite_protocol::types::time::WallTime;
 
-use crate::scenario::{NODES_MAX, Waiting};
+use crate::scenario::{NODES_MAX, Waiting, slot};
 use crate::shared::{Shared, memo};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -59,7 +59,7 @@ impl Witness {
 
     /// Any change to a connection ends what was said on it.
     pub(crate) fn relink(&mut self, node: NodeId, link: Link) {
-        self.links[node.0 as usize] = link;
+        self.links[slot(node)] = link;
         self.proposer = memo((self.proposer.clone(), node), |(proposer, node)| {
             proposer.with(|it| it.lose(*node))
         });
@@ -97,6 +97,6 @@ impl Witness {
     }
 
     fn is_connected(&self, node: NodeId) -> bool {
-        self.links[node.0 as usize] != Link::Down
+        self.links[slot(node)] != Link::Down
     }
 }

@@ -3,7 +3,7 @@
 use twinsite_protocol::membership::{Announcement, Proposer};
 use twinsite_protocol::mutants::Mutant;
 use twinsite_protocol::types::config::{Config, Seal};
-use twinsite_protocol::types::ids::{GroupId, NodeId, Site, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site, WitnessId};
 use twinsite_protocol::types::layout::{Layout, Resume, WhenStale};
 use twinsite_protocol::types::status::Rule;
 
@@ -11,7 +11,7 @@ use crate::action::{Action, Pace, Sequel, WitnessDisk};
 use crate::check::History;
 use crate::in_flight::InFlight;
 use crate::node::{Input, Node, NodeDisk};
-use crate::scenario::{Budget, Flaw, NODES_MAX, Scenario, Waiting};
+use crate::scenario::{Budget, Flaw, NODES_MAX, Scenario, Waiting, slot};
 use crate::shared::{Shared, memo};
 use crate::view::View;
 use crate::witness::{Link, Wait, Witness};
@@ -72,7 +72,7 @@ impl World {
     }
 
     pub(crate) fn node(&self, id: NodeId) -> &Shared<Node> {
-        self.nodes[id.0 as usize].as_ref().expect("the node has a placement")
+        self.nodes[slot(id)].as_ref().expect("the node has a placement")
     }
 
     pub(crate) fn members<'a>(
@@ -104,6 +104,7 @@ impl World {
                 self.restart_witness(witness, disk, higher_nonce)?;
             }
             Action::PeerStatus { from, to } => {
+                require(from.lane() == to.lane())?;
                 self.connect(from, to);
                 self.tell(to, Input::PeerStatus(self.node(from).clone()));
             }
@@ -116,12 +117,16 @@ impl World {
             Action::SetAside(node) => self.set_aside(node)?,
             Action::Thaw(node) => self.tell(node, Input::Thaw),
             Action::Write { omits } => _ = self.write(omits)?,
+            Action::WriteToSecondShard => _ = self.write_to(ShardIndex(1), None)?,
             Action::Shutdown(node) => {
                 spend(&mut self.budget.shutdowns)?;
                 self.tell(node, Input::Shutdown);
             }
             Action::BackUp(node) => {
-                let backups = self.nodes().filter(|node| node.has_backup()).count();
+                let backups = self
+                    .nodes()
+                    .filter(|it| it.has_backup() && !it.id().shares_disk_with(node))
+                    .count();
                 require(backups < self.budget.rollbacks.into() && !self.node(node).has_backup())?;
                 self.tell(node, Input::BackUp);
             }
@@ -131,7 +136,7 @@ impl World {
     }
 
     fn tell(&mut self, node: NodeId, input: Input) {
-        self.nodes[node.0 as usize] = Some(self.node(node).after(input));
+        self.nodes[slot(node)] = Some(self.node(node).after(input));
     }
 
     fn witness(&mut self, id: WitnessId) -> &mut Witness {
@@ -139,7 +144,7 @@ impl World {
     }
 
     fn link(&mut self, witness: WitnessId, node: NodeId) -> &mut Link {
-        &mut self.witness(witness).links[node.0 as usize]
+        &mut self.witness(witness).links[slot(node)]
     }
 
     fn step(&mut self, id: WitnessId, wait: Wait) -> Option<Rule> {
@@ -254,13 +259,13 @@ impl World {
     fn trust(&mut self, id: NodeId) -> Option<()> {
         let node = self.node(id);
         let config = node.member_state().filter(|_| !node.is_trusted() && !node.is_doubtful())?;
-        let peers = self.members(config).filter(|peer| peer.id() != id);
+        let peers = self.members(config).filter(|it| it.id() != id && it.shard() == node.shard());
         let heard = peers.filter(|peer| peer.acceptor().promised <= node.acceptor().promised);
         let is_behind =
             |it: &Node| it.is_member_of(config) && node.has_met(it) && node.may_match(it);
         let behind = heard.clone().filter(|peer| is_behind(peer)).count();
         let out = heard.filter(|peer| peer.is_out_of(config)).count();
-        let is_unrivalled = behind + out + 1 == config.members.len();
+        let is_unrivalled = behind + out + 1 == config.members_of(node.shard()).count();
         require(match node.may_be_omitted() {
             true => behind >= 2 || (behind == 1 && is_unrivalled),
             false => behind >= 2 || is_unrivalled || node.has(Flaw::Planted(Mutant::TrustLoneDisk)),
@@ -272,8 +277,8 @@ impl World {
     /// What a standing from one node to another means for omission, which takes four nodes.
     fn connect(&mut self, from: NodeId, to: NodeId) {
         let is_unbound = self.node(from).acceptor().accepted.is_none();
-        if self.nodes().count() == NODES_MAX && is_unbound && !self.node(to).has_heard_unbound(from)
-        {
+        let has_four = self.nodes().filter(|it| it.id().lane() == to.lane()).count() == NODES_MAX;
+        if has_four && is_unbound && !self.node(to).has_heard_unbound(from) {
             self.tell(from, Input::Reconnected(to));
             self.tell(to, Input::HeardUnbound(from));
         }
@@ -289,7 +294,7 @@ impl World {
             let is_unbound =
                 !peer.has_set_aside() || node.has(Flaw::Planted(Mutant::ConfirmBesideProposal));
             let consents =
-                is_unbound && peer.is_ready_in(config) && config.members.len() == NODES_MAX;
+                is_unbound && peer.is_ready_in(config) && config.has_two_a_site(node.shard());
             is_heard && (consents || (is_hasty && peer.is_member_of(config)))
         };
         let peers: Vec<_> = self.members(config).filter(confirms).map(|peer| peer.id()).collect();
@@ -336,9 +341,13 @@ impl World {
 
     /// Returns the members that have the write.
     fn write(&mut self, omits: Option<NodeId>) -> Option<Vec<NodeId>> {
-        let view = View::serving(self).find(|view| view.omits == omits)?;
+        self.write_to(ShardIndex(0), omits)
+    }
+
+    fn write_to(&mut self, shard: ShardIndex, omits: Option<NodeId>) -> Option<Vec<NodeId>> {
+        let view = View::serving(self).find(|view| (view.shard, view.omits) == (shard, omits))?;
         let members: Vec<_> = view.members(self).map(|node| node.id()).collect();
-        for node in self.nodes.iter_mut().flatten() {
+        for node in self.nodes.iter_mut().flatten().filter(|it| it.shard() == shard) {
             let is_included = members.contains(&node.id());
             if let Some(omitted) = omits.filter(|_| is_included) {
                 *node = node.after(Input::Omit(omitted));
@@ -437,6 +446,22 @@ impl World {
             NodeDisk::Old => &mut self.budget.rollbacks,
             NodeDisk::Empty => &mut self.budget.wipes,
         })?;
+        let lanes = self.nodes().filter(|it| it.id().shares_disk_with(node));
+        let harmed = Vec::from_iter(self.harmed_lanes(node, disk));
+        for lane in Vec::from_iter(lanes.map(|it| it.id())) {
+            self.restart_lane(lane, if harmed.contains(&lane) { disk } else { NodeDisk::Intact });
+        }
+        Some(())
+    }
+
+    /// The lanes that find `disk` when `node` does.
+    pub(crate) fn harmed_lanes(&self, node: NodeId, disk: NodeDisk) -> impl Iterator<Item = NodeId> {
+        let lanes = self.nodes().filter(move |it| it.id().shares_disk_with(node));
+        let harmed = lanes.filter(move |it| it.id() == node || (disk == NodeDisk::Old && it.has_backup()));
+        harmed.map(|it| it.id())
+    }
+
+    fn restart_lane(&mut self, node: NodeId, disk: NodeDisk) {
         self.tell(node, Input::Restart(disk));
         for witness in [0, 1].map(WitnessId) {
             self.in_flight = self.in_flight.with_announcement(witness, node, None);
@@ -444,7 +469,6 @@ impl World {
                 *self.link(witness, node) = Link::HalfOpen;
             }
         }
-        Some(())
     }
 }
 

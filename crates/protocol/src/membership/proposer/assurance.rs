@@ -100,9 +100,12 @@ impl Proposer {
     }
 }
 
-/// A promotion takes a copy of every shard, so all the copies of any one shard would show it.
+/// A promotion takes a copy of every shard, so all the copies of any one shard would show it. A copy is
+/// no more intact than the others on its disk.
 fn other_site_vouches(config: &Config, is_intact: impl Fn(NodeId) -> bool) -> bool {
     let Some(survivor) = config.sole_site() else { return false };
     let copies = || config.absent.iter().filter(|it| it.site != survivor);
+    let is_intact =
+        |node| copies().filter(|it| it.node.shares_disk_with(node)).all(|it| is_intact(it.node));
     copies().any(|one| copies().filter(|it| it.shard == one.shard).all(|it| is_intact(it.node)))
 }

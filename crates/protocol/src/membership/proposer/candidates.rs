@@ -138,7 +138,7 @@ impl Proposer {
     fn may_have_been_omitted(&self, base: &Config, report: &Report) -> bool {
         let peers = || self.peer_reports(base, report.placement);
         let is_ruled_out = peers().any(|it| it.fitness == Fitness::Trusted)
-            || peers().filter(|it| !it.is_out() && !it.damaged).count() >= 2;
+            || Report::count_disks(peers().filter(|it| !it.is_out() && !it.damaged)) >= 2;
         peers().any(|it| it.omissions.omitted.contains(&report.placement.node))
             || (report.omissions.may_be_omitted && !is_ruled_out)
     }

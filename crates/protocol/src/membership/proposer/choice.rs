@@ -6,6 +6,9 @@
 //! lacks a shard normally leaves as a whole. If no site is whole, the last resort is to keep part
 //! of each.
 //!
+//! A member that is dropped takes the other lanes of its disk along. They stay without it only if it has
+//! lost writes for good, and the other disks could not go on by themselves.
+//!
 //! Any choice made here is safe, provided that each shard keeps a trusted member, and that the
 //! members kept are a quorum.
 
@@ -27,48 +30,76 @@ pub(super) fn choose<'a>(
     config: &Config,
     answer: impl Fn(NodeId) -> Option<&'a Report>,
 ) -> Option<Choice> {
-    let answered =
-        config.members.iter().filter_map(|placement| Some((*placement, answer(placement.node)?)));
-    let is_omitted = |node| {
-        answered.clone().any(|(_, report)| report.omissions.omitted.contains(&node))
-            && !mutants::active(Mutant::KeepOmitted)
+    let answered = config.members.iter().filter_map(|it| Some((*it, answer(it.node)?)));
+    let answered: Vec<_> = answered.collect();
+    let omitted = answered.iter().flat_map(|(_, report)| &report.omissions.omitted).copied();
+    let omitted: Vec<_> = omitted.filter(|_| !mutants::active(Mutant::KeepOmitted)).collect();
+    let is_unfit = |node| answer(node).is_some_and(Report::is_out) || omitted.contains(&node);
+    let lesser_rule = if answered.len() < config.members.len() {
+        Rule::Silence
+    } else if config.members.iter().any(|it| is_unfit(it.node)) {
+        Rule::Unfit
+    } else {
+        Rule::Reissue
     };
-    let is_able = |(placement, report): &(Placement, &Report)| {
-        !report.is_out() && !is_omitted(placement.node)
-    };
-    let able: Vec<_> = answered.clone().filter(is_able).collect();
-    let lesser_rule = match config.members.iter().filter(|s| answer(s.node).is_some()).count() {
-        count if count < config.members.len() => Rule::Silence,
-        count if count > able.len() => Rule::Unfit,
-        _ => Rule::Reissue,
-    };
-    let staying: Vec<_> =
-        able.iter().copied().filter(|(_, report)| !report.shutting_down).collect();
+    let mut heard = without_disks(config, &answered, |node| answer(node).is_none());
+    let on_fit_disks = without_disks(config, &heard, is_unfit);
+    let choose = |able| choose_among(config, able, &answer, &omitted, lesser_rule);
+    heard.retain(|(it, _)| !is_unfit(it.node));
+    choose(&on_fit_disks).or_else(|| (heard.len() > on_fit_disks.len()).then(|| choose(&heard))?)
+}
+
+/// Those of `members` whose disks have no member that `leaves`.
+fn without_disks<'a>(
+    config: &Config,
+    members: &[(Placement, &'a Report)],
+    leaves: impl Fn(NodeId) -> bool,
+) -> Vec<(Placement, &'a Report)> {
+    let mut kept = members.to_vec();
+    for leaver in config.members.iter().filter(|it| leaves(it.node)) {
+        kept.retain(|(it, _)| !goes_with(it.node, leaver.node));
+    }
+    kept
+}
+
+fn goes_with(lane: NodeId, other: NodeId) -> bool {
+    lane == other || (lane.shares_disk_with(other) && !mutants::active(Mutant::RemoveLaneAlone))
+}
+
+fn choose_among<'a>(
+    config: &Config,
+    able: &[(Placement, &Report)],
+    answer: impl Fn(NodeId) -> Option<&'a Report>,
+    omitted: &[NodeId],
+    lesser_rule: Rule,
+) -> Option<Choice> {
+    let staying =
+        without_disks(config, able, |node| answer(node).is_some_and(|it| it.shutting_down));
     let is_out = |node| answer(node).is_some_and(Report::is_out);
     let quorum_from = |choice, any_site| {
-        with_quorum(config, choice, &able, is_out, any_site)
+        with_quorum(config, choice, able, is_out, any_site)
             .filter(|it| config.is_current_in(&it.members, &answer))
     };
     let quorum = |choice| quorum_from(choice, false);
     let handover = (staying.len() < able.len())
         .then(|| possible_winners(config, &staying, Rule::Handover).find_map(quorum));
-    let choice = handover
-        .flatten()
-        .or_else(|| possible_winners(config, &able, lesser_rule).find_map(quorum));
+    let choice =
+        handover.flatten().or_else(|| possible_winners(config, able, lesser_rule).find_map(quorum));
     // A member is omitted only if its own log allows that, so one whose log does not was rolled
     // back.
-    let is_rolled_back =
-        |node| is_omitted(node) && answer(node).is_some_and(|it| !it.omissions.may_be_omitted);
+    let is_rolled_back = |node| {
+        omitted.contains(&node) && answer(node).is_some_and(|it| !it.omissions.may_be_omitted)
+    };
     let is_behind = |node| is_out(node) || is_rolled_back(node);
-    let choice = choice.or_else(|| quorum(cross_sites(config, &able, is_behind, lesser_rule)?));
+    let choice = choice.or_else(|| quorum(cross_sites(config, able, is_behind, lesser_rule)?));
     let any_site = !mutants::active(Mutant::KeepQuorumInSite);
     choice.or_else(|| {
-        possible_winners(config, &able, lesser_rule).find_map(|it| quorum_from(it, any_site))
+        possible_winners(config, able, lesser_rule).find_map(|it| quorum_from(it, any_site))
     })
 }
 
-/// Adds a second member to each shard for which one is too few. The next change can remove it. In a
-/// group of several shards it comes from the same site if the other site is whole, unless `any_site` is
+/// Adds a second member to each shard for which one is too few. The next change can remove it. If its
+/// disk lacks some shard, it comes from the same site if the other site is whole, unless `any_site` is
 /// set. The group then takes no writes until that next change, so that the other site keeps its ordered image.
 fn with_quorum(
     config: &Config,
@@ -81,25 +112,34 @@ fn with_quorum(
     // No later term relies on a member that knows itself to be out, so it counts towards the quorum.
     let counts = |node| chosen.iter().any(|placement| placement.node == node) || is_out(node);
     let is_short = |placement: &&Placement| {
-        let is_alone = chosen.iter().filter(|it| it.shard == placement.shard).count() == 1;
+        let is_alone = chosen
+            .iter()
+            .filter(|it| it.shard == placement.shard)
+            .all(|it| it.node.shares_disk_with(placement.node));
         let may_be_omitted =
             able.iter().any(|(it, report)| it == *placement && report.omissions.may_be_omitted);
         (!config.keeps_enough_of(placement.shard, counts) || is_alone && may_be_omitted)
             && !mutants::active(Mutant::LoneSurvivorOfFour)
     };
+    let able: Vec<_> = able.iter().map(|(placement, _)| *placement).collect();
     for first in chosen.iter().filter(is_short) {
-        let may_stay = |placement: &Placement| {
+        let may_stay = |placement: &&Placement| {
             let stays_partial = !config.is_whole_at(placement.site)
                 && chosen.iter().any(|it| it.site == placement.site);
             any_site
                 || placement.site == first.site
                 || stays_partial
-                || chosen.iter().all(|it| it == first)
+                || config.is_covered_by(&able, |it| goes_with(it.node, placement.node))
         };
-        let others = able.iter().map(|(placement, _)| *placement).filter(may_stay);
-        let others =
-            others.filter(|placement| placement.shard == first.shard && placement != first);
-        choice.members.push(others.min_by_key(|placement| placement.site != first.site)?);
+        let is_second =
+            |it: &&Placement| it.shard == first.shard && !it.node.shares_disk_with(first.node);
+        if choice.members.iter().any(|it| is_second(&it)) {
+            continue;
+        }
+        let others = able.iter().filter(is_second).filter(may_stay);
+        let second = others.min_by_key(|placement| placement.site != first.site)?;
+        choice.members.retain(|it| !goes_with(it.node, second.node));
+        choice.members.extend(able.iter().filter(|it| goes_with(it.node, second.node)));
     }
     Some(choice)
 }
@@ -201,12 +241,18 @@ fn resolve_disputes(able: &[(Placement, &Report)], winner: Site) -> (Vec<Placeme
     // Of two members at one site, the more complete is better. Of two that are as complete, the best
     // is known to reach the other site, and the worst is known not to. A member finds that out only
     // while it has suspects.
-    let condition = |node| {
-        let report = able.iter().find(|(placement, _)| placement.node == node);
-        report.map(|(_, it)| (it.completeness, it.reaches_other_site, it.suspects.is_empty()))
+    let condition = |(_, it): &(Placement, &Report)| {
+        let is_trusted = it.fitness == Fitness::Trusted;
+        (is_trusted, it.completeness, it.reaches_other_site, it.suspects.is_empty())
     };
     let merit = |&Placement { site, node, .. }: &Placement| {
-        (site == winner, is_trusted(able, node), condition(node), std::cmp::Reverse(node))
+        let lanes = able.iter().filter(|(it, _)| goes_with(it.node, node));
+        (
+            site == winner,
+            lanes.map(condition).min(),
+            is_trusted(able, node),
+            std::cmp::Reverse(node),
+        )
     };
     let mut kept: Vec<Placement> = able.iter().map(|(placement, _)| *placement).collect();
     let mut dispute = None;
@@ -215,7 +261,9 @@ fn resolve_disputes(able: &[(Placement, &Report)], winner: Site) -> (Vec<Placeme
             let accused = kept.iter().copied().find(|placement| placement.node == *suspect);
             let Some(accused) = accused.filter(|_| kept.contains(accuser)) else { continue };
             let loser = std::cmp::min_by_key(*accuser, accused, merit);
-            kept.retain(|placement| *placement != loser);
+            // Two lanes of one disk have the same shard only while it moves between them.
+            let is_inside = accuser.node.shares_disk_with(accused.node);
+            kept.retain(|it| *it != loser && (is_inside || !goes_with(it.node, loser.node)));
             if accuser.site != accused.site {
                 dispute = Some(Rule::Preference);
             }

@@ -2,7 +2,7 @@
 //!
 //! A copy answers a health check only after a write to its disk, so no group is left to a copy
 //! whose disk has hung. The witness waits for every member that is connected, but only briefly for
-//! one that another member suspects. After a split, that short wait is the time that the preferred
+//! one whose disk has a suspect. After a split, that short wait is the time that the preferred
 //! site has to answer before the other site wins. A witness that has just started waits as briefly for a
 //! member that has yet to connect, if no other suspects it.
 
@@ -14,6 +14,7 @@ use crate::types::config::Config;
 use crate::types::ids::{NodeId, Site};
 use crate::types::layout::Placement;
 use crate::types::status::Rule;
+use crate::util::tables::SmallVec;
 
 impl Proposer {
     pub(super) fn start_health_check(&mut self) {
@@ -46,8 +47,10 @@ impl Proposer {
 
     pub(super) fn follow_health_check(&mut self, context: &StepContext) {
         let answered = |report: &Report| report.answered == self.health_check;
-        let suspected =
-            |node| self.members_present().any(|(_, r)| answered(r) && r.suspects.contains(&node));
+        let answers = self.members_present().filter(|(_, report)| answered(report));
+        let suspects: SmallVec<_, 16> =
+            answers.flat_map(|(_, report)| &report.suspects).copied().collect();
+        let suspected = |node| suspects.iter().any(|it| it.shares_disk_with(node));
         let excused = |node| match context.timeout {
             Timeout::None => false,
             Timeout::Grace => suspected(node),

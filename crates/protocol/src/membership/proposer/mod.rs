@@ -20,12 +20,13 @@
 //! `Preparing` is implemented in [`term`], `Stable` in [`stable`], `Checking` in [`health_check`]
 //! and `Proposed` in [`proposal`]. [`choice`] picks the members to keep after a health check. A
 //! [`promotion`] goes straight to `Proposed`, with the site's [`candidates`]. No term starts before
-//! the witness has [`assurance`].
+//! the witness has [`assurance`]. The [`lanes`] of one disk are kept together.
 
 mod assurance;
 mod candidates;
 mod choice;
 mod health_check;
+mod lanes;
 mod promotion;
 mod proposal;
 mod stable;
@@ -292,6 +293,7 @@ impl Proposer {
             group_backlog: self.group_backlog(node),
             lost: self.lost_sectors_for(node),
             laps: self.laps_for(node),
+            disk_trust: self.disk_trust(node),
             watermark: None,
             tail_limit: None,
             inherits: self.inheriting(),

@@ -105,7 +105,8 @@ impl Proposer {
                 fed.then_some((placement, *seal))
             })
         });
-        choice::admissible(active_config, offers.collect(), self.has_ordered_image(active_config))
+        let offers = self.of_whole_disks(active_config, &Vec::from_iter(offers));
+        choice::admissible(active_config, offers, self.has_ordered_image(active_config))
     }
 
     /// Whether the site that is out may still have an image of every shard from the moment when it
@@ -121,10 +122,9 @@ impl Proposer {
     /// The backlog of the whole group, to send to `member`. A shard needs only one copy at the
     /// absent site, so its smallest backlog counts.
     pub(super) fn group_backlog(&self, member: NodeId) -> Option<GroupBacklog> {
-        let active_config = self
-            .active_config
-            .as_ref()
-            .filter(|it| it.has(member) && self.has_ordered_image(it))?;
+        let active_config = self.active_config.as_ref().filter(|it| {
+            it.has(member) && (self.has_ordered_image(it) || self.awaits_a_whole_disk(it))
+        })?;
         let backlog = |placement: Placement| self.present(placement.node)?.backlog;
         active_config.members.iter().copied().find_map(backlog)?;
         let shards: BTreeSet<_> =

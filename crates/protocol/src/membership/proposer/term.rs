@@ -14,7 +14,7 @@
 //! 3. **It picks the open proposal with the latest term.** A proposal belongs to the latest term in
 //!    which a member accepted it. It is void if a member never accepted it. An old disk may deny what
 //!    it did accept, so a denial counts only if it comes from the incarnation that was asked, or if
-//!    two members deny, or if the author knows of nothing newer and nobody has accepted the proposal again.
+//!    two disks deny, or if the author knows of nothing newer and nobody has accepted the proposal again.
 //!    Until the proposal is known to be void or to have been accepted by all, the witness waits.
 //! 4. **It has that proposal accepted again in this term,** and only then makes it active. This is
 //!    the second phase of Paxos. It makes every later term pick the same proposal in step 3.
@@ -365,9 +365,13 @@ impl Proposer {
                     && it.active_config_id() == self.active_config.as_ref().map(|it| it.id))
         };
         let denials = self.denials(proposal);
+        let recent = denials.iter().filter(is_recent).copied();
+        let deniers = match mutants::active(Mutant::VoidOnOneDisk) {
+            true => recent.count(),
+            false => Report::count_disks(recent),
+        };
         let suffices = |it: &&Report| self.is_ours(proposal) || !may_have_forgotten(it);
-        denials.iter().filter(is_recent).count() >= 2
-            || (!is_inherited && denials.iter().any(suffices))
+        deniers >= 2 || (!is_inherited && denials.iter().any(suffices))
     }
 
     /// Whether a health check renews what this copy says of its trust and of the witnesses. Only a member

@@ -64,6 +64,7 @@ impl Replica {
     /// whose lease it needs.
     fn is_backed(&self, config: &Config, shard: ShardIndex, behind: impl Fn(Peer) -> bool) -> bool {
         self.trust == Fitness::Trusted
+            && !self.awaits_lanes
             && self.view.as_ref().is_some_and(OpenView::is_established)
             && self.participants(config).all(|peer| behind(peer.id()))
             && self.is_seen_from_outside(config, shard, behind)
@@ -136,7 +137,7 @@ impl Replica {
     }
 
     fn route(&mut self, cx: &mut Cx) -> Route {
-        let Some(config) = cx.membership().filter(|_| self.trust != Fitness::Doubtful) else {
+        let Some(config) = cx.membership().filter(|it| !self.is_doubtful(it)) else {
             return Route::Closed;
         };
         let up = |peer| cx.shared.connections.is_up(peer);
@@ -239,7 +240,7 @@ impl Replica {
             self.other_site(durable.placement.site).any(|peer| shared.connections.is_up(peer));
         ReplicaState::Waiting(match self.trust {
             _ if shared.connections.is_withdrawn() => Wait::Disk,
-            Fitness::Doubtful => Wait::Promotion,
+            _ if self.is_doubtful(config) => Wait::Promotion,
             Fitness::Trusted if absent.is_empty() && config.is_crossed() && !is_linked => {
                 Wait::OtherSite
             }

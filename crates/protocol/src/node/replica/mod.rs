@@ -99,6 +99,8 @@ pub(super) struct Replica {
     trust: Fitness,
     /// Whether that trust rests on nothing but the copy's own disk.
     self_vouched: bool,
+    /// Whether the copy is trusted, but does not know that of the other members on its disk.
+    awaits_lanes: bool,
     view_nonce: ViewNonce,
     /// The status that was last sent to the peers.
     peer_status: Option<PeerStatus>,
@@ -151,6 +153,7 @@ impl Replica {
             omission: Omission::default(),
             trust: Fitness::Unvouched,
             self_vouched: false,
+            awaits_lanes: false,
             view_nonce: shared.new_view_nonce(),
             peer_status: None,
             view: None,
@@ -248,6 +251,7 @@ impl Replica {
         self.follow_promise(cx);
         self.seek_confirmation(cx);
         self.seek_trust(cx);
+        self.follow_lanes(cx);
         self.forget_former_witnesses(cx);
         self.forget_omissions(cx);
         self.choose_omission(cx);

@@ -253,6 +253,7 @@ impl Replica {
             // the loss of a witness does not make every copy resend its status.
             has_witness: self.proposer_client.has_witness()
                 || !cx.membership().is_some_and(|it| it.has_two_a_site(cx.durable.placement.shard)),
+            awaits_lanes: self.awaits_lanes,
             tail_limits: self.tail_limits(cx),
             heard_runs: self.peers.iter().flat_map(|peer| peer.runs.iter().copied()).collect(),
         };
@@ -303,6 +304,8 @@ impl Replica {
         };
         let outside_of = acceptor.active_config.iter().filter(|_| cx.membership().is_none());
         let trusted_members = outside_of.flat_map(|config| self.peers.trusted_in(config)).collect();
+        let wanted = cx.durable.layout.placements.iter().filter(|_| cx.membership().is_none());
+        let on_disk = wanted.filter(|it| it.node.shares_disk_with(cx.shared.id));
         let hands_over = self.shutting_down || self.leaves_for_lack_of_room(cx);
         // A copy with a slow disk may be removed before it has answered, so its exit is never clean.
         let shutting_down =
@@ -346,6 +349,7 @@ impl Replica {
             reaches_other_site,
             met,
             joiners: self.sources.offers(),
+            disk_shards: on_disk.map(|it| it.shard).collect(),
             backlog: self.sources.backlog(),
             shutting_down,
             clean_exit: hands_over && may_exit_cleanly(cx.durable),

@@ -34,14 +34,19 @@
 //! that the other corroborates. That site then has no other member to wait for.
 //!
 //! An unvouched member waits for the others, and a doubtful one for the operator.
+//!
+//! A disk that has gone back may show it in one lane only. So a lane that has come to be trusted serves
+//! only once the witness says that all the members on its disk are, or a peer that serves has no more.
 
 use super::Replica;
-use crate::membership::Fitness;
+use crate::membership::{DiskTrust, Fitness};
 use crate::mutants::{self, Mutant};
 use crate::node::Step;
+use crate::node::peers::PeerReplica;
 use crate::node::shared::Cx;
 use crate::types::config::Config;
-use crate::types::ids::Site;
+use crate::types::ids::count_disks;
+use crate::types::layout::Placement;
 use crate::types::position::{Index, Position};
 use crate::util::tables::SmallVec;
 use crate::wire::message::{Credit, MemberState, QuorumState};
@@ -159,6 +164,32 @@ impl Replica {
         if self.trust == Fitness::Trusted && cx.durable.damage.exists() {
             cx.record(Step::Vouched);
         }
+        self.awaits_lanes = self.trust == Fitness::Trusted;
+    }
+
+    /// Whether only an operator can vouch for this member, or for another on its disk.
+    pub(super) fn is_doubtful(&self, config: &Config) -> bool {
+        self.trust == Fitness::Doubtful || self.disk_trust(config) == DiskTrust::Doubtful
+    }
+
+    fn disk_trust(&self, config: &Config) -> DiskTrust {
+        self.proposer_client.announcement_on(config).map_or(DiskTrust::Unknown, |it| it.disk_trust)
+    }
+
+    pub(super) fn follow_lanes(&mut self, cx: &Cx) {
+        let Some(config) = cx.membership().filter(|it| it.has_other_lanes(cx.shared.id)) else {
+            self.awaits_lanes = false;
+            return;
+        };
+        let may_serve = |peer: &PeerReplica| {
+            peer.is_trusted_in(config)
+                && peer.peer_status.as_ref().is_some_and(|it| !it.awaits_lanes)
+        };
+        self.awaits_lanes = match self.disk_trust(config) {
+            DiskTrust::Trusted => false,
+            DiskTrust::Doubtful => true,
+            DiskTrust::Unknown => self.awaits_lanes && !self.peers.members(config).any(may_serve),
+        } && !mutants::active(Mutant::TrustLaneAlone);
     }
 
     /// Compares this copy's log with the other members'. Every member that was not omitted holds
@@ -167,8 +198,8 @@ impl Replica {
     fn evidence(&self, cx: &Cx, config: &Config, watermark: Option<Index>) -> Evidence {
         let (mut unheard, mut outdone) = (false, false);
         let mut may_omit = cx.durable.quorum() != QuorumState::All;
-        // The sites of the peers whose logs look whole and are no newer, and how many are trusted.
-        let (mut whole, mut trusted) = (SmallVec::<Site, 4>::new(), 0);
+        // The peers whose logs look whole and are no newer, and how many are trusted.
+        let (mut whole, mut trusted) = (SmallVec::<Placement, 4>::new(), 0);
         for peer in self.peers.members(config) {
             match peer.member_state(config) {
                 Some(MemberState::Out) => {}
@@ -188,7 +219,7 @@ impl Replica {
                     // time. Ours is at least as new, so it shows any change up to that time too.
                     if credit == Credit::Trusted || meets_watermark {
                         may_omit |= quorum != QuorumState::All;
-                        whole.push(peer.placement.site);
+                        whole.push(peer.placement);
                     }
                 }
             }
@@ -197,7 +228,8 @@ impl Replica {
         let is_unrivalled = !unheard && !outdone;
         if may_omit {
             let needed = if mutants::active(Mutant::TrustOmitted) { 1 } else { 2 };
-            return match whole.len() + usize::from(is_whole) {
+            let logs = whole.iter().map(|it| it.node).chain(is_whole.then_some(cx.shared.id));
+            return match count_disks(logs) {
                 _ if trusted >= needed => Evidence::Vouched,
                 logs if logs > needed || (logs == 2 && is_unrivalled) => Evidence::Corroborated,
                 _ if is_unrivalled => Evidence::Inconclusive,
@@ -206,7 +238,7 @@ impl Replica {
         }
         let trusts_own_site = (!whole.is_empty() && mutants::active(Mutant::TrustSibling))
             || mutants::active(Mutant::TrustLoneDisk);
-        if whole.iter().any(|site| *site != cx.durable.placement.site)
+        if whole.iter().any(|it| it.site != cx.durable.placement.site)
             || (trusts_own_site && is_whole && watermark.is_some() && unheard && !outdone)
         {
             Evidence::Corroborated

@@ -13,6 +13,7 @@ use crate::node::shared::Cx;
 use crate::types::config::{Config, Seal};
 use crate::types::extent::Extent;
 use crate::types::ids::{NodeId, VolumeId};
+use crate::types::layout::Placement;
 use crate::types::resync::Attempt;
 use crate::types::status::{ResyncState, ResyncStatus};
 use crate::types::store::Answer;
@@ -149,8 +150,11 @@ impl Sources {
                 let mut lockstep = source.lockstep.take().unwrap_or_default();
                 lockstep.group_backlog =
                     announcement.and_then(|announcement| announcement.group_backlog);
-                source.lockstep =
-                    (sharded && !config.has_site(peer.placement.site)).then_some(lockstep);
+                let joins_too =
+                    |it: Placement| it.node.shares_disk_with(joiner) && !config.has(it.node);
+                let needs_every_shard = !config.has_site(peer.placement.site)
+                    || config.is_covered_by(&cx.durable.layout.placements, joins_too);
+                source.lockstep = (sharded && needs_every_shard).then_some(lockstep);
                 if let Some(seal) = source.seal().filter(|_| readmits == Some(joiner)) {
                     let message = Box::new(ResyncMessage::Readmit(seal));
                     cx.send(joiner, GroupMessage::Resync(source.attempt, message));

@@ -16,7 +16,11 @@ pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -
     }
     for member in &new.members {
         let lanes = || scenario.topology.lanes_of(member.node);
-        let is_parted = |it: &Config| lanes().any(|n| it.has(n)) && !lanes().all(|n| it.has(n));
+        let shard = |lane| evidence.placement(group, lane).shard;
+        let is_parted = |config: &Config| {
+            let held = || lanes().filter(|it| config.has(*it)).map(shard);
+            held().count() > 0 && !lanes().all(|lane| held().any(|it| it == shard(lane)))
+        };
         let is_behind = |lane| {
             evidence.harmed.contains(&(lane, group))
                 || evidence.omitted.contains_key(&(lane, group))

@@ -91,6 +91,7 @@ fn report(copy: &Acceptor, index: u64) -> Report {
         reaches_other_site: false,
         met: SmallVec::new(),
         joiners: Vec::new(),
+        disk_shards: Default::default(),
         backlog: None,
         completeness: Default::default(),
         lost: Default::default(),
