@@ -382,7 +382,9 @@ fn assert_fits(command: &Command, outcome: &Outcome) {
         (Command::Map(extent, _), Outcome::Map(runs)) => {
             (1..=u128::from(extent.len)).contains(&runs.iter().map(|it| u128::from(it.len)).sum())
         }
-        (Command::Write(..) | Command::Change(..), Outcome::Written) => true,
+        (Command::Write(..), Outcome::Written) => true,
+        (Command::Change(change), Outcome::Written) => !change.is_described(),
+        (Command::Change(change), Outcome::Described(_)) => change.is_described(),
         _ => false,
     };
     assert!(fits, "{command:?} was answered with {outcome:?}");
