@@ -11,7 +11,7 @@ The manager has to show that, and to stay off the path by which a guest takes ov
 | Which shared volumes does `doctor` warn of? | Those whose access nobody has set. | All: a journal would be a warning for ever. |
 | When does the warning of a fenced writer end? | At the next holder, release or setting of the access. | When that writer leaves: a tool that fails exits before anybody looks. |
 
-**What went.** Gateways no longer know a volume's access or size. So `pass_given_up_epochs`, the delayed word of a sharing, the record of growths and the dating of the directory are gone, with their six tests.
+**What went.** Gateways no longer know a volume's access or size. So `pass_given_up_epochs`, the delayed word of a sharing, the record of growths and the dating of the directory are gone, with their tests.
 The catalog no longer saves each takeover.
 
 **Attachments.** The log refuses an attachment that is dated by a detachment which it lacks. `volume attach` and `volume detach` therefore first send it any detachment of that name which only a gateway remembers.
@@ -29,3 +29,6 @@ The scripts and scenarios that stood for a guest by an anonymous TCP client now 
 - A fenced guest may be refused in its handshake, and a detached one cannot read. The audit therefore has another client show that the guest's site serves, and then waits until the guest has been answered.
 - Detached guests, and those of a deleted volume, now reconnect too. Before, that would have let them in.
 - The promotion no longer waits until the manager has heard of the takeover.
+- A handshake now waits for the shard, so `host_reconnects` ends its fault while the host is still connecting.
+
+Each of the ten scripts in `checks/guests` shows its harm with `GUESTS=anonymous`, three of them on 0.3.
