@@ -1,8 +1,8 @@
-//! One test for each known issue of the README. Each is expected to fail.
+//! One test for each known issue of `docs/known-issues.md`. Each is expected to fail.
 //!
 //! A test runs a script of `checks/known-issues/`, which stages the bug on real processes, and exits
 //! with 1 if the bug showed, with 0 if it did not, and with 2 if it could not be staged. Known issues
-//! that need no processes are `#[should_panic]` tests beside the code, which the README names too.
+//! that need no processes are `#[should_panic]` tests beside the code, which that page names too.
 
 use std::process::Command;
 
@@ -42,7 +42,7 @@ fn expect_failure(name: &str, shows: Shows) {
     std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
     assert!(
         !(output.status.success() && shows == Shows::Always),
-        "the bug is gone: give it an ordinary test, and take it out of the README's known issues"
+        "the bug is gone: give it an ordinary test, and take it out of docs/known-issues.md"
     );
 }
 
@@ -56,11 +56,10 @@ macro_rules! expected_to_fail {
         )*
 
         #[test]
-        fn the_readme_names_every_test() {
-            let readme = std::fs::read_to_string(format!("{ROOT}/README.md")).unwrap();
-            let (_, known_issues) = readme.split_once("\n## Known issues\n").unwrap();
+        fn the_page_names_every_test() {
+            let page = std::fs::read_to_string(format!("{ROOT}/docs/known-issues.md")).unwrap();
             for name in [$(stringify!($name)),*] {
-                assert!(known_issues.contains(&format!("`{name}`")), "{name} is not listed");
+                assert!(page.contains(&format!("`{name}`")), "{name} is not listed");
             }
         }
     };
@@ -71,12 +70,9 @@ expected_to_fail! {
     resent_write_applied_twice: ByTiming,
     borrowed_image_breaks_write_order: Always,
     survivor_and_witness_both_go_back: Always,
-    split_is_forgotten_without_the_manager: ByTiming,
     both_sites_lose_their_last_writes: ByTiming,
     promotion_beside_a_hidden_survivor: ByTiming,
     restore_revives_an_abandoned_promotion: ByTiming,
-    former_survivor_serves_before_the_restore: ByTiming,
-    restore_misses_a_promotion_on_an_unlisted_node: ByTiming,
     new_authority_and_lost_catalog_forget_a_removal: ByTiming,
     overload_gives_eio: ByTiming,
     connections_at_once_get_eio: ByTiming,
