@@ -33,3 +33,4 @@ mod standby;
 mod stopped_clock;
 mod survivor;
 mod trust;
+mod unsure_witness;
