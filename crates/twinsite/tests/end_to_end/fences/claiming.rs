@@ -70,6 +70,7 @@ fn a_mistaken_claim_or_name_says_what_to_do_and_fences_nobody() {
 
     let (start, _) = holder.export.rsplit_once('-').unwrap();
     for (name, words) in [
+        ("journal/db1", "twinsite claim journal/db1"),
         ("v~1", "twinsite claim"),
         (&format!("{start}-ffffff"), "twinsite claim"),
         (&holder.export.replace("v~", "journal~"), "twinsite claim"),

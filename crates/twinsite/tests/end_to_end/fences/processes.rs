@@ -83,6 +83,22 @@ fn a_gateway_that_has_lost_its_records_refuses_the_processes_that_are_older() {
     writer(&lab, Way::Process, "a", 2);
 }
 
+/// The gateway takes itself for newly installed.
+#[test]
+#[should_panic(expected = "it has taken the volume back")]
+fn known_issue_a_gateway_that_loses_its_records_and_its_disk_revives_a_fenced_process() {
+    let lab = Lab::with_volume("8MiB");
+    let (replaced, _connection) = writer(&lab, Way::Process, "a", 0);
+    let _holder = writer(&lab, Way::Process, "b", 1);
+    control(&lab, &["kill a-gateway-0", "wipe a-gateway-0"]);
+    fs::remove_dir_all(lab.path("lab/run/a-gateway-0")).unwrap();
+    lab.control("start a-gateway-0").succeeds();
+    let probe = Host::start(&lab, Way::Anonymous, "a", "v");
+    eventually("the gateway knows the volume", || probe.try_connect().is_ok());
+    let writes = replaced.try_connect().is_ok_and(|mut again| write(&mut again, 2).is_ok());
+    assert!(!writes, "it has taken the volume back");
+}
+
 #[test]
 fn a_process_is_recorded_before_it_is_served_and_forgotten_once_it_has_ended() {
     let lab = Lab::with_volume("8MiB");

@@ -90,6 +90,9 @@ impl NbdBackend {
                 self.connect_process(&target, seat, (process, text.into())).await
             }
             (None, Origin::Unix(None)) => Err(Refusal::Other(HIDDEN.into())),
+            (None, _) if seat.is_some() => Err(Refusal::Other(format!(
+                "over TCP a seat needs a grant; use the name that `twinsite claim {name}` prints"
+            ))),
             (None, Origin::Tcp(_) | Origin::Stream) => {
                 self.connect_as(&target, Identity::Anonymous).await
             }
