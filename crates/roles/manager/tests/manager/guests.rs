@@ -124,3 +124,14 @@ fn a_backup_of_0_3_is_restored_with_each_volume_as_it_was() {
     assert!(volumes.iter().all(|it| it.fenced.is_empty() == (it.access == Access::Shared)));
     assert!(volumes.iter().all(|it| it.shared_by_default == (it.access == Access::Shared)));
 }
+
+#[test]
+fn every_name_but_a_known_gateway_s_is_detached_as_a_host() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let gateway = lab.client.roles().unwrap().gateways.remove(0).name;
+    for (detached, is_host) in [(gateway.as_str(), false), ("other", true)] {
+        lab.client.attach(&name("v"), &name(detached)).unwrap();
+        lab.client.detach(&name("v"), &name(detached)).unwrap();
+        assert_eq!(in_log(&lab, |it| it.policy.has_detached_host), is_host);
+    }
+}
