@@ -26,3 +26,5 @@ The full tests then showed that the fix had [made handshakes slow](new-slow-hand
 Release 0.4 drops the manager's word, and with it both remainders and [the closed connection](new-growth-closes-a-connection.md). A grant needs the shard in the handshake anyway, and the directory no longer has a size.
 A handshake waits out a failover as a request does, and is refused when a request would be. So **no client can connect while no current copy serves its site**, even if the manager answers. QEMU tries again by itself, and open connections stay open.
 The tests are `a_handshake_names_the_shards_size_or_none` and `a_handshake_names_the_shards_size_or_fails_although_the_volume_is_listed`. They replace those above.
+The audit's stampedes and scenarios of rot, and several end-to-end tests, connected at a site that did not serve and expected an error for the request. They now also take the refusal of the handshake. That asks no less of the nodes,
+because 0.3 too sent such a connection's first request only after the shard had named the size.

@@ -56,7 +56,7 @@ fn a_full_node_that_cannot_leave_has_writes_refused_until_a_volume_is_deleted() 
         assert!(end < 256 * MIB, "b-node-0 has taken more than its disk holds");
         junk.write(end, &noise(end, MIB)) == Err(Failure::Refused(ENOSPC))
     });
-    lab.admin("volume delete junk").succeeds();
+    lab.admin("volume delete junk --force").succeeds();
     let data = lab.fill("a", "v", 0, MIB);
     lab.expect_contents("b", "v", &data);
 }

@@ -65,7 +65,14 @@ pub(super) fn stampede(stage: &mut Stage) -> Result<()> {
         write_everywhere(&mut connect(stage, wave)?)?;
     }
     for wave in losers.chunks(width) {
-        write_once(connect(stage, wave)?.iter_mut().collect());
+        let mut accepted = Vec::new();
+        for &(volume, site) in wave {
+            let mut client = Client::new(&stage.recorder, site, volume);
+            if eventually("an answer to a handshake", || Ok(client.connect_if_served()?))? {
+                accepted.push(client);
+            }
+        }
+        write_once(accepted.iter_mut().collect());
     }
     for group in stage.recorder.group_ids() {
         stage.owed_by(group, Rule::OneWinner, cut.after);
