@@ -264,7 +264,8 @@ fn can_rise(counter: u64) -> bool {
 }
 
 fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
-    let FencePolicy { revoked, access, has_detached_host: _, release, barred: _ } = &volume.fence;
+    let FencePolicy { revoked, access, has_detached_host: _, release, barred: _, barred_as_of: _ } =
+        &volume.fence;
     let attachments = volume.hosts.values().map(|epoch| epoch.0);
     [revoked.bound().0, access.epoch.0, release.serial].into_iter().chain(attachments)
 }
@@ -347,6 +348,14 @@ fn plan(
     restored_states
         .iter_mut()
         .for_each(|(group, last_known)| *last_known = last_known_states.remove(group));
+    // The catalog vouches for a group from the moment at which it lists it, so it must know its past by then.
+    for (group, last_known) in &restored_states {
+        if state.wanted.get(*group).is_none()
+            && state.reports.serving_copies(*group).next().is_none()
+        {
+            edits.extend(last_known.clone().map(|it| Edit::Put(Record::LastKnown(*group, it))));
+        }
+    }
     Ok((edits, (restored, restored_states)))
 }
 
