@@ -139,7 +139,7 @@ impl FromStr for Role {
                     Role::Node(site.parse().ok()?, NodeId(id.parse::<u32>().ok()?.into()))
                 }
                 ["gateway", site, id] => {
-                    Role::Gateway(site.parse().ok()?, GatewayId(id.parse().ok()?))
+                    Role::Gateway(site.parse().ok()?, GatewayId(id.parse::<u32>().ok()?.into()))
                 }
                 ["witness", id] => Role::Witness(WitnessId(id.parse().ok()?)),
                 ["manager"] => Role::Manager,

@@ -73,7 +73,7 @@ fn hello() -> impl Strategy<Value = Hello> {
     let peer = || {
         prop_oneof![
             (0..1u64 << 40).prop_map(|id| Peer::Node(NodeId(id))),
-            any::<u32>().prop_map(|id| Peer::Gateway(GatewayId(id))),
+            (0..1u64 << 40).prop_map(|id| Peer::Gateway(GatewayId(id))),
             any::<u8>().prop_map(|id| Peer::Witness(WitnessId(id))),
         ]
     };

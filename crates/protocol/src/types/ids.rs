@@ -23,8 +23,9 @@ newtype! {
     Lane(u8)
 }
 newtype! {
-    /// A gateway. At most one process runs under this name at a time.
-    GatewayId(u32)
+    /// One lane of a gateway, laid out like a [`NodeId`]. At most one process runs under a number at a
+    /// time. Only connections name a lane: logs and certificates name the [process](GatewayId::process).
+    GatewayId(u64)
 }
 newtype! {
     /// A witness. The lowest is tried first and the others are standbys.
@@ -81,6 +82,26 @@ impl std::fmt::Display for NodeId {
             Lane(0) => write!(f, "{}", self.number()),
             Lane(lane) => write!(f, "{}.{lane}", self.number()),
         }
+    }
+}
+
+impl GatewayId {
+    /// The number by which the operator knows the gateway.
+    pub const fn number(self) -> u32 {
+        self.0 as u32
+    }
+
+    pub const fn lane(self) -> Lane {
+        Lane((self.0 >> u32::BITS) as u8)
+    }
+
+    pub const fn with_lane(self, lane: Lane) -> GatewayId {
+        GatewayId((lane.0 as u64) << u32::BITS | self.number() as u64)
+    }
+
+    /// The gateway's first lane, whose id also names the whole process.
+    pub const fn process(self) -> GatewayId {
+        self.with_lane(Lane(0))
     }
 }
 

@@ -52,6 +52,7 @@ impl GroupMessage {
     /// Validates a message, and that it is one which `sender` may send.
     pub fn validate_from(&self, sender: Peer) -> Validity {
         let is_node = |node: NodeId| sender == Peer::Node(node);
+        let is_of = |gateway| matches!(sender, Peer::Gateway(lane) if lane.process() == gateway);
         let may_send = match self {
             GroupMessage::Watch { .. } | GroupMessage::Acknowledged(..) => {
                 matches!(sender, Peer::Gateway(_))
@@ -61,13 +62,11 @@ impl GroupMessage {
                     matches!(sender, Peer::Gateway(_))
                 }
                 Request::Write { write, .. } => {
-                    sender == Peer::Gateway(write.origin.gateway)
+                    is_of(write.origin.gateway)
                         && !matches!(write.token.authority, Authority::Format12(_))
                 }
-                Request::Reserve { reservation, .. } => {
-                    sender == Peer::Gateway(reservation.origin.gateway)
-                }
-                Request::Change { update, .. } => sender == Peer::Gateway(update.origin.gateway),
+                Request::Reserve { reservation, .. } => is_of(reservation.origin.gateway),
+                Request::Change { update, .. } => is_of(update.origin.gateway),
             },
             GroupMessage::Announcement(it) => sender == Peer::Witness(it.term.witness),
             GroupMessage::Watermark(it) => {

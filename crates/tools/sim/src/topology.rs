@@ -18,7 +18,7 @@ impl Topology {
     }
 
     pub(crate) fn gateways(self) -> impl Iterator<Item = GatewayId> {
-        (0..self.gateways).map(GatewayId)
+        (0..self.gateways.into()).map(GatewayId)
     }
 
     pub(crate) fn witnesses(self) -> impl Iterator<Item = WitnessId> {
@@ -43,7 +43,7 @@ impl Topology {
     pub(crate) fn index(self, peer: Peer) -> usize {
         (match peer {
             Peer::Node(node) => node.number(),
-            Peer::Gateway(gateway) => self.nodes + gateway.0,
+            Peer::Gateway(gateway) => self.nodes + gateway.number(),
             Peer::Witness(witness) => self.nodes + self.gateways + u32::from(witness.0),
         }) as usize
     }

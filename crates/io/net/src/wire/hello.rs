@@ -81,7 +81,7 @@ impl Hello {
 fn put_peer(fields: &mut impl BufMut, peer: Peer) {
     let (role, id) = match peer {
         Peer::Node(NodeId(id)) => (b'n', id),
-        Peer::Gateway(GatewayId(id)) => (b'g', id.into()),
+        Peer::Gateway(GatewayId(id)) => (b'g', id),
         Peer::Witness(WitnessId(id)) => (b'w', id.into()),
     };
     fields.put_u8(role);
@@ -91,7 +91,7 @@ fn put_peer(fields: &mut impl BufMut, peer: Peer) {
 fn get_peer(fields: &mut impl Buf) -> Result<Peer, HelloError> {
     match (fields.get_u8(), fields.get_u64_le()) {
         (b'n', id @ ..=0xff_ffff_ffff) => Ok(Peer::Node(NodeId(id))),
-        (b'g', id @ ..=0xffff_ffff) => Ok(Peer::Gateway(GatewayId(id as u32))),
+        (b'g', id @ ..=0xff_ffff_ffff) => Ok(Peer::Gateway(GatewayId(id))),
         (b'w', id @ ..=255) => Ok(Peer::Witness(WitnessId(id as u8))),
         _ => Err(HelloError::Damaged),
     }

@@ -184,7 +184,7 @@ impl Router {
     /// sends no write until all the writes of its previous incarnation have expired.
     pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant, saved: Saved) -> Router {
         let context = Context {
-            id,
+            id: id.process(),
             incarnation: Incarnation(Rng::new(seed).next_u32()),
             site,
             writes_from: now + with_drift(REQUEST_LIFE),

@@ -163,7 +163,7 @@ mod tests {
     use crate::types::extent::{BLOCK, Content, Piece};
 
     fn write(gateway: u32, id: u64, blocks: Range<u64>) -> Write {
-        let (gateway, id) = (GatewayId(gateway), RequestId(id));
+        let (gateway, id) = (GatewayId(gateway.into()), RequestId(id));
         let (incarnation, low_water, fingerprint) = Default::default();
         let origin = Origin { gateway, incarnation, id, low_water, fingerprint };
         let content = Content::Zero((blocks.end - blocks.start) * BLOCK);

@@ -130,6 +130,6 @@ pub struct Client {
 
 impl Client {
     /// These two stand for all in [`FencePolicy::barred`].
-    pub const ANY_GATEWAY: GatewayId = GatewayId(u32::MAX);
+    pub const ANY_GATEWAY: GatewayId = GatewayId(u32::MAX as u64);
     pub const ANY_HOST: &str = "*";
 }

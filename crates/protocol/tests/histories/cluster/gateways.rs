@@ -22,7 +22,7 @@ use crate::common::poll;
 
 impl Cluster {
     pub(crate) fn restart_gateway(&mut self, site: Site) {
-        let (id, group) = (GatewayId(site.index() as u32), self.layout.group);
+        let (id, group) = (GatewayId(site.index() as u64), self.layout.group);
         self.disconnect(Peer::Gateway(id));
         let cuts = self.gateway_disks[site.index()].clone();
         let saved = Saved { cuts, points: self.saved_points[site.index()].clone() };
@@ -88,7 +88,7 @@ impl Cluster {
 
     /// Runs until a write is on its way from the gateway of `site` to `node`, and changes its data.
     pub(crate) fn change_next_write(&mut self, site: Site, node: NodeId, value: u8) {
-        let path = (Peer::Gateway(GatewayId(site.index() as u32)), Peer::Node(node));
+        let path = (Peer::Gateway(GatewayId(site.index() as u64)), Peer::Node(node));
         let has_data = |it: &Message| matches!(it, Message::Group(_, it) if it.payload() > 0);
         self.run_until("the write is sent", |it| it.in_flight[&path].iter().any(has_data));
         for message in self.in_flight.get_mut(&path).unwrap() {
@@ -123,7 +123,7 @@ impl Cluster {
         site: Site,
         node: NodeId,
     ) -> (Router, VecDeque<Message>) {
-        let id = GatewayId(site.index() as u32);
+        let id = GatewayId(site.index() as u64);
         let path = (Peer::Node(node), Peer::Gateway(id));
         let is_reply = |it: &Message| matches!(it, Message::Group(_, GroupMessage::Reply(..)));
         self.run_until("the node replies", |it| it.in_flight[&path].iter().any(is_reply));
@@ -176,7 +176,7 @@ impl Cluster {
         for id in 0..self.gateways.len() {
             let disk = &mut self.saved_points[id];
             for effect in poll_and_save(&mut self.gateways[id], self.now, disk) {
-                let output = self.carry_out(Peer::Gateway(GatewayId(id as u32)), effect);
+                let output = self.carry_out(Peer::Gateway(GatewayId(id as u64)), effect);
                 match output {
                     Some(RouterOutput::Done(tag, result, _)) => {
                         drop(self.answers.insert(tag, result))

@@ -189,7 +189,13 @@ impl Cluster {
     pub(crate) fn without_volumes() -> Cluster {
         let now = Instant(0);
         let gateway = |id: u32| {
-            Router::new(GatewayId(id), Site::BOTH[id as usize], id.into(), now, Saved::default())
+            Router::new(
+                GatewayId(id.into()),
+                Site::BOTH[id as usize],
+                id.into(),
+                now,
+                Saved::default(),
+            )
         };
         let mut cluster = Cluster {
             patience: Duration::from_secs(60),

@@ -97,7 +97,7 @@ impl Cluster {
     pub(super) fn connect(&mut self) {
         let nodes = Vec::from_iter(self.running_nodes().into_iter().map(Peer::Node));
         let mut others = self.running_witnesses();
-        others.extend((0..self.gateways.len() as u32).map(GatewayId).map(Peer::Gateway));
+        others.extend((0..self.gateways.len() as u64).map(GatewayId).map(Peer::Gateway));
         for &node in &nodes {
             for &other in nodes.iter().chain(&others).filter(|other| **other != node) {
                 let crosses = site_of(other).is_some_and(|site| Some(site) != site_of(node));

@@ -143,7 +143,7 @@ impl Deployment {
 
     pub(crate) fn gateway_at(&self, site: Site) -> SyncThread {
         let (world, reported) = (self.world.clone(), self.world.clone());
-        let (id, cached) = (GatewayId(site.index() as u32), self.world().directory.clone());
+        let (id, cached) = (GatewayId(site.index() as u64), self.world().directory.clone());
         sync::gateway(
             &self.contact(Role::Gateway(site, id)),
             id,

@@ -86,7 +86,7 @@ impl Plan {
                 );
             }
             for index in 0..topology.gateways_per_site {
-                let peer = Peer::Gateway(GatewayId(id(index)));
+                let peer = Peer::Gateway(GatewayId(id(index).into()));
                 plan.add(Role::Gateway, index, Some(site.into()), Some(peer));
             }
         }

@@ -135,7 +135,7 @@ impl Clients {
         verb: Verb,
         extent: Extent,
     ) {
-        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
+        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1).into());
         if world.is_up(Peer::Gateway(gateway)) && evidence.history.open.len() < OPEN_REQUESTS_MAX {
             let verb = evidence.connections.permitted(volume, verb);
             let connection = sockets::ordinary(world, evidence, (gateway, volume));

@@ -19,7 +19,7 @@ pub(crate) struct Failovers(BTreeMap<Tag, Tag>);
 
 impl Failovers {
     pub(super) fn begin(&mut self, world: &mut World, evidence: &mut Evidence, left: Tag) {
-        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
+        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1).into());
         trace!(world, "request", "the host of {left:?} moves to {gateway:?}");
         let Request { connection, address, extent, .. } = *evidence.history.request(left);
         match evidence.connections.get_mut(connection) {

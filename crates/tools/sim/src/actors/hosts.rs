@@ -119,7 +119,7 @@ impl Hosts {
 
     /// One of the operator's commands.
     fn operate(&mut self, world: &mut World, evidence: &mut Evidence, address: VolumeAddress) {
-        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
+        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1).into());
         let may_roll_back = evidence.is_in_sync(address.group)
             && evidence.membership(address.group).timeline_began().is_zero();
         let has_seats = evidence.connections.seat.is_some();
@@ -155,7 +155,7 @@ impl Hosts {
         address: VolumeAddress,
         identity: Identity,
     ) -> usize {
-        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1));
+        let gateway = GatewayId(world.rng.within(0..=world.topology.gateways - 1).into());
         let epoch = *self.attachments.entry(gateway).or_insert_with(|| {
             self.next_epoch.0 += 1;
             AttachmentEpoch(self.next_epoch.0 - 1)

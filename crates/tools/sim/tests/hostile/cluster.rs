@@ -108,7 +108,7 @@ impl Cluster {
     pub(crate) fn serving(own: Vec<Placement>) -> Cluster {
         let now = Instant(0);
         let gateway = |site: Site| {
-            Router::new(GatewayId(site.index() as u32), site, 0, now, Default::default())
+            Router::new(GatewayId(site.index() as u64), site, 0, now, Default::default())
         };
         let mut cluster = Cluster {
             now,
