@@ -209,3 +209,27 @@ pub enum Peer {
     Gateway(GatewayId),
     Witness(WitnessId),
 }
+
+impl Peer {
+    pub const fn lane(self) -> Lane {
+        match self {
+            Peer::Node(id) => id.lane(),
+            Peer::Gateway(id) => id.lane(),
+            Peer::Witness(_) => Lane(0),
+        }
+    }
+
+    /// A witness has only one lane.
+    pub const fn with_lane(self, lane: Lane) -> Peer {
+        match self {
+            Peer::Node(id) => Peer::Node(id.with_lane(lane)),
+            Peer::Gateway(id) => Peer::Gateway(id.with_lane(lane)),
+            Peer::Witness(_) => self,
+        }
+    }
+
+    /// The name of the whole process, as its certificate has it.
+    pub const fn process(self) -> Peer {
+        self.with_lane(Lane(0))
+    }
+}
