@@ -25,8 +25,9 @@ newtype! {
     Lane(u8)
 }
 newtype! {
-    /// A gateway. At most one process runs under this name at a time.
-    GatewayId(u32)
+    /// One lane of a gateway, laid out like a [`NodeId`]. At most one process runs under a number at a
+    /// time. Only connections name a lane: logs and certificates name the [process](GatewayId::process).
+    GatewayId(u64)
 }
 newtype! {
     /// A witness. The lowest is tried first and the others are standbys.
@@ -114,6 +115,26 @@ impl std::fmt::Display for NodeId {
             Lane(0) => write!(f, "{}", self.number()),
             Lane(lane) => write!(f, "{}.{lane}", self.number()),
         }
+    }
+}
+
+impl GatewayId {
+    /// The number by which the operator knows the gateway.
+    pub const fn number(self) -> u32 {
+        self.0 as u32
+    }
+
+    pub const fn lane(self) -> Lane {
+        Lane((self.0 >> u32::BITS) as u8)
+    }
+
+    pub const fn with_lane(self, lane: Lane) -> GatewayId {
+        GatewayId((lane.0 as u64) << u32::BITS | self.number() as u64)
+    }
+
+    /// The gateway's first lane, whose id also names the whole process.
+    pub const fn process(self) -> GatewayId {
+        self.with_lane(Lane(0))
     }
 }
 
@@ -220,4 +241,28 @@ pub enum Peer {
     Node(NodeId),
     Gateway(GatewayId),
     Witness(WitnessId),
+}
+
+impl Peer {
+    pub const fn lane(self) -> Lane {
+        match self {
+            Peer::Node(id) => id.lane(),
+            Peer::Gateway(id) => id.lane(),
+            Peer::Witness(_) => Lane(0),
+        }
+    }
+
+    /// A witness has only one lane.
+    pub const fn with_lane(self, lane: Lane) -> Peer {
+        match self {
+            Peer::Node(id) => Peer::Node(id.with_lane(lane)),
+            Peer::Gateway(id) => Peer::Gateway(id.with_lane(lane)),
+            Peer::Witness(_) => self,
+        }
+    }
+
+    /// The name of the whole process, as its certificate has it.
+    pub const fn process(self) -> Peer {
+        self.with_lane(Lane(0))
+    }
 }

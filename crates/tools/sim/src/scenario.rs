@@ -94,8 +94,8 @@ pub(crate) struct Scenario {
     pub(crate) placements: Vec<Vec<Placement>>,
     /// Whether the manager moves copies, adds shards and changes the preferred site.
     pub(crate) moves: bool,
-    /// Whether a fault or a move may take one lane of a node, and spare the others.
-    pub(crate) lone_lanes: bool,
+    /// Set to a seed if a fault or a move may take one lane of a node, and spare the others.
+    pub(crate) lone_lanes: Option<u64>,
     /// Whether there is one more volume, whose hosts move between gateways and are detached.
     pub(crate) fenced_volume: bool,
     /// Whether hosts leave writes unanswered, and change the stamp for a new connection.
@@ -276,7 +276,7 @@ impl Scenario {
             moves,
             fenced_volume,
             failovers: false,
-            lone_lanes: false,
+            lone_lanes: None,
             recalls: rng.chance(0.5),
             aftershocks: 0,
             weather,
@@ -305,7 +305,7 @@ impl Scenario {
             moves: true,
             fenced_volume: false,
             failovers: false,
-            lone_lanes: false,
+            lone_lanes: None,
             recalls: false,
             aftershocks: 0,
             weather: Weather::Stormy { faults, gap, ambush },
@@ -334,7 +334,7 @@ impl Scenario {
         Scenario {
             fenced_volume: false,
             failovers: false,
-            lone_lanes: false,
+            lone_lanes: None,
             recalls: false,
             aftershocks: 0,
             topology,
@@ -441,7 +441,7 @@ impl Scenario {
             moves: false,
             fenced_volume: false,
             failovers: false,
-            lone_lanes: false,
+            lone_lanes: None,
             recalls: false,
             aftershocks: 0,
             weather,

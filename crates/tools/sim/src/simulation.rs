@@ -455,6 +455,12 @@ impl Simulation {
             }
             self.referee.on_group(&mut self.world, &self.evidence, witness, status)?;
         }
+        // A witness that has yet to be told a group's configuration has no status for it.
+        if self.world.now > self.evidence.scenario.storm.end + SETTLING_TIME {
+            for unsure in self.world.unsure_groups(witness).iter().filter(|it| it.members.is_empty()) {
+                self.manager.on_unsure(self.world.now, witness, unsure.group);
+            }
+        }
         self.evidence.verdicts[usize::from(witness.0)] = groups;
         self.evidence.watch(&self.world);
         Ok(())

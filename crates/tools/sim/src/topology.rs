@@ -38,7 +38,7 @@ impl Topology {
     }
 
     pub(crate) fn gateways(self) -> impl Iterator<Item = GatewayId> {
-        (0..self.gateways).map(GatewayId)
+        (0..self.gateways.into()).map(GatewayId)
     }
 
     pub(crate) fn witnesses(self) -> impl Iterator<Item = WitnessId> {
@@ -64,7 +64,7 @@ impl Topology {
         let lanes = u32::from(self.lanes);
         (match peer {
             Peer::Node(node) => node.number() * lanes + u32::from(node.lane().0),
-            Peer::Gateway(gateway) => self.nodes * lanes + gateway.0,
+            Peer::Gateway(gateway) => self.nodes * lanes + gateway.number(),
             Peer::Witness(witness) => self.nodes * lanes + self.gateways + u32::from(witness.0),
         }) as usize
     }

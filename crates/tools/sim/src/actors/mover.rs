@@ -22,7 +22,7 @@ pub(super) fn rearrange(rng: &mut Rng, layout: &mut Layout, scenario: &Scenario)
     let possible = &scenario.placements[layout.group.0 as usize];
     match rng.chance(0.25) {
         true => layout.prefer = rng.one_of(&Site::BOTH),
-        false if scenario.lone_lanes && rng.chance(0.5) => {
+        false if scenario.lone_lanes.is_some() && rng.chance(0.5) => {
             want(layout, draw_placements(rng, possible))
         }
         false => {

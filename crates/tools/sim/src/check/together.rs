@@ -11,7 +11,7 @@ use crate::world::World;
 /// Only a promotion may part the lanes of a disk, unless one of them has lost writes or was moved alone.
 pub(crate) fn on_succession(evidence: &Evidence, group: GroupId, new: &Config) -> Verdict {
     let (scenario, old) = (&evidence.scenario, evidence.membership(group).newest());
-    if new.id.timeline != old.id.timeline || (scenario.moves && scenario.lone_lanes) {
+    if new.id.timeline != old.id.timeline || (scenario.moves && scenario.lone_lanes.is_some()) {
         return Ok(());
     }
     for member in &new.members {

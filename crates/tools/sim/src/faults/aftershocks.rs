@@ -10,7 +10,7 @@ use crate::world::{Death, World};
 impl Nemesis {
     /// Begins one fault or ends one. The more there are, the likelier it is that one ends.
     pub(crate) fn aftershock(&mut self, world: &mut World, evidence: &mut Evidence) {
-        self.scenario.lone_lanes = false;
+        self.scenario.lone_lanes = None;
         if world.rng.chance(self.aftershocks.len() as f64 * 0.25) {
             let index = world.rng.within(0..=self.aftershocks.len() - 1);
             for outage in self.aftershocks.swap_remove(index) {

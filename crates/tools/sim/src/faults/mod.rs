@@ -278,12 +278,18 @@ impl Nemesis {
         self.agenda.add(world.now, Step::SeeOff(node, world.now + ms(2000), until));
     }
 
-    /// The lanes that a fault of `node` takes: all of them, or any one.
+    /// The lanes that a fault of `node` takes: all of them, or any one. A script that demands service
+    /// builds one fault of several outages, so there the choice is the same each time.
     fn struck_lanes(&self, world: &mut World, node: NodeId) -> Vec<NodeId> {
         let lanes = world.topology.lanes_of(node);
-        if self.scenario.lone_lanes && world.rng.chance(0.6) {
+        let Some(seed) = self.scenario.lone_lanes else { return lanes.collect() };
+        let rng = match &self.scenario.weather {
+            Weather::Scripted(it) if !it.demands.is_empty() => &mut Rng::new(seed ^ node.disk().0),
+            _ => &mut world.rng,
+        };
+        if rng.chance(0.6) {
             world.coverage.count(Mark::new("fault", "OneLane"));
-            return Vec::from_iter(world.rng.pick(lanes));
+            return Vec::from_iter(rng.pick(lanes));
         }
         lanes.collect()
     }

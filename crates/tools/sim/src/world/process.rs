@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 
 use twinsite_protocol::gateway::{Gateway, GatewayInput, GatewayOutput, PointChanges};
 use twinsite_protocol::types::config::TailLimit;
-use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{
     Channel, GroupMessage, Message, Reply, Request, ResyncMessage,
 };
-use twinsite_protocol::witness::WitnessInput;
+use twinsite_protocol::witness::{UnsureGroup, WitnessInput};
 use twinsite_protocol::{Effect, Event};
 
 use super::clock::Clock;
@@ -98,6 +98,14 @@ impl World {
         let process = &self.processes[self.topology.index(Peer::Node(node))];
         match &process.program {
             Some(Program::Node(node)) => node.status(process.clock.read_for_status(self.now)),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The groups that `twinsite witness` would list as waiting for somebody to vouch.
+    pub(crate) fn unsure_groups(&self, witness: WitnessId) -> Vec<UnsureGroup> {
+        match &self.processes[self.topology.index(Peer::Witness(witness))].program {
+            Some(Program::Witness(witness)) => witness.unsure_groups(),
             _ => Vec::new(),
         }
     }

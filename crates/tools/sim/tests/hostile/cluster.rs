@@ -108,7 +108,7 @@ impl Cluster {
     pub(crate) fn serving(own: Vec<Placement>) -> Cluster {
         let now = Instant(0);
         let gateway = |site: Site| {
-            Router::new(GatewayId(site.index() as u32), site, 0, now, Default::default())
+            Router::new(GatewayId(site.index() as u64), site, 0, now, Default::default())
         };
         let mut cluster = Cluster {
             now,
@@ -382,7 +382,9 @@ fn assert_fits(command: &Command, outcome: &Outcome) {
         (Command::Map(extent, _), Outcome::Map(runs)) => {
             (1..=u128::from(extent.len)).contains(&runs.iter().map(|it| u128::from(it.len)).sum())
         }
-        (Command::Write(..) | Command::Change(..), Outcome::Written) => true,
+        (Command::Write(..), Outcome::Written) => true,
+        (Command::Change(change), Outcome::Written) => !change.is_described(),
+        (Command::Change(change), Outcome::Described(_)) => change.is_described(),
         _ => false,
     };
     assert!(fits, "{command:?} was answered with {outcome:?}");
