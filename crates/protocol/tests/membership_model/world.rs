@@ -455,9 +455,14 @@ impl World {
     }
 
     /// The lanes that find `disk` when `node` does.
-    pub(crate) fn harmed_lanes(&self, node: NodeId, disk: NodeDisk) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn harmed_lanes(
+        &self,
+        node: NodeId,
+        disk: NodeDisk,
+    ) -> impl Iterator<Item = NodeId> {
         let lanes = self.nodes().filter(move |it| it.id().shares_disk_with(node));
-        let harmed = lanes.filter(move |it| it.id() == node || (disk == NodeDisk::Old && it.has_backup()));
+        let harmed =
+            lanes.filter(move |it| it.id() == node || (disk == NodeDisk::Old && it.has_backup()));
         harmed.map(|it| it.id())
     }
 

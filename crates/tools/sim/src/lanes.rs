@@ -7,7 +7,7 @@ use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 
 use crate::rng::Rng;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Weather};
 
 const SHARDS_MAX: u16 = 8;
 
@@ -30,7 +30,9 @@ impl Scenario {
         let shards = self.placements[0].iter().map(|it| it.shard.0 + 1).max().unwrap_or(1);
         let count = rng.one_of(&[2, 2, 3, 4, 4, 8]).min(lanes.most.into()).min(SHARDS_MAX / shards);
         self.topology.lanes = count as u8;
-        self.lone_lanes = (!lanes.whole_nodes && rng.chance(0.7)).then(|| rng.seed());
+        let is_whole = lanes.whole_nodes
+            || matches!(&self.weather, Weather::Scripted(it) if it.takes_whole_nodes);
+        self.lone_lanes = (!is_whole && rng.chance(0.7)).then(|| rng.seed());
         // A shard that moves between two lanes of a disk has a copy on each.
         let is_doubled = self.lone_lanes.is_some()
             && self.is_stormy()

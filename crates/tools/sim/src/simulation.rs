@@ -457,7 +457,9 @@ impl Simulation {
         }
         // A witness that has yet to be told a group's configuration has no status for it.
         if self.world.now > self.evidence.scenario.storm.end + SETTLING_TIME {
-            for unsure in self.world.unsure_groups(witness).iter().filter(|it| it.members.is_empty()) {
+            for unsure in
+                self.world.unsure_groups(witness).iter().filter(|it| it.members.is_empty())
+            {
                 self.manager.on_unsure(self.world.now, witness, unsure.group);
             }
         }

@@ -35,7 +35,9 @@ fn every_promise_holds_on_nodes_with_lanes() {
 #[test]
 fn a_group_on_lanes_does_all_that_is_demanded_of_one_without() {
     use Family::*;
-    for family in [Availability, Counterexamples, Rollbacks, BadFiles, Slowness, StoppedClocks, Blips] {
+    for family in
+        [Availability, Counterexamples, Rollbacks, BadFiles, Slowness, StoppedClocks, Blips]
+    {
         let summary = sweep(0..SEEDS / 20, Options { lanes: LANES, ..only(family) }, 20);
         assert_eq!(summary.failed(), 0, "{family:?}: {summary}");
     }

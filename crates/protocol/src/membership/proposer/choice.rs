@@ -240,19 +240,16 @@ fn is_trusted(able: &[(Placement, &Report)], node: NodeId) -> bool {
 fn resolve_disputes(able: &[(Placement, &Report)], winner: Site) -> (Vec<Placement>, Option<Rule>) {
     // Of two members at one site, the more complete is better. Of two that are as complete, the best
     // is known to reach the other site, and the worst is known not to. A member finds that out only
-    // while it has suspects.
-    let condition = |(_, it): &(Placement, &Report)| {
-        let is_trusted = it.fitness == Fitness::Trusted;
-        (is_trusted, it.completeness, it.reaches_other_site, it.suspects.is_empty())
-    };
+    // while it has suspects. A disk is as good as its worst lane.
     let merit = |&Placement { site, node, .. }: &Placement| {
-        let lanes = able.iter().filter(|(it, _)| goes_with(it.node, node));
-        (
-            site == winner,
-            lanes.map(condition).min(),
-            is_trusted(able, node),
-            std::cmp::Reverse(node),
-        )
+        let lanes = || able.iter().filter(|(it, _)| goes_with(it.node, node)).map(|(_, it)| it);
+        let is_disk_trusted = lanes().all(|it| it.fitness == Fitness::Trusted);
+        let completeness = lanes().map(|it| it.completeness).min();
+        let (reaches, unknown) =
+            (lanes().map(|it| (it.reaches_other_site, it.suspects.is_empty())), (false, true));
+        let reach = reaches.filter(|it| *it != unknown).min().unwrap_or(unknown);
+        let condition = (is_disk_trusted, is_trusted(able, node), completeness, reach);
+        (site == winner, condition, std::cmp::Reverse(node))
     };
     let mut kept: Vec<Placement> = able.iter().map(|(placement, _)| *placement).collect();
     let mut dispute = None;

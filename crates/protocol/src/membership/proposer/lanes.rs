@@ -18,16 +18,16 @@ impl Proposer {
         config: &Config,
         offers: &[(Placement, Option<Seal>)],
     ) -> Vec<(Placement, Option<Seal>)> {
-        let is_whole = |joiner: NodeId| {
+        let is_whole = |&Placement { node: joiner, shard: own, .. }| {
             let has = |shard| {
                 let mut copies = offers.iter().map(|(it, _)| it).chain(&config.members);
                 copies.any(|it| it.shard == shard && it.node.shares_disk_with(joiner))
             };
-            let mut wanted = self.live(joiner).into_iter().flat_map(|it| &it.disk_shards);
-            wanted.all(|shard| has(*shard) || !config.has_shard(*shard))
+            let wanted = self.live(joiner).map_or(&[][..], |it| &it.disk_shards);
+            (wanted.contains(&own) && wanted.iter().all(|it| has(*it) || !config.has_shard(*it)))
                 || mutants::active(Mutant::AdmitLaneAlone)
         };
-        offers.iter().copied().filter(|(joiner, _)| is_whole(joiner.node)).collect()
+        offers.iter().copied().filter(|(joiner, _)| is_whole(joiner)).collect()
     }
 
     /// Whether some disk is out that can return only with every shard.

@@ -99,7 +99,8 @@ impl Nemesis {
         };
         // A witness that has forgotten cannot rule out that a node with an empty disk went on alone.
         let is_in_doubt = |group| {
-            self.budget.harmed_with_witness().is_some_and(|node| {
+            let harmed = self.budget.harmed_with_witness().into_iter();
+            harmed.flat_map(|it| world.topology.lanes_of(it)).any(|node| {
                 let mut verdicts =
                     world.topology.witnesses().filter_map(|it| evidence.verdict(group, it));
                 evidence.copy(group, node).is_some_and(|it| it.state == ReplicaState::Out)

@@ -22,6 +22,7 @@ use self::siege::Siege;
 use crate::agenda::{Agenda, NEVER, Time, ms, us};
 use crate::coverage::Mark;
 use crate::evidence::Evidence;
+use crate::rng::Rng;
 use crate::scenario::{Fault, Scenario, Weather};
 use crate::script::{Action, Outage};
 use crate::topology::{Name, first_lane, site_of};

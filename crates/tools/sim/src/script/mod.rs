@@ -29,6 +29,8 @@ const START: Time = ms(3500);
 pub(crate) struct Script {
     pub(crate) actions: Vec<(Time, Action)>,
     pub(crate) demands: Vec<Demand>,
+    /// Whether the demands rest on each fault taking all the lanes of its node.
+    pub(crate) takes_whole_nodes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -137,6 +137,7 @@ fn all_disks_are_slow(rng: &mut Rng) -> Scenario {
     let mut script = Writer::with_any_shape(rng);
     let since = script.now;
     let longest = script.rng.within(ms(400)..=ms(2000));
+    script.script.takes_whole_nodes = true;
     for node in script.topology.nodes() {
         script.begin(Outage::BadDisk(Peer::Node(node), DiskHealth::Slow(longest)));
     }
