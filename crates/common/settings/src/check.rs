@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use crate::{
-    EtcdSettings, GatewaySettings, ManagerSettings, NbdAddress, NodeEntry, NodeSettings,
+    EtcdSettings, GatewaySettings, LANES_MAX, ManagerSettings, NbdAddress, NodeEntry, NodeSettings,
     WitnessSettings,
 };
 
@@ -23,6 +23,10 @@ pub enum Problem {
     Duplicate { list: &'static str, what: &'static str, value: String },
     #[error("its `nodes` must include this node, whose id is {0}")]
     Unlisted(u32),
+    #[error("a node's id is at most {max}, and cannot be {0}", max = u32::MAX)]
+    LargeId(u64),
+    #[error("lanes = {0} is not from 1 to {LANES_MAX}")]
+    Lanes(u8),
     #[error("it lists no `witnesses`, and no group can be made without one")]
     NoWitness,
     #[error(
@@ -42,6 +46,9 @@ impl Check for NodeSettings {
         split("listen", &self.listen)?;
         managers(&self.manager)?;
         nodes(&self.nodes)?;
+        if let Some(lanes) = self.lanes.filter(|lanes| !(1..=LANES_MAX).contains(lanes)) {
+            return Err(Problem::Lanes(lanes));
+        }
         self.site().ok_or(Problem::Unlisted(self.id.number()))?;
         self.witnesses.first().ok_or(Problem::NoWitness)?;
         unique("witnesses", "id", self.witnesses.iter().map(|witness| witness.id.0))?;
@@ -94,6 +101,9 @@ fn managers(list: &str) -> Result<(), Problem> {
 }
 
 fn nodes(nodes: &[NodeEntry]) -> Result<(), Problem> {
+    if let Some(node) = nodes.iter().find(|node| node.id != node.id.disk()) {
+        return Err(Problem::LargeId(node.id.0));
+    }
     unique("nodes", "id", nodes.iter().map(|node| node.id.0))?;
     unique("nodes", "name", nodes.iter().map(|node| &node.name))?;
     unique("nodes", "address", nodes.iter().map(|node| &node.address))?;

@@ -17,6 +17,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
 
+/// The most lanes in a process.
+pub const LANES_MAX: u8 = 16;
+
+/// The lanes that a node runs by default on so many cores. Each keeps two threads busy.
+pub fn lanes_for_cores(cores: usize) -> u8 {
+    (cores / 2).clamp(1, 4) as u8
+}
+
 /// The configuration file of `twinsite node`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,7 +39,11 @@ pub struct NodeSettings {
     /// The gain was not measured. An idle node with 12,000 groups took 0.7 to 1.4% of a core, and
     /// 1.4% when it was scraped every second. See `journal/counting-on-the-write-path.md`.
     pub metrics: Option<SocketAddr>,
+    /// The size of all the lanes' journals together.
     pub journal_bytes: Option<u64>,
+    /// How many lanes to run, if not as many as suit the cores and the disk. A node always runs
+    /// those that its folder has.
+    pub lanes: Option<u8>,
     /// Whether data for the other site is compressed when that pays. It is unless this is false.
     pub compress: Option<bool>,
     /// Whether to busy-poll between steady writes. That took a lone write's p50 from 1.20 to 1.27

@@ -59,6 +59,6 @@ impl AddressBook {
 
     pub(crate) async fn look_up(&self, peer: Peer) -> Option<Destination> {
         let book = self.clone();
-        tokio::task::spawn_blocking(move || book.0(peer)).await.ok()?
+        tokio::task::spawn_blocking(move || book.0(peer.process())).await.ok()?
     }
 }

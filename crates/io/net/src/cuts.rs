@@ -42,13 +42,13 @@ impl Mutes {
     }
 
     pub(crate) fn has(&self, peer: Peer) -> bool {
-        self.0.as_ref().is_some_and(|cuts| cuts.borrow().muted.contains(&peer))
+        self.0.as_ref().is_some_and(|cuts| cuts.borrow().muted.contains(&peer.process()))
     }
 
     /// Waits until `peer` is not muted.
     pub(crate) async fn lifted(&self, peer: Peer) {
         if let Some(mut cuts) = self.0.clone() {
-            let lifted = cuts.wait_for(|cuts| !cuts.muted.contains(&peer)).await;
+            let lifted = cuts.wait_for(|cuts| !cuts.muted.contains(&peer.process())).await;
             lifted.expect("the thread outlives its readers");
         }
     }

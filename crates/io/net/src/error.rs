@@ -38,6 +38,8 @@ pub enum Error {
     Hello(#[from] HelloError),
     #[error("{expected:?} was dialled, but {found:?} is at that address")]
     Misdirected { expected: Peer, found: Peer },
+    #[error("{0:?} was dialled, but this process has no such lane")]
+    NoSuchLane(Peer),
     #[error("the peer did not follow the handshake")]
     Handshake,
     #[error(transparent)]

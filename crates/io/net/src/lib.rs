@@ -9,7 +9,7 @@
 //!
 //! - [`wire`] is the format: a hello, then frames.
 //! - `open` dials, accepts, authenticates the peer, and pairs two channels into a connection.
-//! - [`Network`] holds the open connections.
+//! - [`Network`] holds one lane's open connections, and a [`Port`] brings it those that are accepted.
 //! - [`drive`] runs a [`Machine`](twinsite_protocol::Machine) on a network.
 
 mod addresses;
@@ -20,6 +20,7 @@ mod error;
 mod listen;
 mod network;
 mod open;
+mod port;
 mod ready;
 mod revocations;
 mod stream;
@@ -30,4 +31,5 @@ pub use driver::{Environment, drive};
 pub use error::Error;
 pub use listen::listen;
 pub use network::{Arrival, Compression, Network, Options};
+pub use port::Port;
 pub use revocations::Revocations;

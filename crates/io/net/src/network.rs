@@ -1,10 +1,11 @@
-//! A process's open connections, at most one to each peer.
+//! A lane's open connections, at most one to each peer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::marker::PhantomData;
 use std::mem::take;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,9 +18,9 @@ use twinsite_names::Names;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::wire::message::Channel;
 
-use crate::addresses::{AddressBook, Destination, keep_resolved};
-use crate::cuts::Mutes;
-use crate::open::{AuthenticatedPeer, Endpoint, Opened, Tls, accept_forever, dial_forever};
+use crate::addresses::{AddressBook, Destination};
+use crate::open::{AuthenticatedPeer, Endpoint, Opened, dial_forever};
+use crate::port::{Port, Process};
 use crate::ready::Ready;
 use crate::stream::Stream;
 use crate::wire::Payload;
@@ -37,15 +38,13 @@ const READ_SHARE_MIN: usize = 32 << 10;
 const TRUST_CHECK_PERIOD: Duration = Duration::from_millis(250);
 const TRUST_CHECKS: usize = 16;
 
-const OPENED_QUEUE_LEN: usize = 64;
-
 /// The settings for [`Network::start`].
 pub struct Options {
     /// The credential that identifies this node, gateway or witness.
     pub credential: Credential,
     /// `None` for a process that only dials.
     pub listener: Option<TcpListener>,
-    /// Where to dial each peer.
+    /// Where to dial each process.
     pub addresses: BTreeMap<Peer, String>,
     /// See [`twinsite_settings::Cuts`].
     pub cuts_file: Option<PathBuf>,
@@ -65,7 +64,7 @@ pub enum Compression {
 
 impl Compression {
     pub fn applies_to(&self, peer: Peer) -> bool {
-        matches!(self, Compression::Towards(far) if far.contains(&peer))
+        matches!(self, Compression::Towards(far) if far.contains(&peer.process()))
     }
 }
 
@@ -78,16 +77,15 @@ pub enum Arrival<P> {
     Message(Peer, P),
 }
 
-/// A process's connections to its peers.
+/// A lane's connections to its peers.
 ///
 /// Each turn of the event loop calls [`receive`](Network::receive), any number of
 /// [`send`](Network::send)s, and then [`flush`](Network::flush). Messages are decoded only on
 /// delivery, so none arrives from a connection after it has been closed or replaced.
 pub struct Network<P> {
     endpoint: Endpoint,
-    addresses: BTreeMap<Peer, String>,
+    process: Arc<Process>,
     diallers: BTreeMap<Peer, AbortHandle>,
-    compression: Compression,
     address_book: AddressBook,
     openers: JoinSet<()>,
     opened: mpsc::Receiver<Opened>,
@@ -126,34 +124,26 @@ impl Connection {
 }
 
 impl<P: Payload> Network<P> {
-    /// Starts to accept, on the current runtime.
+    /// Starts the network of a process with one lane, on the current runtime.
     pub fn start(options: Options) -> io::Result<Network<P>> {
         Network::start_with(options, Names::system())
     }
 
     /// Like [`Network::start`], with another source of addresses than the system's resolver.
     pub fn start_with(options: Options, names: Names) -> io::Result<Network<P>> {
-        let (sender, opened) = mpsc::channel(OPENED_QUEUE_LEN);
-        let mutes = Mutes::follow(options.cuts_file)?;
-        let me = options.credential.identity().role().peer().expect("only peers have a network");
-        let (tls, revocations) = (Tls::new(&options.credential), options.revocations);
-        let revoked = revocations.subscribe();
-        let endpoint =
-            Endpoint { me, tls, mutes, revocations, names: names.clone(), opened: sender };
-        let mut openers = JoinSet::new();
-        openers.spawn(keep_resolved(names, options.addresses.values().cloned().collect()));
-        if let Some(listener) = options.listener {
-            openers.spawn(accept_forever(endpoint.clone(), listener));
-        }
+        Ok(Network::on(Port::open_with(options, 1, names)?.remove(0)))
+    }
+
+    /// Starts one lane's network, on the current runtime.
+    pub fn on(Port { endpoint, opened, process }: Port) -> Network<P> {
         let mut trust_checks = tokio::time::interval(TRUST_CHECK_PERIOD);
         trust_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Network {
+        Network {
             endpoint,
-            addresses: options.addresses,
+            process,
             diallers: BTreeMap::new(),
-            compression: options.compression,
             address_book: AddressBook::default(),
-            openers,
+            openers: JoinSet::new(),
             opened,
             connections: BTreeMap::new(),
             revoked,
@@ -163,7 +153,7 @@ impl<P: Payload> Network<P> {
             woken: Vec::new(),
             unflushed: Vec::new(),
             payload: PhantomData,
-        })
+        }
     }
 
     /// Uses `look_up` for peers that [`Options::addresses`] lacks, and for a witness that does not
@@ -180,9 +170,13 @@ impl<P: Payload> Network<P> {
         if self.diallers.contains_key(&peer) {
             return;
         }
-        let compress = self.compression.applies_to(peer);
-        let known =
-            self.addresses.get(&peer).cloned().map(|address| Destination { address, compress });
+        let compress = self.process.compression.applies_to(peer);
+        let known = self
+            .process
+            .addresses
+            .get(&peer.process())
+            .cloned()
+            .map(|address| Destination { address, compress });
         let (endpoint, book) = (self.endpoint.clone(), self.address_book.clone());
         let dialler = self.openers.spawn(async move {
             let destination = match known {
@@ -207,11 +201,11 @@ impl<P: Payload> Network<P> {
     /// the batch therefore concerns the connection that it will be applied to.
     pub fn receive(&mut self, cx: &mut Context<'_>, mut deliver: impl FnMut(Arrival<P>)) {
         self.ready.register(cx.waker());
-        if let Poll::Ready(Some(opened)) = self.opened.poll_recv(cx) {
+        if let Poll::Ready(Some(mut opened)) = self.opened.poll_recv(cx) {
             // Its dialler may have been stopped since, or its peer revoked.
             let peer = opened.proven.peer;
             let wanted = opened.in_use.is_none() || self.diallers.contains_key(&peer);
-            if wanted && !self.endpoint.revocations.contains(peer) {
+            if wanted && !self.endpoint.revocations.contains(peer) && opened.move_here().is_ok() {
                 deliver(Arrival::Connected(peer));
                 self.adopt(opened);
             }
@@ -269,7 +263,7 @@ impl<P: Payload> Network<P> {
     fn adopt(&mut self, Opened { proven, heartbeat, data, compress, in_use }: Opened) {
         let AuthenticatedPeer { peer, site } = proven;
         let replacing = self.remove(peer);
-        let compress = compress && !matches!(self.compression, Compression::Off);
+        let compress = compress && !matches!(self.process.compression, Compression::Off);
         tracing::info!(?peer, replacing, compress, "connected");
         let credential = &self.endpoint.tls.credential;
         let certificates =
@@ -291,8 +285,8 @@ impl<P: Payload> Network<P> {
             return;
         }
         let revoked = self.revoked.borrow_and_update().clone();
-        for peer in revoked {
-            if self.remove(peer) {
+        for peer in Vec::from_iter(self.connections.keys().copied()) {
+            if revoked.contains(&peer.process()) && self.remove(peer) {
                 log_loss(peer, &Error::Revoked(peer));
                 deliver(Arrival::Disconnected(peer));
             }

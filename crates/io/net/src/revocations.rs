@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tokio::sync::watch;
 use twinsite_protocol::types::ids::Peer;
 
-/// A set of revoked peers, which clones share and any thread may change. A
+/// A set of revoked processes, which clones share and any thread may change. A
 /// [`Network`](crate::Network) neither accepts nor dials a peer in the set, and closes any
 /// connection to it in its next turn.
 #[derive(Clone, Debug, Default)]
@@ -17,7 +17,7 @@ impl Revocations {
     }
 
     pub fn contains(&self, peer: Peer) -> bool {
-        self.0.borrow().contains(&peer)
+        self.0.borrow().contains(&peer.process())
     }
 
     pub fn subscribe(&self) -> watch::Receiver<BTreeSet<Peer>> {
@@ -26,7 +26,7 @@ impl Revocations {
 
     pub(crate) async fn wait_until_accepted(&self, peer: Peer) {
         let mut revoked = self.subscribe();
-        let accepted = revoked.wait_for(|revoked| !revoked.contains(&peer)).await;
+        let accepted = revoked.wait_for(|revoked| !revoked.contains(&peer.process())).await;
         accepted.expect("`self` is a sender");
     }
 }

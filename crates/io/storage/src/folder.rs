@@ -4,11 +4,23 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use twinsite_protocol::types::ids::Lane;
+
 use crate::disk::{DiskError, FileDisk};
 use crate::error::OpenError;
 use crate::format::Format;
 use crate::marker;
 use crate::owner::Owner;
+
+pub(crate) const LANE_PREFIX: &str = "lane-";
+
+/// Where a lane keeps its files. The first lane's lie in the node's folder itself.
+pub fn lane_folder(node_folder: &Path, lane: Lane) -> PathBuf {
+    match lane {
+        Lane(0) => node_folder.into(),
+        Lane(lane) => node_folder.join(format!("{LANE_PREFIX}{lane}")),
+    }
+}
 
 /// An exclusive lock on a folder, held until it is dropped or the process ends.
 #[derive(Debug)]

@@ -39,7 +39,7 @@ pub use disk::{
 };
 pub use engine::{Engine, EngineOptions};
 pub use error::{OpenError, Senseless};
-pub use folder::{ClaimError, Folder};
+pub use folder::{ClaimError, Folder, lane_folder};
 pub use format::Format;
 pub use geometry::{Geometry, Shape};
 pub use journal::{Batch, Journal};

@@ -16,7 +16,7 @@ pub enum Owner {
 impl fmt::Display for Owner {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Owner::Node(id) => write!(f, "node {}", id.0),
+            Owner::Node(id) => write!(f, "node {id}"),
             Owner::Gateway(id) => write!(f, "gateway {}", id.0),
             Owner::Witness(id) => write!(f, "witness {}", id.0),
             Owner::Manager => f.write_str("the manager"),

@@ -7,12 +7,16 @@ use std::path::PathBuf;
 use anyhow::Context;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, LocalOptions};
+use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 use twinsite_busy_poll::BusyPoll;
 use twinsite_net::{Compression, Destination};
-use twinsite_protocol::types::ids::{Peer, Site};
+use twinsite_protocol::types::ids::{Lane, Peer, Site};
 use twinsite_settings::NodeEntry;
+
+/// The size of a lane's stack, which is that of a main thread's.
+const LANE_STACK: usize = 8 << 20;
 
 /// Runs a role on this thread until it fails or is told to stop.
 ///
@@ -30,10 +34,7 @@ pub(crate) fn run_with_handover(
     handover: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     abort_on_panic();
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .build_local(LocalOptions::default())
-        .context("cannot start the runtime")?;
+    let runtime = runtime()?;
     let outcome = runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
@@ -51,6 +52,35 @@ pub(crate) fn run_with_handover(
     // Destructors could wait for a disk that has hung. The exit releases everything.
     std::mem::forget(runtime);
     outcome
+}
+
+/// Runs a lane on a thread of its own. The future returns the lane's failure, with which the caller
+/// must end the process.
+pub(crate) fn spawn_lane<
+    F: Future<Output = anyhow::Result<Infallible>> + 'static,
+    S: FnOnce() -> F + Send + 'static,
+>(
+    Lane(lane): Lane,
+    start: S,
+) -> anyhow::Result<impl Future<Output = anyhow::Error>> {
+    let (fail, failure) = oneshot::channel();
+    let serve = move || {
+        let _span = tracing::info_span!("lane", lane).entered();
+        // Destructors could wait for a disk that has hung.
+        let runtime = std::mem::ManuallyDrop::new(runtime()?);
+        runtime.block_on(async { tokio::task::spawn_local(start()).await })?
+    };
+    let thread = std::thread::Builder::new().name(format!("lane-{lane}")).stack_size(LANE_STACK);
+    thread.spawn(move || fail.send(serve())).context("cannot start a lane")?;
+    Ok(async {
+        let Err(error) = failure.await.expect("a panic ends the process");
+        error
+    })
+}
+
+fn runtime() -> anyhow::Result<LocalRuntime> {
+    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
+    runtime.context("cannot start the runtime")
 }
 
 /// Makes any panic abort the process, which must not look alive after losing a thread or a task.
@@ -96,7 +126,9 @@ pub(crate) fn compression(setting: Option<bool>, here: Site, nodes: &[NodeEntry]
 
 /// Enables busy polling as `setting` says, or by default on machines with at least eight cores.
 pub(crate) fn busy_poll(setting: Option<bool>) -> BusyPoll {
-    let has_spare_cores =
-        || std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8);
-    BusyPoll::new(setting.unwrap_or_else(has_spare_cores))
+    BusyPoll::new(setting.unwrap_or_else(|| cores() >= 8))
+}
+
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use clap::{Subcommand, value_parser};
 use twinsite_link::Bandwidth;
 use twinsite_protocol::types::ids::Site;
+use twinsite_settings::LANES_MAX;
 
 use crate::plan::Catalog;
 
@@ -141,6 +142,9 @@ pub(crate) struct Up {
     /// The size of each node's journal, such as 64MiB
     #[arg(long, value_name = "SIZE")]
     pub(crate) journal_size: Option<ByteSize>,
+    /// Lanes in each node; it keeps those that it has [default: up to 4, as the cores allow]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=i64::from(LANES_MAX)))]
+    pub(crate) lanes: Option<u8>,
     /// How long a node may be away before it is rebuilt elsewhere [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub(crate) repair_after: Option<Duration>,

@@ -1,6 +1,7 @@
 //! The accepting side of the connection handshake.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
@@ -8,8 +9,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use twinsite_handshakes::{Handshakes, Slot};
-use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::ids::{Lane, Peer};
 use twinsite_protocol::wire::message::Channel;
+use twinsite_settings::LANES_MAX;
 
 use super::{
     AuthenticatedPeer, CONFIRMATION, Endpoint, HANDSHAKE_TIMEOUT, LastFailure, Opened, Socket,
@@ -27,7 +29,7 @@ const UNPAIRED_CHANNELS_MAX: usize = 2048;
 /// How long to stop accepting when the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
+pub(crate) async fn accept_forever(lanes: Arc<[Endpoint]>, listener: TcpListener) {
     let (slots, mut handshakes) = (Handshakes::default(), JoinSet::new());
     let mut pairing = Pairing::default();
     let mut last_failure = LastFailure::default();
@@ -35,9 +37,9 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
         tokio::select! {
             accepted = listener.accept() => match accepted {
                 Ok((stream, from)) => {
-                    let (endpoint, slot) = (endpoint.clone(), slots.admit(Some(from.ip())));
+                    let (lanes, slot) = (lanes.clone(), slots.admit(Some(from.ip())));
                     handshakes.spawn(timeout(ACCEPT_TIMEOUT, async move {
-                        slot.run(answer(endpoint, stream, &slot)).await?
+                        slot.run(answer(&lanes, stream, &slot)).await?
                     }));
                 }
                 Err(error) => {
@@ -47,7 +49,7 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
             },
             Some(Ok(outcome)) = handshakes.join_next() => {
                 match outcome.unwrap_or(Err(Error::TimedOut)).map(|confirmed| pairing.add(confirmed)) {
-                    Ok(Some(opened)) => drop(endpoint.opened.send(opened).await),
+                    Ok(Some((lane, opened))) => drop(lanes[lane].opened.send(opened).await),
                     Ok(None) => {}
                     Err(error) if error.is_routine() || !last_failure.is_new(&error) => {}
                     Err(error) => tracing::warn!(%error, "refused a connection"),
@@ -60,6 +62,8 @@ pub(crate) async fn accept_forever(endpoint: Endpoint, listener: TcpListener) {
 
 /// A channel whose handshake is complete, but which is not yet part of a connection.
 struct ConfirmedChannel {
+    /// The lane of this process that it is for.
+    lane: usize,
     proven: AuthenticatedPeer,
     hello: Hello,
     answered: Instant,
@@ -67,10 +71,11 @@ struct ConfirmedChannel {
 }
 
 async fn answer(
-    endpoint: Endpoint,
+    lanes: &[Endpoint],
     stream: TcpStream,
     slot: &Slot,
 ) -> Result<ConfirmedChannel, Error> {
+    let endpoint = &lanes[0];
     slot.wait_until_started(&stream).await?;
     let (mut socket, proven) = endpoint.tls.accept(stream).await?;
     if endpoint.revocations.contains(proven.peer) {
@@ -78,19 +83,23 @@ async fn answer(
     }
     let hello = read_hello(&mut socket).await?;
     check(&hello, proven.peer, endpoint.me)?;
+    let lane = lanes.iter().position(|it| it.me == hello.to).ok_or(Error::NoSuchLane(hello.to))?;
+    let proven = AuthenticatedPeer { peer: hello.from, ..proven };
     endpoint.mutes.lifted(hello.from).await;
     let answered = Instant::now();
-    send(&mut socket, &hello.answer(endpoint.me).encode()).await?;
+    send(&mut socket, &hello.answer(hello.to).encode()).await?;
     match socket.read_u8().await? {
-        CONFIRMATION => Ok(ConfirmedChannel { proven, hello, answered, socket }),
+        CONFIRMATION => Ok(ConfirmedChannel { lane, proven, hello, answered, socket }),
         _ => Err(Error::Handshake),
     }
 }
 
 fn check(hello: &Hello, proven: Peer, me: Peer) -> Result<(), Error> {
+    // Each lane has its own quotas at a witness or a node, so a certificate gets only so many.
+    let is_proven = (0..LANES_MAX).any(|lane| hello.from == proven.with_lane(Lane(lane)));
     match (proven, me) {
-        _ if hello.from != proven => Err(Error::WrongIdentity { proven, claimed: hello.from }),
-        _ if hello.to != me => Err(Error::Misdirected { expected: hello.to, found: me }),
+        _ if !is_proven => Err(Error::WrongIdentity { proven, claimed: hello.from }),
+        _ if hello.to.process() != me => Err(Error::Misdirected { expected: hello.to, found: me }),
         (Peer::Node(_), _) | (Peer::Gateway(_), Peer::Node(_)) => Ok(()),
         _ => Err(Error::NotAllowed(proven)),
     }
@@ -102,18 +111,19 @@ fn check(hello: &Hello, proven: Peer, me: Peer) -> Result<(), Error> {
 /// answered in the order they were made, even if their confirmations arrive in another.
 #[derive(Default)]
 struct Pairing {
-    unpaired: HashMap<(Peer, ConnectionId), ConfirmedChannel>,
-    newest_answered: HashMap<Peer, Instant>,
+    unpaired: HashMap<(usize, Peer, ConnectionId), ConfirmedChannel>,
+    newest_answered: HashMap<(usize, Peer), Instant>,
 }
 
 impl Pairing {
-    fn add(&mut self, confirmed: ConfirmedChannel) -> Option<Opened> {
+    fn add(&mut self, confirmed: ConfirmedChannel) -> Option<(usize, Opened)> {
+        let lane = confirmed.lane;
         let Hello { from: peer, connection, compress, .. } = confirmed.hello;
-        let Some(other) = self.unpaired.remove(&(peer, connection)) else {
+        let Some(other) = self.unpaired.remove(&(lane, peer, connection)) else {
             if self.unpaired.len() == UNPAIRED_CHANNELS_MAX {
                 self.drop_oldest();
             }
-            self.unpaired.insert((peer, connection), confirmed);
+            self.unpaired.insert((lane, peer, connection), confirmed);
             return None;
         };
         let (heartbeat, data) = match (confirmed.hello.channel, other.hello.channel) {
@@ -121,13 +131,13 @@ impl Pairing {
             (Channel::Data, Channel::Heartbeat) => (other, confirmed),
             _ => return None,
         };
-        let newest = self.newest_answered.entry(peer).or_insert(heartbeat.answered);
+        let newest = self.newest_answered.entry((lane, peer)).or_insert(heartbeat.answered);
         if heartbeat.answered < *newest {
             return None;
         }
         *newest = heartbeat.answered;
         let (proven, heartbeat, data) = (data.proven, heartbeat.socket, data.socket);
-        Some(Opened { proven, heartbeat, data, compress, in_use: None })
+        Some((lane, Opened { proven, heartbeat, data, compress, in_use: None }))
     }
 
     /// Waits until the oldest unpaired channel times out, and drops it.

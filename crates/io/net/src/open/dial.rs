@@ -120,14 +120,14 @@ async fn greet(
 ) -> Result<(Socket, AuthenticatedPeer), Error> {
     let stream = timeout(CONNECT_TIMEOUT, connect(address, eager)).await;
     let (mut socket, proven) = endpoint.tls.connect(stream.map_err(|_| Error::TimedOut)??).await?;
-    if proven.peer != hello.to {
+    if proven.peer != hello.to.process() {
         return Err(Error::Misdirected { expected: hello.to, found: proven.peer });
     }
     send(&mut socket, &hello.encode()).await?;
     if read_hello(&mut socket).await? != hello.answer(hello.to) {
         return Err(Error::Handshake);
     }
-    Ok((socket, proven))
+    Ok((socket, AuthenticatedPeer { peer: hello.to, ..proven }))
 }
 
 /// Opens a TCP connection. The kernel retransmits a lost SYN only after a second, so an eager

@@ -9,12 +9,15 @@ mod accept;
 mod dial;
 mod tls;
 
+use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 pub(crate) use accept::accept_forever;
 pub(crate) use dial::dial_forever;
 pub(crate) use tls::{AuthenticatedPeer, Socket, Tls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use twinsite_names::Names;
 use twinsite_protocol::types::ids::Peer;
@@ -49,6 +52,17 @@ pub(crate) struct Opened {
     pub(crate) compress: bool,
     /// Dropped with the connection, which tells its dialler to dial again.
     pub(crate) in_use: Option<oneshot::Sender<()>>,
+}
+
+impl Opened {
+    /// Has the current runtime watch the sockets, in place of the one that accepted them.
+    pub(crate) fn move_here(&mut self) -> io::Result<()> {
+        for socket in [&mut self.heartbeat, &mut self.data] {
+            let stream = socket.get_mut().0.get_mut();
+            *stream = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
+        }
+        Ok(())
+    }
 }
 
 async fn send(socket: &mut Socket, bytes: &[u8]) -> Result<(), Error> {

@@ -33,7 +33,7 @@ static HANDSHAKER: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.expect("a process that is starting can spawn a thread")
 });
 
-/// What the certificate of a peer says.
+/// What the certificate of a peer says. The hellos then add the peer's lane.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct AuthenticatedPeer {
     pub(crate) peer: Peer,

@@ -16,6 +16,7 @@ use twinsite_protocol::types::extent::BLOCK;
 
 use super::health::Access;
 use super::{Disk, DiskError, FileId, FileKind, Health, ReadDisk};
+use crate::folder::LANE_PREFIX;
 
 /// The alignment in bytes that direct I/O requires of buffers, offsets and lengths.
 pub(crate) const DIRECT_ALIGN: usize = 4096;
@@ -114,6 +115,15 @@ impl FileDisk {
         self.if_present(id, Access::Sync, write_behind)
             .map(drop)
             .map_err(|error| failed("sync", &self.path(id), error))
+    }
+
+    /// Cuts off whatever a file has beyond `len` bytes.
+    pub(crate) fn shorten(&self, id: FileId, len: u64) -> Result<(), DiskError> {
+        let shorten =
+            |file: &File| if file.metadata()?.len() > len { file.set_len(len) } else { Ok(()) };
+        self.if_present(id, Access::Other, shorten)
+            .map(drop)
+            .map_err(|error| failed("shorten", &self.path(id), error))
     }
 
     /// A view of the disk whose reads succeed only from the page cache, and never block.
@@ -243,12 +253,16 @@ impl Disk for FileDisk {
     }
 
     /// Ignores `lost+found` and log files, which a new file system or a supervisor may put in an
-    /// unused folder.
+    /// unused folder, and the folders of other lanes.
     fn any_name(&mut self) -> Result<Option<String>, DiskError> {
         let list = || {
             for entry in std::fs::read_dir(&*self.dir)? {
                 let name = entry?.file_name().to_string_lossy().into_owned();
-                if name != "lost+found" && name != "log" && !name.ends_with(".log") {
+                if name != "lost+found"
+                    && name != "log"
+                    && !name.ends_with(".log")
+                    && !name.starts_with(LANE_PREFIX)
+                {
                     return Ok(Some(name));
                 }
             }

@@ -42,7 +42,9 @@ impl Ballast {
     }
 
     fn try_restore(&self) -> io::Result<()> {
-        if fs::metadata(self.path()).is_ok_and(|file| file.blocks() * 512 >= self.len) {
+        let is_right =
+            |file: fs::Metadata| file.len() == self.len && file.blocks() * 512 >= self.len;
+        if fs::metadata(self.path()).is_ok_and(is_right) {
             return Ok(());
         }
         let stats = rustix::fs::statvfs(&self.dir)?;

@@ -39,10 +39,11 @@ use self::journal_writer::{JournalJob, JournalWriter};
 use self::readers::Readers;
 use self::threads::Threads;
 use self::warm_up::WarmUp;
-use crate::disk::DiskError;
+use crate::disk::{DiskError, FileId};
 use crate::error::OpenError;
 use crate::folder::{ClaimError, Folder};
 use crate::geometry::Geometry;
+use crate::journal::Journal;
 use crate::quarantine;
 use crate::recovery::{Recovered, recover};
 use crate::store::{FrozenStore, Store};
@@ -153,6 +154,8 @@ impl Engine {
         let seed = RandomState::new().hash_one(options.node);
         let Recovered { durable_state, last, damaged, losses, journal, store } =
             recover(&mut threads.context().disk, geometry, options.node, seed)?;
+        // The ring may have been larger, and recovery has made all of that one obsolete.
+        threads.context().disk.shorten(FileId::Ring, Journal::file_len(geometry))?;
         ballast.restore();
         threads.context().report_losses(losses);
         if damaged {

@@ -108,8 +108,12 @@ pub struct Batch {
 impl Journal {
     /// Gives the journal's file its full length, so that no later write to it needs space.
     pub(crate) fn reserve(disk: &mut impl Disk, geometry: Geometry) -> Result<(), DiskError> {
-        disk.reserve(FileId::Ring, SUPERBLOCK_LEN + geometry.journal_bytes)?;
+        disk.reserve(FileId::Ring, Journal::file_len(geometry))?;
         disk.sync(FileId::Ring)
+    }
+
+    pub(crate) fn file_len(geometry: Geometry) -> u64 {
+        SUPERBLOCK_LEN + geometry.journal_bytes
     }
 
     /// Starts the journal of a new incarnation, whose first checkpoint has been saved.

@@ -1,16 +1,18 @@
 //! Collects a process's metrics.
 //!
 //! The metrics are plain counters on the state machine's thread, and are timed with the clock
-//! reading that each turn of the event loop takes anyway. A copy is published every [`POST_PERIOD`]
-//! for the manager and for Prometheus.
+//! reading that each turn of the event loop takes anyway. The sum over all lanes is published every
+//! [`POST_PERIOD`] for the manager and for Prometheus.
 
 mod scrape;
+mod sum;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use twinsite_api::sync::{Connectivity, MetricsCell, ProcessMetrics};
+use twinsite_api::sync::{MetricsCell, ProcessMetrics};
 use twinsite_identity::Role;
 use twinsite_net::Network;
 use twinsite_protocol::Machine;
@@ -20,6 +22,8 @@ use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeEntry;
 
+use self::sum::{Sample, places, sum};
+
 const POST_PERIOD: Duration = Duration::from_millis(250);
 
 /// How long a node that was added after this process started may take to be reached.
@@ -28,9 +32,29 @@ const FIRST_CONTACT: Duration = Duration::from_secs(3);
 /// The most turns whose journal syncs are being timed. Turns beyond that are not measured.
 const SYNCS_TIMED_MAX: usize = 4096;
 
-#[derive(Default)]
+/// Each lane's latest sample.
+#[derive(Clone)]
+struct Samples(Arc<Mutex<Vec<Sample>>>);
+
+impl Samples {
+    fn of(lanes: u8) -> Samples {
+        Samples(Arc::new(Mutex::new(vec![Sample::default(); lanes.into()])))
+    }
+}
+
+impl Default for Samples {
+    fn default() -> Samples {
+        Samples::of(1)
+    }
+}
+
+/// Counts for one lane.
+#[derive(Clone, Default)]
 pub(crate) struct Monitor {
     pub vitals: ProcessMetrics,
+    me: Option<Peer>,
+    lane: usize,
+    samples: Samples,
     metrics_cell: MetricsCell,
     /// When the current turn began.
     now: Instant,
@@ -51,6 +75,7 @@ impl Monitor {
     ) -> std::io::Result<Monitor> {
         let monitor = Monitor {
             vitals: ProcessMetrics { site: role.site(), ..ProcessMetrics::default() },
+            me: role.peer(),
             sites: nodes.iter().map(|node| (node.id, node.site)).collect(),
             ..Monitor::default()
         };
@@ -64,6 +89,12 @@ impl Monitor {
         Ok(monitor)
     }
 
+    /// Returns a monitor for each lane.
+    pub(crate) fn split(self, lanes: u8) -> Vec<Monitor> {
+        let first = Monitor { samples: Samples::of(lanes), ..self };
+        (0..lanes.into()).map(|lane| Monitor { lane, ..first.clone() }).collect()
+    }
+
     pub(crate) fn metrics_cell(&self) -> MetricsCell {
         self.metrics_cell.clone()
     }
@@ -75,10 +106,17 @@ impl Monitor {
         network: &mut Network<Message>,
     ) {
         self.now = now;
-        if now >= self.vitals.taken_at + POST_PERIOD {
-            self.survey(machine, network);
-            self.vitals.taken_at = now;
-            self.metrics_cell.post(&self.vitals);
+        let period = |at: Instant| u128::from(at.0) / POST_PERIOD.as_micros();
+        if period(now) == period(self.vitals.taken_at) {
+            return;
+        }
+        let samples = self.samples.clone();
+        // No lane waits for another. The next turn tries again.
+        let Ok(mut samples) = samples.0.try_lock() else { return };
+        self.vitals.taken_at = now;
+        samples[self.lane] = self.survey(machine, network);
+        if samples.iter().all(|it| period(it.vitals.taken_at) == period(now)) {
+            self.metrics_cell.post(&sum(&samples));
         }
     }
 
@@ -112,15 +150,12 @@ impl Monitor {
         }
     }
 
-    fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) {
-        let [at_a, at_b] = &mut self.vitals.nodes;
-        let mut places = [at_a, at_b, &mut self.vitals.witnesses].map(|reach| {
-            *reach = Connectivity { sent_bytes: reach.sent_bytes, ..Connectivity::default() };
-            (reach, Vec::new())
-        });
+    fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) -> Sample {
+        let (places, mut peers) = (places(&mut self.vitals), <[Vec<_>; 3]>::default());
         let mut dials_unknown = false;
         network.survey(|peer, site, sent_bytes| {
-            let place = match peer {
+            let place = match peer.process() {
+                process if Some(process) == self.me => None,
                 Peer::Node(node) => {
                     self.sites.extend(site.map(|site| (node, site)));
                     dials_unknown |= !self.sites.contains_key(&node);
@@ -129,21 +164,14 @@ impl Monitor {
                 Peer::Witness(_) => Some(2),
                 Peer::Gateway(_) => None,
             };
-            let Some((reach, round_trips)) = place.map(|place| &mut places[place]) else { return };
-            reach.sent_bytes += sent_bytes;
-            match machine.round_trip(peer) {
-                Some(round_trip) => round_trips.push(round_trip),
-                None => reach.down += 1,
-            }
+            let Some(place) = place else { return };
+            places[place].sent_bytes += sent_bytes;
+            peers[place].push((peer, machine.round_trip(peer)));
         });
-        for (reach, mut round_trips) in places {
-            round_trips.sort_unstable();
-            reach.up = round_trips.len() as u32;
-            reach.round_trip = round_trips.get(round_trips.len() / 2).copied();
-        }
         self.unknown_since = dials_unknown.then(|| self.unknown_since.unwrap_or(self.now));
         self.vitals.misses_unknown_node =
             self.unknown_since.is_some_and(|since| self.now.since(since) >= FIRST_CONTACT);
+        Sample { vitals: self.vitals.clone(), peers }
     }
 }
 

@@ -1,4 +1,6 @@
-//! `twinsite node`: runs the [`Node`] state machine on a network and a storage [`Engine`].
+//! `twinsite node`: runs several **lanes**, each a [`Node`] state machine with its own thread, network
+//! and storage [`Engine`]. They share the certificate, the port, the free space and the calls to the
+//! manager. They start and end together.
 //!
 //! A write takes these steps:
 //!
@@ -13,35 +15,41 @@
 
 mod disk_probe;
 mod diverged;
+mod lanes;
+mod orders;
 mod shutdown;
 mod space;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::iter::zip;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
 
 use anyhow::Context as _;
 use tokio::sync::mpsc;
-use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
+use tokio::task::JoinSet;
+use twinsite_api::sync::{Contact, Update};
 use twinsite_busy_poll::BusyPoll;
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Environment, Network, Options, Revocations, clock, drive};
+use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock, drive};
 use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
 use twinsite_protocol::types::extent::BLOCK;
-use twinsite_protocol::types::ids::{Lsn, NodeId, Peer};
+use twinsite_protocol::types::ids::{Lane, Lsn, Peer};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeSettings;
-use twinsite_storage::{DiskError, Engine, EngineOptions};
+use twinsite_storage::{DiskError, Engine};
 
 use self::diverged::DivergedHandle;
+use self::lanes::Storage;
+use self::orders::{LaneHandle, follow_manager};
 use self::shutdown::{Shutdown, shutdown};
 use self::space::{Space, WriteCounter};
-use crate::mailbox::{Mailbox, MailboxSender, mailbox};
+use crate::mailbox::{Mailbox, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
@@ -65,81 +73,74 @@ async fn serve(
     // The monitor starts first so that it answers during recovery. Its error is reported later,
     // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
-    // The channel is unbounded because the engine must not block. The node's outstanding requests
-    // limit its length.
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;
-    let (deliver, completions) = mpsc::unbounded_channel();
-    let options = engine_options(&settings);
-    let recover = move || Engine::open(options, move |completion| drop(deliver.send(completion)));
-    let (engine, durable_state, last) = tokio::task::spawn_blocking(recover).await??;
-    let (engine, monitor) = (ManuallyDrop::new(engine), monitor?);
+    let for_recovery = settings.clone();
+    let storages = tokio::task::spawn_blocking(move || lanes::recover(&for_recovery)).await??;
+    let (count, monitor) = (storages.len() as u8, monitor?);
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
 
-    let (sender, mailbox) = mailbox();
-    let (for_space, for_saves) = (sender.clone(), sender.clone());
-    let space = Space::new(&settings);
-    let written = space.clone().watch(move |input| for_space.order(input))?;
-    let diverged_data = DivergedHandle::start(&settings, &manager, move |id| {
-        for_saves.order(NodeInput::DivergedSaved(id))
+    let (senders, mailboxes): (Vec<_>, Vec<_>) = (0..count).map(|_| mailbox()).unzip();
+    let (space, for_space) = (Space::new(&settings), senders.clone());
+    let written = space.clone().watch(count, move |input| {
+        for_space.iter().for_each(|lane| lane.order(input()));
     })?;
-
-    let address_book = process::address_book(file, |now| (compression(&now), addresses(&now)));
-    let network =
-        start_network(&settings, credential, revocations).await?.with_address_book(address_book);
-    tracing::info!(last_record = last.0, "the node is up");
-    let _manager = follow_manager(&manager, settings.id, sender, diverged_data.clone(), space);
-    let node = Node::new(node_options(&settings), durable_state, last, clock::now());
-    let (records, ops, synced) = (Vec::new(), Vec::new(), last);
-    let busy_poll = process::busy_poll(settings.poll);
-    let environment = NodeEnvironment {
-        engine,
-        records,
-        ops,
-        monitor,
-        synced,
-        written,
-        completions,
-        diverged_data,
-        mailbox,
-        shutdown,
-        busy_poll,
-    };
-    let failed = drive(node, network, environment).await;
-    failed.with_context(|| format!("the disk under {} has failed", settings.dir.display()))
-}
-
-fn engine_options(settings: &NodeSettings) -> EngineOptions {
-    EngineOptions {
-        dir: settings.dir.clone(),
-        node: settings.id,
-        journal_bytes: settings.journal_bytes,
-        busy_poll: process::busy_poll(settings.poll),
-        disk_faults_file: settings.disk_faults_file.clone(),
+    let ports = open_ports(&settings, credential, revocations, count).await?;
+    // One seed gives the lanes one incarnation, by which their peers know that they started together.
+    let seed = rand::random();
+    let (mut handles, mut failures) = (Vec::new(), JoinSet::new());
+    let parts = zip(zip(storages, ports), zip(monitor.split(count), zip(senders, mailboxes)));
+    for (lane, ((storage, port), (monitor, (sender, mailbox)))) in (0..count).map(Lane).zip(parts) {
+        let Storage { engine, durable_state, last, completions } = storage;
+        let for_saves = sender.clone();
+        let diverged_data = DivergedHandle::start(&settings, lane, &manager, move |id| {
+            for_saves.order(NodeInput::DivergedSaved(id))
+        })?;
+        handles.push(LaneHandle { sender, diverged_data: diverged_data.clone() });
+        let environment = NodeEnvironment {
+            engine: ManuallyDrop::new(engine),
+            records: Vec::new(),
+            ops: Vec::new(),
+            monitor,
+            synced: last,
+            written: written.clone(),
+            completions,
+            diverged_data,
+            mailbox,
+            shutdown: shutdown.clone(),
+            busy_poll: process::busy_poll(settings.poll),
+        };
+        let witnesses = settings.witnesses.iter().map(|witness| witness.id).collect();
+        let options = NodeOptions { id: settings.id.with_lane(lane), witnesses, seed };
+        let book = process::address_book(file.clone(), |now| (compression(&now), addresses(&now)));
+        let failed = format!("the disk under {} has failed", settings.dir.display());
+        failures.spawn_local(process::spawn_lane(lane, async move || {
+            let node = Node::new(options, durable_state, last, clock::now());
+            let network = Network::on(port).with_address_book(book);
+            drive(node, network, environment).await.context(failed)
+        })?);
     }
+    drop(shutdown);
+    tracing::info!(lanes = count, "the node is up");
+    let _manager = follow_manager(&manager, settings.id, handles, space);
+    Err(failures.join_next().await.expect("a node has a lane")?)
 }
 
-fn node_options(settings: &NodeSettings) -> NodeOptions {
-    NodeOptions {
-        id: settings.id,
-        witnesses: settings.witnesses.iter().map(|witness| witness.id).collect(),
-        seed: rand::random(),
-    }
-}
-
-async fn start_network(
+async fn open_ports(
     settings: &NodeSettings,
     credential: Credential,
     revocations: Revocations,
-) -> anyhow::Result<Network<Message>> {
-    Ok(Network::start(Options {
+    lanes: u8,
+) -> anyhow::Result<Vec<Port>> {
+    let options = Options {
         credential,
         listener: Some(process::listen(&settings.listen).await?),
         addresses: addresses(settings),
         cuts_file: settings.cuts_file.clone(),
         compression: compression(settings),
         revocations,
-    })?)
+    };
+    Ok(Port::open(options, lanes)?)
 }
 
 fn addresses(settings: &NodeSettings) -> BTreeMap<Peer, String> {
@@ -155,38 +156,7 @@ fn compression(settings: &NodeSettings) -> Compression {
     settings.site().map_or(Compression::Off, from)
 }
 
-fn follow_manager(
-    manager: &Contact,
-    id: NodeId,
-    sender: MailboxSender<NodeInput, Update<ReplicaStatus>>,
-    diverged_data: DivergedHandle,
-    space: Space,
-) -> SyncThread {
-    let (asker, kept) = (sender.clone(), diverged_data.clone());
-    let status = move || {
-        Some(NodeStatus {
-            copies: asker.status()?,
-            diverged: kept.status(),
-            disk: space.last_seen(),
-        })
-    };
-    let apply = move |order| match order {
-        NodeOrder::Layout(layout) => sender.order(NodeInput::Layout(layout)),
-        NodeOrder::DeleteGroup(group, volumes) => {
-            sender.order(NodeInput::DeleteGroup(group, volumes));
-        }
-        NodeOrder::ResyncLimit(limit) => sender.order(NodeInput::ResyncLimit(limit)),
-        NodeOrder::GiveUpUnsaved(group, below) => {
-            sender.order(NodeInput::GiveUpUnsaved(group, below));
-        }
-        NodeOrder::ReadDiverged { order_id, set, from } => diverged_data.read(order_id, set, from),
-        NodeOrder::DiscardDiverged(group, revision) => diverged_data.discard(group, revision),
-        NodeOrder::NoteExported(group, revision) => diverged_data.note_exported(group, revision),
-    };
-    sync::node(manager, id, status, move |orders| orders.into_iter().for_each(&apply))
-}
-
-/// Connects the node's state machine to the storage engine, the manager and the metrics.
+/// Connects a lane's state machine to the storage engine, the manager and the metrics.
 struct NodeEnvironment {
     /// Never dropped, because that would wait for its threads, which a failing disk may block for
     /// ever.

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use twinsite_api::sync::DiskUse;
 use twinsite_protocol::node::NodeInput;
-use twinsite_settings::{DiskFaults, NodeSettings};
-use twinsite_storage::Geometry;
+use twinsite_protocol::types::ids::Lane;
+use twinsite_settings::{DiskFaults, LANES_MAX, NodeSettings};
+use twinsite_storage::lane_folder;
 
 use super::disk_probe::DiskProbe;
 
@@ -38,6 +39,7 @@ fn reserve_for_own_hosts(capacity: u64, journal: u64) -> u64 {
 }
 
 /// Wakes the thread that measures the free space when much has been written.
+#[derive(Clone)]
 pub(super) struct WriteCounter {
     watcher: Thread,
     bytes: u64,
@@ -68,7 +70,7 @@ impl Space {
     pub(super) fn new(settings: &NodeSettings) -> Space {
         Space {
             dir: settings.dir.clone(),
-            journal_bytes: settings.journal_bytes.unwrap_or(Geometry::PRODUCTION.journal_bytes),
+            journal_bytes: super::lanes::journal_bytes(settings),
             faults_file: settings.disk_faults_file.clone(),
             last_seen: Arc::default(),
             probe: DiskProbe::default(),
@@ -76,14 +78,15 @@ impl Space {
     }
 
     /// Starts a thread that measures the free space periodically and reports it. It needs a thread
-    /// because `statvfs` may block on a hung disk.
+    /// because `statvfs` may block on a hung disk. Each lane takes a clone of the counter.
     pub(super) fn watch(
         self,
-        report: impl Fn(NodeInput) + Send + 'static,
+        lanes: u8,
+        report: impl Fn(&dyn Fn() -> NodeInput) + Send + 'static,
     ) -> io::Result<WriteCounter> {
         let for_probe = self.clone();
         self.probe.start(&self.dir, move || for_probe.faults())?;
-        let limit = self.journal_bytes / JOURNAL_PARTS;
+        let limit = self.journal_bytes / JOURNAL_PARTS / u64::from(lanes);
         let watch = move || {
             let mut was_full = false;
             loop {
@@ -97,7 +100,7 @@ impl Space {
                                 }
                                 false => tracing::info!("the disk is no longer full"),
                             }
-                            report(NodeInput::Full(full));
+                            report(&|| NodeInput::Full(full));
                         }
                     }
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
@@ -122,15 +125,15 @@ impl Space {
         if full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 
-    fn note(&self, disk: DiskUse, report: impl Fn(NodeInput)) {
+    fn note(&self, disk: DiskUse, report: impl Fn(&dyn Fn() -> NodeInput)) {
         let before = self.last_seen.lock().expect("nothing panics while it is held").replace(disk);
-        report(NodeInput::FreeSpace(disk.free_bytes));
+        report(&|| NodeInput::FreeSpace(disk.free_bytes));
         if before.unwrap_or_default().refuses_writes != disk.refuses_writes {
             match disk.refuses_writes {
                 true => tracing::warn!("the disk is nearly full: writes get ENOSPC"),
                 false => tracing::info!("the disk has room for writes again"),
             }
-            report(NodeInput::NearlyFull(disk.refuses_writes));
+            report(&|| NodeInput::NearlyFull(disk.refuses_writes));
         }
     }
 
@@ -159,9 +162,11 @@ impl Space {
         Ok((disk, available < reserve))
     }
 
-    /// The space that the files directly in the node's folder take.
+    /// The space that the files directly in the lanes' folders take.
     fn used_bytes(&self) -> io::Result<u64> {
-        let files = std::fs::read_dir(&self.dir)?.filter_map(|file| file.ok()?.metadata().ok());
+        let list = |lane| std::fs::read_dir(lane_folder(&self.dir, Lane(lane)));
+        let entries = list(0)?.chain((1..LANES_MAX).map_while(|lane| list(lane).ok()).flatten());
+        let files = entries.filter_map(|file| file.ok()?.metadata().ok());
         Ok(files.map(|file| file.blocks() * 512).sum())
     }
 

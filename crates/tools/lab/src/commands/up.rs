@@ -96,6 +96,7 @@ fn prepare(lab: &mut Lab, flags: &Up) -> anyhow::Result<()> {
     processes::end(lab, &[plan.link()], Manner::Abrupt)?;
     lab.state.shape = shape(flags, lab.state.shape);
     lab.state.compress = flags.compress.or(lab.state.compress);
+    lab.state.lanes = flags.lanes.or(lab.state.lanes);
     lab.state.poll = flags.poll.or(lab.state.poll);
     lab.state.repair_after = flags.repair_after.or(lab.state.repair_after);
     lab.begin_session()

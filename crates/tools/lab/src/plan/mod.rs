@@ -11,6 +11,7 @@ use anyhow::bail;
 use serde::{Deserialize, Serialize};
 use twinsite_link::{End, Place, Route};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+use twinsite_settings::lanes_for_cores;
 
 pub(crate) use catalog::{Catalog, PEER_HOST};
 pub(crate) use configs::Configs;
@@ -48,6 +49,14 @@ impl Default for Topology {
 }
 
 impl Topology {
+    /// The lanes of each node if the nodes share half of this machine, where that is fewer than a
+    /// node would choose by itself.
+    pub(crate) fn fewer_lanes(self) -> Option<u8> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let lanes = lanes_for_cores(cores / 2 / usize::from(2 * self.nodes_per_site));
+        (lanes < lanes_for_cores(cores)).then_some(lanes)
+    }
+
     /// One for each process that there may be, and one for each site's floor server.
     pub(crate) fn ports_needed(self) -> u16 {
         Plan::new(self, 0).floor_slot as u16 + 2

@@ -14,8 +14,9 @@ use std::{io, thread};
 use tokio::sync::watch;
 use twinsite_api::sync::{Contact, DivergedSetId, DivergedStatus, ExportChunk, OrderId, Uploader};
 use twinsite_protocol::node::{Diverged, GiveUpId};
-use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::ids::{GroupId, Lane};
 use twinsite_settings::NodeSettings;
+use twinsite_storage::lane_folder;
 
 use self::saver::{Job, Saver};
 use self::store::DivergedStore;
@@ -39,14 +40,15 @@ pub(super) struct DivergedHandle {
 }
 
 impl DivergedHandle {
-    /// Starts the threads. The node's folder must have been claimed. `saved` is called for each
+    /// Starts a lane's threads. Its folder must have been claimed. `saved` is called for each
     /// save once it is durable, in order within each group.
     pub(super) fn start(
         settings: &NodeSettings,
+        lane: Lane,
         manager: &Contact,
         saved: impl Fn(GiveUpId) + Send + 'static,
     ) -> io::Result<DivergedHandle> {
-        let root = std::path::absolute(settings.dir.join(FOLDER))?;
+        let root = std::path::absolute(lane_folder(&settings.dir, lane).join(FOLDER))?;
         let ((jobs, to_do), (reads, to_read)) = (mpsc::channel(), mpsc::sync_channel(READS_MAX));
         let (publish, status) = watch::channel(Vec::new());
         let (store, space) = (DivergedStore::load(root.clone())?, Space::new(settings));
