@@ -136,6 +136,7 @@ impl<P: Payload> Network<P> {
 
     /// Starts one lane's network, on the current runtime.
     pub fn on(Port { endpoint, opened, process }: Port) -> Network<P> {
+        let revoked = endpoint.revocations.subscribe();
         let mut trust_checks = tokio::time::interval(TRUST_CHECK_PERIOD);
         trust_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Network {

@@ -21,8 +21,8 @@ use tokio_rustls::rustls::ClientConfig;
 use twinsite_identity::{Anonymous, Authority, Identity, Role, Terms, server_name};
 use twinsite_names::Names;
 use twinsite_net::wire::{ConnectionId, Hello, Outbox, Payload};
-use twinsite_net::{Arrival, Compression, Network, Options, Revocations};
-use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site, WitnessId};
+use twinsite_net::{Arrival, Compression, Network, Options, Port, Revocations};
+use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::wire::message::Channel;
 use twinsite_settings::Cuts;
 
@@ -124,6 +124,51 @@ async fn connected_pair(cuts_file: Option<PathBuf>) -> (End, End) {
     assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
     assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
     (dialler, acceptor)
+}
+
+#[tokio::test]
+async fn each_lane_has_its_own_connections_and_a_removal_ends_them_all() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let lanes = |me, listener| {
+        let revocations = Revocations::default();
+        let options = Options {
+            credential: credential(me),
+            listener,
+            addresses: [(ACCEPTOR, address.clone())].into_iter().filter(|it| it.0 != me).collect(),
+            cuts_file: None,
+            compression: Compression::Off,
+            revocations: revocations.clone(),
+        };
+        let mut ports = Port::open(options, 2).unwrap();
+        [(); 2].map(|()| End {
+            network: Network::on(ports.remove(0)),
+            revocations: revocations.clone(),
+            arrivals: VecDeque::new(),
+        })
+    };
+    let (mut acceptors, [_, mut dialler]) = (lanes(ACCEPTOR, Some(listener)), lanes(DIALLER, None));
+    let from = DIALLER.with_lane(Lane(1));
+    for (lane, acceptor) in (0..).zip(&mut acceptors) {
+        let to = ACCEPTOR.with_lane(Lane(lane));
+        dialler.network.dial(to);
+        assert_eq!(dialler.next().await, Arrival::Connected(to));
+        dialler.network.send(to, &data(lane.into(), 10));
+        dialler.network.flush();
+        assert_eq!(acceptor.next().await, Arrival::Connected(from));
+        assert_eq!(
+            acceptor.next_beside(&mut dialler).await,
+            Arrival::Message(from, data(lane.into(), 10))
+        );
+    }
+    acceptors[1].network.dial(ACCEPTOR);
+    assert_eq!(acceptors[1].next().await, Arrival::Connected(ACCEPTOR));
+    assert_eq!(acceptors[0].next().await, Arrival::Connected(ACCEPTOR.with_lane(Lane(1))));
+
+    acceptors[0].revocations.set([DIALLER]);
+    for acceptor in &mut acceptors {
+        assert_eq!(acceptor.next().await, Arrival::Disconnected(from));
+    }
 }
 
 /// The name server answers once, and is then lost. The first address that it gave leads nowhere.
