@@ -20,6 +20,9 @@ Admission looked at every waiting connection in every turn. It now looks once at
 **Grants.** A grant's paths are opened and left one at a time. Otherwise a handshake that its host had given up could reach the log last, and end the path that the host uses. The first draft ordered all of a volume's changes so,
 which would have made many new processes wait for each other's round trips. A process's first use is recorded before it is served, because a restart of the gateway would otherwise forget that it has read old data.
 
+**A clean stop** tells the log which processes on shared volumes have read all their replies, and waits up to 1 s for that. The first version did not, so after a plain restart a guest that set a lock word back to an earlier value
+was taken to repeat its write, and got an error. Over TCP nothing shows that a reply was read, so there the doubt stays.
+
 **The simulator** has a stand-in for the NBD server (`world/server.rs`). Half of its ordinary connections are processes and half anonymous, and a gateway keeps its folder at half of its restarts.
 On one volume guests start twice, are replaced while they go on writing, migrate, reconnect and are detached. The check of P10 uses only the order of requests and answers. It also requires that no guest reads data older than its own
 acknowledged write after a promotion, and that a new guest can write after the storm.

@@ -126,6 +126,8 @@ pub enum HostEvent {
     /// Why the directory no longer lets the host use the volume, if it does not. That fails requests
     /// early. The shard's log has the last word on the others.
     Barred(Option<Failure>),
+    /// The gateway is stopping, and the host has read the reply to every request that was begun.
+    Settled,
     /// The connection has ended. It was `answered` if its host is known to have had every reply. Its
     /// requests are not sent again, and each is done once it can no longer land on a later write.
     Gone { answered: bool },

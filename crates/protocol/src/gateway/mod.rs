@@ -130,6 +130,11 @@ impl Gateway {
         self.hosts.has_writes_under_way()
     }
 
+    /// Whether a shard has yet to answer a request of the gateway's own.
+    pub fn has_calls_under_way(&self) -> bool {
+        self.hosts.has_calls_under_way()
+    }
+
     fn route(&mut self, now: Instant, event: Event<RouterInput>) {
         self.feed_router(now);
         self.router.handle(now, event);

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use serde_json::json;
 
-use crate::harness::{Expect, KIB, Lab, Load, SITES, Stalls, eventually};
+use crate::harness::{Expect, Host, KIB, Lab, Load, SITES, Stalls, Way, eventually};
 
 fn stop_cleanly(lab: &Lab, node: &str) {
     lab.wait_in_sync();
@@ -122,4 +122,17 @@ fn a_gateway_that_restarts_during_maintenance_holds_its_site_only_after_a_cut() 
         assert!(lab.try_connect("b", "v").and_then(|mut it| it.write(0, &[2; 512])).is_err());
         lab.group("g")["held_sites"] == json!(["b"])
     });
+}
+
+#[test]
+fn a_clean_restart_of_a_gateway_leaves_no_write_to_a_shared_volume_in_doubt() {
+    let lab = Lab::with_volume("1MiB");
+    lab.admin("volume set v --access shared").succeeds();
+    let [at_a, at_b] = ["a", "b"].map(|it| Host::start(&lab, Way::Process, it, &format!("v/{it}")));
+    let mut before = at_a.connect();
+    before.write(0, &[1; 512]).unwrap();
+    at_b.connect().write(0, &[2; 512]).unwrap();
+    stop_cleanly_now(&lab, "a-gateway-0");
+    lab.control("start a-gateway-0").succeeds();
+    at_a.connect().write(0, &[1; 512]).unwrap();
 }

@@ -282,6 +282,11 @@ impl Outbox {
         self.state.borrow().unanswered > 0
     }
 
+    pub(super) fn has_unsent_replies(&self) -> bool {
+        let state = self.state.borrow();
+        state.in_flight.requests > state.unanswered
+    }
+
     pub(super) fn has_ended(&self) -> bool {
         self.state.borrow().closed
     }

@@ -160,6 +160,13 @@ impl ClientProbe {
         None
     }
 
+    /// Whether the client has read every reply so far, and has no reason to send a write again. Only a
+    /// Unix socket can show that.
+    pub fn has_read_all_replies(&self) -> bool {
+        self.0.socket().is_some_and(|it| it.is_local() && !it.has_unacknowledged())
+            && !(self.is_gone() || self.0.has_unsent_replies() || self.0.has_last_write_failed())
+    }
+
     /// How many checks have used up a byte of the next reply. There are six or seven such bytes, and
     /// after those a check succeeds only if a reply is sent meanwhile.
     pub fn checks_since_reply(&self) -> usize {

@@ -44,6 +44,10 @@ impl Calls {
         (tag >= FIRST_TAG).then(|| self.open.swap_remove(&tag).expect("a call is answered once"))
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub(super) fn of(&self, id: ConnectionId) -> impl Iterator<Item = Tag> {
         let is_its = move |call: &Call| call.asker.is_some_and(|(asker, _)| asker == id);
         self.open.iter().filter(move |(_, call)| is_its(call)).map(|(tag, _)| *tag)

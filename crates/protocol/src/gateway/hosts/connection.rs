@@ -45,6 +45,8 @@ impl Next {
 pub(super) struct Connection {
     pub(super) link: Link,
     pub(super) barred: Option<Failure>,
+    /// Whether it has left its path ahead of a stop.
+    pub(super) has_left: bool,
     /// It has the token, although a connection that has a seat needs no stamp.
     stamps: Stamps,
     /// An anonymous connection has none.
@@ -64,6 +66,7 @@ impl Connection {
         Connection {
             link,
             barred: None,
+            has_left: false,
             stamps,
             grantee,
             unseated: Vec::new(),
@@ -88,6 +91,11 @@ impl Connection {
             shared.abandon(now, tag);
         }
         (self.stamps.token(), self.grantee.is_some_and(|it| it.is_noted))
+    }
+
+    /// The token of a path that has written to a shared volume, whose last writes the log keeps.
+    pub(super) fn path_with_kept_writes(&self) -> Option<FencingToken> {
+        self.grantee.as_ref().filter(|it| it.seat == Seat::Shared).map(|_| self.stamps.token())
     }
 
     pub(super) fn has_written(&self) -> bool {

@@ -87,6 +87,7 @@ impl Hosts {
                 self.update(now, id, |it, shared| it.note_recorded(shared, has_succeeded));
             }
             HostEvent::Barred(failure) => self.update(now, id, |it, _| it.barred = failure),
+            HostEvent::Settled => self.settle(now, id),
             HostEvent::Gone { answered } => self.disconnect(now, id, answered),
         }
     }
@@ -164,14 +165,29 @@ impl Hosts {
             _ => _ = self.greetings.swap_remove(&id),
         }
         let Some(connection) = self.connections.swap_remove(&id) else { return };
-        let address = connection.link.address;
+        let (address, has_left) = (connection.link.address, connection.has_left);
         let path = connection.close(now, &mut self.shared);
         let others = &mut self.shared.volumes[&address.volume].connections;
         others.remove(&id);
         if others.is_empty() {
             self.shared.volumes.swap_remove(&address.volume);
         }
-        self.leave(now, address, path, answered);
+        if !has_left {
+            self.leave(now, address, path, answered);
+        }
+    }
+
+    /// Otherwise the log would take the host's next write of the same bytes for a repeat. A holder
+    /// of any other volume stays connected in the log, because its guest still runs.
+    fn settle(&mut self, now: Instant, id: ConnectionId) {
+        assert!(self.shared.is_stopping, "a path is left although it may still write");
+        if let Some(connection) = self.connections.get_mut(&id)
+            && let Some(token) = connection.path_with_kept_writes()
+            && !std::mem::replace(&mut connection.has_left, true)
+        {
+            let address = connection.link.address;
+            self.leave(now, address, (token, true), true);
+        }
     }
 
     /// Tells the log that a path has ended, if this was its last connection.
@@ -283,6 +299,10 @@ impl Hosts {
 
     pub(super) fn has_writes_under_way(&self) -> bool {
         self.shared.running.has_writes()
+    }
+
+    pub(super) fn has_calls_under_way(&self) -> bool {
+        !self.shared.calls.is_empty()
     }
 
     pub(super) fn take_router_inputs(&mut self) -> std::vec::Drain<'_, RouterInput> {

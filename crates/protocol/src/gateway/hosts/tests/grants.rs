@@ -194,3 +194,22 @@ fn a_connection_follows_a_change_of_access_in_either_direction() {
     fixture.answer_check(id, true, 0);
     assert_eq!(fixture.deliver(write), DONE);
 }
+
+#[test]
+fn a_write_is_in_doubt_after_a_stop_only_if_its_host_may_have_missed_a_reply() {
+    for (has_read, expected) in [(true, DONE), (false, Some(Err(Failure::InDoubt)))] {
+        let mut fixture = Fixture::new(Access::Shared);
+        let id = fixture.connect(NEW_PROCESS);
+        assert_eq!(fixture.write(id), DONE);
+        fixture.hosts.stop();
+        if has_read {
+            fixture.tell(id, HostEvent::Settled);
+        }
+        fixture.tell(id, HostEvent::Gone { answered: false });
+        fixture.hosts = Hosts::new(1);
+        let (other, identity) = (fixture.connect(NEW_PROCESS), fixture.process_of(id));
+        assert_eq!(fixture.write(other), DONE);
+        let id = fixture.connect(identity);
+        assert_eq!(fixture.write(id), expected);
+    }
+}

@@ -177,7 +177,9 @@ impl Connection {
 
     /// Most clients show only the error's number, so the first refusal goes into the gateway's log.
     pub(super) fn note_failure(&self, failure: Failure) {
-        if matches!(failure, Failure::Fenced(_)) && !self.has_been_fenced.replace(true) {
+        if matches!(failure, Failure::Fenced(_) | Failure::InDoubt)
+            && !self.has_been_fenced.replace(true)
+        {
             let Target { name, host, client_address, .. } = &self.target;
             let address = client_address.map(tracing::field::display);
             tracing::warn!(host, address, "refused a request for volume {name}: {failure}");

@@ -52,6 +52,9 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// may throw away those that it has not read.
 const STOP_DELAY: Duration = Duration::from_millis(100);
 
+/// How long it at last waits for the logs to hear which hosts have taken them.
+const STOP_CALLS_WAIT: Duration = Duration::from_secs(1);
+
 /// The state that the NBD connections and the gateway's event loop share.
 pub(super) struct NbdBackend {
     machine: Rc<SharedMachine>,
@@ -148,6 +151,15 @@ impl NbdBackend {
             sleep(STOP_POLL_INTERVAL).await;
         }
         sleep(STOP_DELAY).await;
+        for (id, connection) in self.connections.borrow().iter() {
+            if connection.client.get().is_some_and(ClientProbe::has_read_all_replies) {
+                self.machine.tell(GatewayInput::Host(*id, HostEvent::Settled));
+            }
+        }
+        let end = clock::now() + STOP_CALLS_WAIT;
+        while self.machine.get().has_calls_under_way() && clock::now() < end {
+            sleep(STOP_POLL_INTERVAL).await;
+        }
     }
 
     fn answer(&self, tag: Tag, result: Result<Outcome, Failure>, is_unserved: bool) {
