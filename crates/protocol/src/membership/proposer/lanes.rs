@@ -12,22 +12,24 @@ use crate::types::ids::NodeId;
 use crate::types::layout::Placement;
 
 impl Proposer {
-    /// The offers that leave their disks with every shard that those are meant to have.
+    /// The offers that leave their disks with every shard that those are meant to have. A disk's lanes
+    /// need not hear of a new layout at the same moment.
     pub(super) fn of_whole_disks(
         &self,
         config: &Config,
-        offers: &[(Placement, Option<Seal>)],
+        offers: impl Iterator<Item = (Placement, Option<Seal>)>,
     ) -> Vec<(Placement, Option<Seal>)> {
-        let is_whole = |&Placement { node: joiner, shard: own, .. }| {
+        let wanted = |node| self.live(node).map_or(&[][..], |it| &it.disk_shards);
+        let offers = Vec::from_iter(offers.filter(|(it, _)| wanted(it.node).contains(&it.shard)));
+        let is_whole = |joiner: NodeId| {
             let has = |shard| {
                 let mut copies = offers.iter().map(|(it, _)| it).chain(&config.members);
                 copies.any(|it| it.shard == shard && it.node.shares_disk_with(joiner))
             };
-            let wanted = self.live(joiner).map_or(&[][..], |it| &it.disk_shards);
-            (wanted.contains(&own) && wanted.iter().all(|it| has(*it) || !config.has_shard(*it)))
+            wanted(joiner).iter().all(|shard| has(*shard) || !config.has_shard(*shard))
                 || mutants::active(Mutant::AdmitLaneAlone)
         };
-        offers.iter().copied().filter(|(joiner, _)| is_whole(joiner)).collect()
+        offers.iter().copied().filter(|(joiner, _)| is_whole(joiner.node)).collect()
     }
 
     /// Whether some disk is out that can return only with every shard.

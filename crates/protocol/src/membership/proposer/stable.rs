@@ -105,7 +105,7 @@ impl Proposer {
                 fed.then_some((placement, *seal))
             })
         });
-        let offers = self.of_whole_disks(active_config, &Vec::from_iter(offers));
+        let offers = self.of_whole_disks(active_config, offers);
         choice::admissible(active_config, offers, self.has_ordered_image(active_config))
     }
 
