@@ -32,7 +32,7 @@ pub use diverged::{
 pub use exchange::SyncThread;
 pub use metrics::{Connectivity, MetricsCell, ProcessMetrics, Requests};
 pub use removals::{KnownRemovals, Removal, Removals, SavedRemovals, SignedRemovals};
-pub use roles::{NodeStatus, WitnessSync, gateway, node, witness};
+pub use roles::{LaneStatus, NodeStatus, WitnessSync, gateway, node, witness};
 pub use tracker::Update;
 pub use wire::GatewayStatus;
 pub use wire::{DiskUse, NodeOrder, WitnessOrder};

@@ -1,9 +1,9 @@
 //! The sync client of each role: node, gateway and witness.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Lane, NodeId, WitnessId};
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::witness::PromotionRefused;
 
@@ -11,8 +11,8 @@ use super::Contact;
 use super::exchange::{self, Role, SyncThread};
 use super::tracker::{Tracker, Update};
 use super::wire::{
-    self, GatewayOrder, GatewayReport, GatewayStatus, NodeOrder, NodeReport, Notice, WitnessOrder,
-    WitnessReport,
+    self, GatewayOrder, GatewayReport, GatewayStatus, LaneReport, NodeOrder, NodeReport, Notice,
+    WitnessOrder, WitnessReport,
 };
 use super::{Directory, DiskUse, DivergedStatus, OrderId};
 
@@ -23,9 +23,16 @@ const NOTICES_MAX: usize = 65_536;
 /// Everything that a node reports to the manager.
 #[derive(Clone, Debug)]
 pub struct NodeStatus {
+    /// Every lane that the node runs, in order. Their number never falls while the process lives.
+    pub lanes: Vec<LaneStatus>,
+    pub disk: Option<DiskUse>,
+}
+
+/// What one of a node's lanes holds.
+#[derive(Clone, Debug)]
+pub struct LaneStatus {
     pub copies: Update<ReplicaStatus>,
     pub diverged: Vec<DivergedStatus>,
-    pub disk: Option<DiskUse>,
 }
 
 /// Starts a node's sync thread.
@@ -33,18 +40,15 @@ pub struct NodeStatus {
 /// `status` must inspect the node when it is called and never return an earlier snapshot, because
 /// `wait in-sync` relies on a report's age. Returning `None` skips the report. `apply_orders` gets
 /// each order once, and again after the node or the manager restarts. It must not drop any.
+/// A copy keeps its lane when it moves, so an order may be for a lane that the node has yet to start.
 pub fn node(
     manager: &Contact,
     id: NodeId,
     status: impl FnMut() -> Option<NodeStatus> + Send + 'static,
-    apply_orders: impl FnMut(Vec<NodeOrder>) + Send + 'static,
+    apply_orders: impl FnMut(Lane, Vec<NodeOrder>) + Send + 'static,
 ) -> SyncThread {
-    let role = Node {
-        status: Box::new(status),
-        apply_orders: Box::new(apply_orders),
-        copies: Tracker::new(|status: &ReplicaStatus| status.group),
-        diverged: Tracker::new(|status: &DivergedStatus| status.group),
-    };
+    let role =
+        Node { status: Box::new(status), apply_orders: Box::new(apply_orders), lanes: Vec::new() };
     exchange::spawn(manager, id, role)
 }
 
@@ -128,7 +132,11 @@ type ApplyOrders<Order> = Box<dyn FnMut(Vec<Order>) + Send>;
 
 struct Node {
     status: CollectStatus<NodeStatus>,
-    apply_orders: ApplyOrders<NodeOrder>,
+    apply_orders: Box<dyn FnMut(Lane, Vec<NodeOrder>) + Send>,
+    lanes: Vec<LaneTracker>,
+}
+
+struct LaneTracker {
     copies: Tracker<ReplicaStatus>,
     diverged: Tracker<DivergedStatus>,
 }
@@ -137,24 +145,33 @@ impl Role for Node {
     const PATH: &str = wire::NODE_PATH;
     type Id = NodeId;
     type Body = NodeReport;
-    type Order = NodeOrder;
+    type Order = (Lane, NodeOrder);
 
     fn collect(&mut self, full: bool) -> Option<Self::Body> {
-        let NodeStatus { copies, diverged, disk } = (self.status)()?;
-        Some(NodeReport {
-            copies: self.copies.changes(copies, full),
-            diverged: self.diverged.changes(diverged, full),
-            disk,
-        })
+        let NodeStatus { lanes, disk } = (self.status)()?;
+        assert!(lanes.len() >= self.lanes.len(), "a lane ends only with its process");
+        self.lanes.resize_with(lanes.len(), || LaneTracker {
+            copies: Tracker::new(|status: &ReplicaStatus| status.group),
+            diverged: Tracker::new(|status: &DivergedStatus| status.group),
+        });
+        let lanes = self.lanes.iter_mut().zip(lanes).map(|(tracker, status)| LaneReport {
+            copies: tracker.copies.changes(status.copies, full),
+            diverged: tracker.diverged.changes(status.diverged, full),
+        });
+        Some(NodeReport { lanes: lanes.collect(), disk })
     }
 
     fn confirm(&mut self) {
-        self.copies.confirm();
-        self.diverged.confirm();
+        for lane in &mut self.lanes {
+            lane.copies.confirm();
+            lane.diverged.confirm();
+        }
     }
 
-    fn apply_orders(&mut self, orders: Vec<NodeOrder>) {
-        (self.apply_orders)(orders);
+    fn apply_orders(&mut self, orders: Vec<Self::Order>) {
+        let mut by_lane = BTreeMap::<_, Vec<_>>::new();
+        orders.into_iter().for_each(|(lane, order)| by_lane.entry(lane).or_default().push(order));
+        by_lane.into_iter().for_each(|(lane, orders)| (self.apply_orders)(lane, orders));
     }
 }
 

@@ -9,7 +9,7 @@ use twinsite_protocol::types::status::{
 };
 use twinsite_protocol::types::validate::{self, Validate, Validity, at_most, per_copy, require};
 
-use super::wire::{Call, GatewayReport, NodeReport, Notice, WitnessReport};
+use super::wire::{Call, GatewayReport, LaneReport, NodeReport, Notice, WitnessReport};
 use super::{DivergedSetStatus, DivergedStatus, Removals, SignedRemovals};
 
 /// The most nodes that a list of removals names.
@@ -54,8 +54,11 @@ impl ValidateBody for NodeReport {
     fn validate_body(&self) -> Validity {
         // A copy's status is validated by itself. A hostile peer can lead an honest node into an
         // invalid one, which must not silence the node's other groups.
-        let NodeReport { copies: _, diverged, disk: _ } = self;
-        for DivergedStatus { group: _, key: _, sets, revision: _, trouble } in &diverged.changed {
+        let NodeReport { lanes, disk: _ } = self;
+        require((1..=u8::MAX.into()).contains(&lanes.len()), "no node has that many lanes")?;
+        let diverged =
+            lanes.iter().flat_map(|LaneReport { copies: _, diverged }| &diverged.changed);
+        for DivergedStatus { group: _, key: _, sets, revision: _, trouble } in diverged {
             let paths = sets
                 .iter()
                 .map(|DivergedSetStatus { set: _, bytes: _, extents: _, path, exported: _ }| path);

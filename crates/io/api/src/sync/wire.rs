@@ -96,9 +96,16 @@ pub struct Reply<Order> {
 /// The body of a node's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// Every lane that the node runs, in order. Any other lane holds nothing.
+    pub lanes: Vec<LaneReport>,
+    pub disk: Option<DiskUse>,
+}
+
+/// What one of a node's lanes holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaneReport {
     pub copies: Changes<ReplicaStatus>,
     pub diverged: Changes<DivergedStatus>,
-    pub disk: Option<DiskUse>,
 }
 
 /// The space in the file system that holds a node's folder.
@@ -149,7 +156,7 @@ pub enum Notice {
     Promotion(GroupId, OrderId, Result<(), PromotionRefused>),
 }
 
-/// An instruction from the manager to a node.
+/// An instruction from the manager to one of a node's lanes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeOrder {
     Layout(Layout),
@@ -195,10 +202,10 @@ pub enum WitnessOrder {
 #[test]
 fn the_format_is_pinned() {
     use twinsite_formats::pin_message;
-    use twinsite_protocol::types::ids::{GatewayId, NodeId, WitnessId};
+    use twinsite_protocol::types::ids::{GatewayId, Lane, NodeId, WitnessId};
 
     type Exchange<Id, Body, Order> = (Call<Id, Body>, Reply<Order>);
-    pin_message::<Exchange<NodeId, NodeReport, NodeOrder>>("sync-node", NODE_PATH);
+    pin_message::<Exchange<NodeId, NodeReport, (Lane, NodeOrder)>>("sync-node", NODE_PATH);
     pin_message::<Exchange<GatewayId, GatewayReport, GatewayOrder>>("sync-gateway", GATEWAY_PATH);
     pin_message::<Exchange<WitnessId, WitnessReport, WitnessOrder>>("sync-witness", WITNESS_PATH);
     pin_message::<super::Upload>("sync-excerpt", EXPORT_CHUNK_PATH);

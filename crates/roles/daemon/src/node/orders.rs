@@ -1,8 +1,8 @@
 //! Reports on all the lanes to the manager, and passes each its orders.
 
-use twinsite_api::sync::{self, Contact, NodeOrder, NodeStatus, SyncThread, Update};
+use twinsite_api::sync::{self, Contact, LaneStatus, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::ids::{Lane, NodeId};
 use twinsite_protocol::types::status::ReplicaStatus;
 
 use super::diverged::DivergedHandle;
@@ -24,18 +24,19 @@ pub(super) fn follow_manager(
 ) -> SyncThread {
     let asked = lanes.clone();
     let status = move || {
-        Some(NodeStatus {
-            copies: asked[0].sender.status()?,
-            diverged: asked[0].diverged_data.status(),
-            disk: space.last_seen(),
-        })
+        let lanes = asked.iter().map(LaneHandle::status).collect::<Option<_>>()?;
+        Some(NodeStatus { lanes, disk: space.last_seen() })
     };
-    sync::node(manager, id, status, move |orders| {
-        orders.into_iter().for_each(|order| lanes[0].apply(order));
+    sync::node(manager, id, status, move |Lane(lane), orders| {
+        orders.into_iter().for_each(|order| lanes[usize::from(lane)].apply(order));
     })
 }
 
 impl LaneHandle {
+    fn status(&self) -> Option<LaneStatus> {
+        Some(LaneStatus { copies: self.sender.status()?, diverged: self.diverged_data.status() })
+    }
+
     fn apply(&self, order: NodeOrder) {
         let LaneHandle { sender, diverged_data } = self;
         match order {

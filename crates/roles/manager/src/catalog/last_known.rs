@@ -123,6 +123,21 @@ impl Finding {
         findings.into_iter().flatten()
     }
 
+    /// Adds another lane's finding to this one if it is of the same kind, and returns whether it is.
+    pub(crate) fn absorb(&mut self, other: Finding) -> bool {
+        use Finding::{Different, Lost, Unreadable, Unrepaired};
+        match (self, other) {
+            (Lost(sum), Lost(more))
+            | (Unreadable(sum), Unreadable(more))
+            | (Different(sum), Different(more))
+            | (Unrepaired(sum), Unrepaired(more)) => {
+                *sum = sum.saturating_add(more);
+                true
+            }
+            (this, other) => *this == other,
+        }
+    }
+
     /// Whether the two differ at most in a count that changes with every read of a lost block.
     pub(crate) fn repeats(self, other: Finding) -> bool {
         use Finding::{Lost, Unreadable};

@@ -1,5 +1,6 @@
 //! The catalog: the manager's durable records, which are all loaded into memory at start.
 
+mod bundles;
 mod check;
 mod embedded;
 mod etcd;
@@ -14,6 +15,7 @@ pub(crate) mod upgrade;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub(crate) use bundles::Bundles;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, HeadTracker, LEADER_KEY};
 pub(crate) use group::{Group, SCRUB_SECONDS, Tombstone, Volume};

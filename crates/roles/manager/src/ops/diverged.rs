@@ -21,9 +21,9 @@ use crate::state::State;
 pub(crate) fn list(state: &State, name: &Name) -> Result<Diverged, Error> {
     let group = state.wanted.group(name)?;
     let health = GroupHealth::of(state, group);
-    let unsaved = state.reports.unsaved(group.id);
+    let unsaved = diverged::unsaved_bytes(state, group.id).into_iter();
     let unsaved = Vec::from_iter(
-        unsaved.map(|(node, it)| UnsavedSectors { node: state.fleet.name(node), bytes: it.bytes }),
+        unsaved.map(|(node, bytes)| UnsavedSectors { node: state.fleet.name(node), bytes }),
     );
     Ok(Diverged {
         bytes: health.diverged_bytes(),
@@ -177,7 +177,7 @@ pub(crate) async fn discard(
 /// Gives up the sectors that nodes keep because they cannot read them, and returns what is listed
 /// then. Nothing that has been saved is deleted, and neither are sectors that a node keeps later.
 pub(crate) async fn give_up_unsaved(manager: Manager, name: Name) -> Result<Diverged, Error> {
-    let (id, keepers) = {
+    let (id, keepers, bytes) = {
         let state = manager.state();
         let group = state.wanted.group(&name)?;
         let unsaved = state.reports.unsaved(group.id);
@@ -185,14 +185,16 @@ pub(crate) async fn give_up_unsaved(manager: Manager, name: Name) -> Result<Dive
         let mut nodes =
             keepers.iter().map(|(node, ..)| *node).chain(diverged::unheard_keepers(&state, group));
         nodes.try_for_each(|node| require_in_reach(&state, node).map(drop))?;
-        (group.id, keepers)
+        (group.id, keepers, diverged::unsaved_bytes(&state, group.id))
     };
 
     let _fast_reports = manager.request_fast_reports();
     for (node, order_id, unsaved) in &keepers {
         let order = NodeOrder::GiveUpUnsaved(id, unsaved.below);
         manager.update(|state| state.orders.begin_transient_order(*node, *order_id, order));
-        let (node, bytes) = (manager.state().fleet.name(*node), unsaved.bytes);
+    }
+    for (node, bytes) in bytes {
+        let node = manager.state().fleet.name(node);
         record(&manager, Some(&name), format!("told {node} to give up {bytes} unsaved bytes"));
     }
     manager.wait_until_zero(|state| state.reports.unsaved(id).count()).await;

@@ -16,6 +16,7 @@ use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
+use crate::rules::placement::lanes;
 use crate::rules::placement::shape::VolumeTotals;
 use crate::rules::relocation;
 use crate::state::State;
@@ -112,7 +113,7 @@ fn plan(
     }
     let (mut placer, nodes) = (relocation::placer(state), state.open_nodes());
     let copies = options.copies_per_site;
-    let shards = |totals: VolumeTotals| totals.shards(copies, nodes).max(options.shards);
+    let shards = |totals: VolumeTotals| totals.bundles(copies, nodes).max(options.shards);
     let weight = |totals: VolumeTotals| totals.weight_per(shards(totals));
     // Place the heaviest groups first, so that the lighter ones can even out the load.
     groups.sort_by(|one, other| weight(other.totals).total_cmp(&weight(one.totals)));
@@ -125,7 +126,13 @@ fn plan(
             2 * nodes_per_site(options),
             "enough nodes are open in each site"
         );
-        let group = Group::new(name, prefer, options, placements);
+        let mut group = Group::new(name, prefer, options, placements);
+        // An empty shard carries no load, and costs the witness as much as any. So only a group whose
+        // volumes are unknown, and whose shape the operator has left open, gets every lane at once.
+        let wanted =
+            if (totals.volumes, options.shards) == (0, 1) { u64::MAX } else { totals.volumes };
+        lanes::spread(&mut group, wanted, |node| state.reports.lanes(node), &[]);
+        group.options.shards = group.shards_placed();
         let id = group.id;
         (Edit::from(group), id)
     });
@@ -170,7 +177,8 @@ fn blocking_processes(state: &State, ids: &[GroupId]) -> Vec<String> {
                 .placements
                 .iter()
                 .map(|placement| placement.node)
-                .filter(|node| !configured(node)),
+                .filter(|node| !configured(node))
+                .map(NodeId::disk),
         );
     }
     let silent = nodes.iter().filter(|node| !state.reports.hears(**node, state.now));

@@ -3,13 +3,14 @@
 use twinsite_api::Name;
 use twinsite_api::admin::EventKind;
 use twinsite_protocol::types::ids::{GroupId, ShardIndex};
+use twinsite_protocol::types::layout::SHARDS_MAX;
 
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
-use crate::rules::placement::Placer;
 use crate::rules::placement::shape::VolumeTotals;
+use crate::rules::placement::{Placer, lanes};
 use crate::rules::{relocation, revisions};
 use crate::state::State;
 
@@ -20,8 +21,9 @@ pub(super) async fn add_shards_for(
     more: Vec<(Name, VolumeTotals)>,
 ) -> Result<(), Error> {
     let grown = manager.edit(move |state| Ok(plan(state, &more))).await?;
-    for (_, name, shards) in &grown {
-        let message = format!("it has outgrown its shards, and is spread over {shards}");
+    for (_, name, bundles) in &grown {
+        let Some(bundles) = bundles else { continue };
+        let message = format!("it has outgrown its shards, and is spread over {bundles}");
         manager.update(|state| state.record_as(EventKind::Placement, Some(name), message));
     }
     let in_service = |state: &State| {
@@ -32,11 +34,16 @@ pub(super) async fn add_shards_for(
     Ok(())
 }
 
-fn plan(state: &State, more: &[(Name, VolumeTotals)]) -> (Vec<Edit>, Vec<(GroupId, Name, u16)>) {
+/// A group that gets more shards, with its number of bundles if that has risen.
+type Grown = (GroupId, Name, Option<u16>);
+
+fn plan(state: &State, more: &[(Name, VolumeTotals)]) -> (Vec<Edit>, Vec<Grown>) {
     let mut placer = None;
     let grown = more.iter().filter_map(|(name, more)| {
-        let group = grow(state, state.wanted.founded_group(name).ok()?, *more, &mut placer)?;
-        let summary = (group.id, name.clone(), group.shards_placed());
+        let old = state.wanted.founded_group(name).ok()?;
+        let group = grow(state, old, *more, &mut placer)?;
+        let bundles = Some(group.bundles().count()).filter(|it| *it > old.bundles().count());
+        let summary = (group.id, name.clone(), bundles);
         Some((Edit::from(group), summary))
     });
     grown.unzip()
@@ -44,23 +51,30 @@ fn plan(state: &State, more: &[(Name, VolumeTotals)]) -> (Vec<Edit>, Vec<(GroupI
 
 fn grow(
     state: &State,
-    group: &Group,
+    old: &Group,
     more: VolumeTotals,
     placer: &mut Option<Placer>,
 ) -> Option<Group> {
-    let (totals, copies) = (VolumeTotals::of(group).and(more), group.options.copies_per_site);
-    let (had, wanted) = (group.shards_placed(), totals.shards(copies, state.open_nodes()));
     // A shard can be added only while both sites are current.
-    let is_mirrored = state.config(group.id).is_some_and(|config| config.exposed.is_empty());
-    if wanted <= had || !is_mirrored || !GroupHealth::of(state, group).serves() {
+    let is_mirrored = state.config(old.id).is_some_and(|config| config.exposed.is_empty());
+    let health = GroupHealth::of(state, old);
+    if !is_mirrored || !health.serves() {
         return None;
     }
-    let group =
-        revisions::next(state, group).ok().filter(|next| next.placements == group.placements)?;
-    let holders = group.holders().map(|placement| placement.node);
-    let taken: Vec<_> = holders.chain(state.reports.former(&group)).collect();
-    let placer = placer.get_or_insert_with(|| relocation::placer(state));
-    let new =
-        placer.place((had..wanted).map(ShardIndex), copies, totals.weight_per(wanted), &taken);
-    (!new.is_empty()).then(|| Group { placements: [&group.placements[..], &new].concat(), ..group })
+    let mut group =
+        revisions::next(state, old).ok().filter(|it| it.placements == old.placements)?;
+    let (totals, copies) = (VolumeTotals::of(old).and(more), old.options.copies_per_site);
+    let (had, wanted) = (old.bundles().count(), totals.bundles(copies, state.open_nodes()));
+    let former = Vec::from_iter(state.reports.former(old));
+    if wanted > had {
+        let taken = Vec::from_iter(old.holders().map(|it| it.node).chain(former.iter().copied()));
+        let shards = (old.shards_placed()..SHARDS_MAX).take((wanted - had).into()).map(ShardIndex);
+        let placer = placer.get_or_insert_with(|| relocation::placer(state));
+        group.placements.extend(placer.place(shards, copies, totals.weight_per(wanted), &taken));
+    }
+    // More lanes only make the group faster, so no command waits for them while anything is amiss.
+    if health.is_fully_in_sync() && health.witness_decides() {
+        lanes::spread(&mut group, totals.volumes, |node| state.reports.lanes(node), &former);
+    }
+    (group.placements != old.placements).then_some(group)
 }

@@ -13,7 +13,7 @@ use super::{await_service, growth, record, volumes};
 use crate::catalog::{Edit, Group};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
+use crate::rules::placement::shape::{VolumeTotals, next_shard};
 use crate::rules::{names, revisions};
 use crate::state::State;
 
@@ -88,7 +88,7 @@ fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), 
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(revisions::next(state, group)?),
         };
-        let added = revised.add_volume(row.volume.clone(), lightest_shard(revised), row.size_bytes);
+        let added = revised.add_volume(row.volume.clone(), next_shard(revised), row.size_bytes);
         added.set_access(row.access, state.promotions(group.id));
     }
     Ok(groups.into_iter().map(|(id, group)| (Edit::from(group), id)).unzip())

@@ -14,7 +14,7 @@ use twinsite_protocol::types::fence::{Client, FenceStatus, SeatStatus};
 use twinsite_protocol::types::ids::{Peer, Site, VolumeId};
 use twinsite_protocol::types::time::{LEASE, with_drift};
 
-use crate::catalog::{Group, Volume};
+use crate::catalog::{Bundles, Group, Volume};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
@@ -144,10 +144,8 @@ pub(crate) fn loss(state: &State, name: &Name) -> Result<Loss, Error> {
 }
 
 pub(crate) fn volume(state: &State, name: &Name) -> Result<VolumeView, Error> {
-    state
-        .wanted
-        .volume(name)
-        .map(|(group, volume)| volume_view(state, group, volume, &fences::statuses(state, group)))
+    let (group, volume) = state.wanted.volume(name)?;
+    Ok(volume_view(state, group, volume, &fences::statuses(state, group), &group.bundles()))
 }
 
 pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeView>, Error> {
@@ -157,9 +155,12 @@ pub(crate) fn volumes(state: &State, group: Option<&Name>) -> Result<Vec<VolumeV
     };
     let mut views = Vec::new();
     for group in groups {
-        let statuses = fences::statuses(state, group);
+        let (statuses, bundles) = (fences::statuses(state, group), group.bundles());
         views.extend(
-            group.volumes.iter().map(|volume| volume_view(state, group, volume, &statuses)),
+            group
+                .volumes
+                .iter()
+                .map(|volume| volume_view(state, group, volume, &statuses, &bundles)),
         );
     }
     views.sort_by(|one, other| (&one.group, &one.name).cmp(&(&other.group, &other.name)));
@@ -219,6 +220,7 @@ fn volume_view(
     group: &Group,
     volume: &Volume,
     statuses: &HashMap<VolumeId, &FenceStatus>,
+    bundles: &Bundles,
 ) -> VolumeView {
     let name = |gateway| state.name_of(Peer::Gateway(gateway));
     let status = statuses.get(&volume.spec.id);
@@ -243,7 +245,7 @@ fn volume_view(
     VolumeView {
         name: volume.name.clone(),
         group: group.name.clone(),
-        shard: volume.spec.shard.0,
+        shard: bundles.of(volume.spec.shard),
         size_bytes: volume.spec.size,
         hosts: volume.hosts.keys().cloned().collect(),
         access: volume.fence.access.access,

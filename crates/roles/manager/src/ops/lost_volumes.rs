@@ -39,9 +39,7 @@ pub(super) async fn give_up(
         let old = state.wanted.founded_group(&planned)?;
         // An image may have turned up since the witness answered.
         let health = GroupHealth::of(state, old);
-        let plan = health.promotions().into_iter().find(|it| it.site == site);
-        let without = plan.iter().flat_map(|plan| plan.shards_without_image());
-        if !without.map(|it| ShardIndex(it.shard)).eq(lost.iter().copied())
+        if health.shards_without_image(site) != lost
             || lost.iter().any(|shard| health.hears_an_image_of(*shard))
         {
             return Err(Error::ImageTurnedUp(planned));
@@ -87,8 +85,8 @@ fn place_empty_copies(
     let old = state.wanted.founded_group(name)?;
     let mut group = revisions::next_without(state, old, shards)?;
     for shard in shards {
-        let mut placements = old.placements.iter().filter(|placement| placement.shard == *shard);
-        if !placements.any(|placement| state.reports.hears(placement.node, state.now)) {
+        let is_running = |node| state.reports.hears(node, state.now);
+        if !group.placements.iter().any(|it| it.shard == *shard && is_running(it.node)) {
             group = relocation::relocate_lost_shard(state, group, *shard, site)
                 .ok_or_else(|| Error::NoEmptyCopy(name.clone()))?;
         }

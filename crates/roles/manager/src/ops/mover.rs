@@ -36,7 +36,8 @@ pub(crate) async fn run(manager: Manager, repair_after: Duration) {
 
 /// The outcome of one planning pass.
 struct MovePlan {
-    moves: Vec<(Name, Move)>,
+    /// Each move, with its group and its bundle.
+    moves: Vec<(Name, u16, Move)>,
     /// True if rebalancing was requested and has nothing left to move.
     is_balanced: bool,
 }
@@ -44,7 +45,10 @@ struct MovePlan {
 fn plan(state: &State) -> (Vec<Edit>, MovePlan) {
     let (mut edits, mut moves) = (Vec::new(), Vec::new());
     for (group, steps) in relocation::moves(state) {
-        moves.extend(steps.into_iter().map(|step| (group.name.clone(), step)));
+        let bundles = group.bundles();
+        moves.extend(
+            steps.into_iter().map(|it| (group.name.clone(), bundles.of(it.from.shard), it)),
+        );
         edits.push(Edit::from(group));
     }
     let is_balanced =
@@ -53,8 +57,8 @@ fn plan(state: &State) -> (Vec<Edit>, MovePlan) {
 }
 
 fn record_moves(state: &mut State, planned: MovePlan) {
-    for (group, Move { from, to, reason }) in planned.moves {
-        let (shard, from, to) = (from.shard.0, state.fleet.name(from.node), state.fleet.name(to));
+    for (group, bundle, Move { from, to, reason }) in planned.moves {
+        let (from, to) = (state.fleet.name(from.node), state.fleet.name(to));
         let why = match reason {
             MoveReason::Repair => "is lost",
             MoveReason::Drain => "is leaving service",
@@ -63,7 +67,7 @@ fn record_moves(state: &mut State, planned: MovePlan) {
             MoveReason::LostBlocks => "would not get the blocks that the members have lost",
             MoveReason::Balance => "is a worse place for it",
         };
-        let message = format!("a copy of shard {shard} moves to {to}, because {from} {why}");
+        let message = format!("a copy of shard {bundle} moves to {to}, because {from} {why}");
         state.record_as(EventKind::Placement, Some(&group), message);
     }
     if planned.is_balanced {

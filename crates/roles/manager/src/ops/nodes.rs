@@ -1,6 +1,6 @@
 //! Lists, adds, drains and removes nodes. [`super::mover`] makes the moves that follow from that.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::admin::{AddNode, AdminState, Liveness, NodeView, Nodes, RemoveNode};
@@ -55,16 +55,17 @@ fn holdings(state: &State) -> HashMap<NodeId, Holding> {
     let mut holdings = HashMap::<_, Holding>::new();
     let unlisted = unlisted::groups(state);
     for group in state.wanted.groups().chain(unlisted.iter().map(|it| &it.group)) {
-        for placement in &group.placements {
-            let volumes =
-                group.volumes.iter().filter(|volume| volume.spec.shard == placement.shard);
-            let holding = holdings.entry(placement.node).or_default();
+        for node in group.first_placements().map(|placement| placement.node.disk()) {
+            let shards = Vec::from_iter(group.placements_on(node).map(|placement| placement.shard));
+            let volumes = group.volumes.iter().filter(|volume| shards.contains(&volume.spec.shard));
+            let holding = holdings.entry(node).or_default();
             holding.copies += 1;
             holding.provisioned_bytes =
                 volumes.fold(holding.provisioned_bytes, |sum, it| sum.saturating_add(it.spec.size));
         }
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
-        for node in group.vacating.iter().map(|placement| placement.node).chain(former) {
+        let leaving = group.vacating.iter().map(|placement| placement.node).chain(former);
+        for node in BTreeSet::from_iter(leaving.map(NodeId::disk)) {
             holdings.entry(node).or_default().leaving += 1;
         }
     }
@@ -115,14 +116,16 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
     change(&manager, format!("{name} is being drained"), move |state| {
         let node = find(state, &name)?;
         // Only the copies of a listed group can be moved.
-        if let Some(it) = unlisted::groups(state).into_iter().find(|it| it.group.wants(node.id)) {
+        if let Some(it) =
+            unlisted::groups(state).into_iter().find(|it| it.group.is_placed_on(node.id))
+        {
             return Err(Error::UnlistedVolumes(it.group.name));
         }
         let others = state.fleet.in_service(node.site).filter(|other| other.id != node.id);
         let others = others.filter(|other| !state.failure_detector.is_lost(other.id)).count();
-        for group in state.wanted.groups().filter(|group| group.wants(node.id)) {
+        for group in state.wanted.groups().filter(|group| group.is_placed_on(node.id)) {
             let needed =
-                group.placements.iter().filter(|placement| placement.site == node.site).count();
+                group.first_placements().filter(|placement| placement.site == node.site).count();
             if needed > others {
                 let (group, site) = (group.name.clone(), node.site);
                 return Err(Error::NowhereToGo { node: name, group, site, needed });

@@ -124,7 +124,7 @@ pub(super) async fn await_orders_applied(manager: &Manager, nodes: Vec<NodeId>) 
     let state = manager.state();
     let paused = state.wanted.groups().filter(|group| group.resync_paused);
     OrderReceipt {
-        unheard_by: lagging(&state).into_iter().map(|node| state.fleet.name(node)).collect(),
+        unheard_by: state.fleet.names(lagging(&state)),
         control: state.resync_control,
         paused_groups: paused.map(|group| group.name.clone()).collect(),
     }

@@ -9,7 +9,7 @@ use super::{await_service, growth, inspect, reason, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::placement::shape::{VolumeTotals, lightest_shard};
+use crate::rules::placement::shape::{VolumeTotals, next_shard};
 use crate::rules::{guests, names, revisions};
 use crate::state::{REPORT_TTL, State};
 
@@ -21,7 +21,7 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         names::require_unused(state, [&volume].into_iter())?;
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
         let promotions = state.promotions(group.id);
-        let added = group.add_volume(volume.clone(), lightest_shard(&group), size_bytes);
+        let added = group.add_volume(volume.clone(), next_shard(&group), size_bytes);
         added.set_access(access, promotions);
         Ok(group)
     };

@@ -41,6 +41,16 @@ pub(crate) fn bytes<'a>(sets: impl Iterator<Item = &'a DivergedSetStatus>) -> u6
     most.into_values().fold(0, u64::saturating_add)
 }
 
+/// The bytes that each node has yet to save, summed over its lanes.
+pub(crate) fn unsaved_bytes(state: &State, group: GroupId) -> BTreeMap<NodeId, u64> {
+    let mut sums = BTreeMap::new();
+    for (node, unsaved) in state.reports.unsaved(group) {
+        let sum = sums.entry(node.disk()).or_default();
+        *sum = unsaved.bytes.saturating_add(*sum);
+    }
+    sums
+}
+
 /// Returns the volume's name. A deleted volume is named by its id too, since its name may have been
 /// reused.
 fn volume_name(group: &Group, id: VolumeId) -> Name {
@@ -60,7 +70,7 @@ pub(crate) fn unheard_keepers(state: &State, group: &Group) -> impl Iterator<Ite
     let last_known = state.last_known_states.get(&group.id);
     let keepers = last_known.into_iter().flat_map(|it| it.keep_diverged.iter().copied());
     keepers.filter(|node| {
-        !state.reports.has_heard(*node) && state.fleet.present().any(|it| it.id == *node)
+        !state.reports.has_heard(*node) && state.fleet.present().any(|it| it.id == node.disk())
     })
 }
 
@@ -78,7 +88,8 @@ pub(crate) fn left_out(state: &State, group: &Group) -> impl Iterator<Item = Nod
 
 /// Whether the catalog, or the node's own copy, shows that a promotion has left it out.
 pub(crate) fn is_left_out(state: &State, group: GroupId, known: &LastKnown, node: NodeId) -> bool {
-    let own = state.reports.all_copies(group).filter(|(at, _)| *at == node);
-    let mut configs = own.filter_map(|(_, copy)| copy.config.as_ref());
-    known.left_out.contains(&node) || configs.any(|it| it.id.timeline < known.config.id.timeline)
+    let own = state.reports.copies_on_disk(node, group);
+    let mut configs = own.filter_map(|copy| copy.config.as_ref());
+    known.left_out.iter().any(|it| it.shares_disk_with(node))
+        || configs.any(|it| it.id.timeline < known.config.id.timeline)
 }

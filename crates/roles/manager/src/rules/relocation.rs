@@ -3,6 +3,8 @@
 //! A move replaces a placement in the group's record, and lists the old one as *vacating*. The
 //! nodes resync the new copy, and the witness then admits it and retires the old one. [`follow`]
 //! drops the vacating placement only when the configuration no longer needs it.
+//!
+//! The placements on the lanes of one node move in one revision, and to one node.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -34,6 +36,7 @@ pub(crate) fn placer(state: &State) -> Placer {
             site: node.site,
             rack: node.rack.as_deref(),
             host: node.host.as_deref(),
+            lanes: state.reports.lanes(node.id),
             capacity_bytes: disk.capacity_bytes,
             short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
             open: state.is_open(node.id),
@@ -127,8 +130,9 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         // too.
         let former =
             [former, original.placements.iter().map(|placement| placement.node).collect()].concat();
-        let back = predecessor(state, group, placement).filter(|_| reason != MoveReason::Balance);
-        let step = match (back, reason) {
+        let back = group.placements_on(placement.node).find_map(|it| predecessor(state, group, it));
+        let step = match (back.filter(|_| reason != MoveReason::Balance), reason) {
+            (Some(to), _) if !has_lanes_for(state, group, placement.node, to) => None,
             (Some(to), _) => {
                 placer.give_back(group, placement, to);
                 Some(Move { from: placement, to, reason })
@@ -140,19 +144,32 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         let (group, steps) =
             moved.entry(original.id).or_insert((revisions::raised(original), Vec::new()));
         let config = state.config(group.id).expect("only a group with members has moves");
-        start_move(group, config, step.from, step.to);
+        start_move(group, config, step.from.node, step.to);
         steps.push(step);
     }
     moved.into_values().collect()
 }
 
-/// Gives the placement `from` to node `to`. If its copy has been a member it may have data, and is kept.
-fn start_move(group: &mut Group, config: &Config, from: Placement, to: NodeId) {
-    group.replace_placement(from, to);
-    group.vacating.extend(config.absent.iter().filter(|it| **it == from));
-    group.vacating = vacating(&group.placements, &group.vacating, config);
-    group.cancelled.retain(|it| it.node != from.node);
-    group.cancelled.extend((!group.has_holder(from.node)).then_some(from));
+/// Gives the placements on node `from` to node `to`. A copy that has been a member may have data, and is
+/// kept.
+fn start_move(group: &mut Group, config: &Config, from: NodeId, to: NodeId) {
+    for from in Vec::from_iter(group.placements_on(from)) {
+        group.replace_placement(from, to);
+        group.vacating.extend(config.absent.iter().filter(|it| **it == from));
+        group.vacating = vacating(&group.placements, &group.vacating, config);
+        group.cancelled.retain(|it| it.node != from.node);
+        group.cancelled.extend((!group.has_holder(from.node)).then_some(from));
+    }
+}
+
+/// Whether node `to` can take back all the placements on node `from`: each lane must be vacating that
+/// very shard, or have dropped its copy.
+fn has_lanes_for(state: &State, group: &Group, from: NodeId, to: NodeId) -> bool {
+    group.placements_on(from).all(|placement| {
+        let node = to.with_lane(placement.node.lane());
+        group.vacating.contains(&Placement { node, ..placement })
+            || !group.has_holder(node) && state.reports.former(group).all(|it| it != node)
+    })
 }
 
 /// Returns the group without the cancelled placements whose copies can no longer be admitted unheard. A
@@ -172,18 +189,21 @@ pub(crate) fn forget_cancelled(state: &State, group: &Group) -> Option<Group> {
     (cancelled != group.cancelled).then(|| Group { cancelled, ..group.clone() })
 }
 
-/// Returns the group's next revision, in which `node` gets back the placement that it is vacating.
-/// `None` if it is vacating none, or if its replacement has already been admitted.
+/// Returns the group's next revision, in which `node` gets back the placements that it is vacating.
+/// `None` if it is vacating none, or if any of its replacement's has already been admitted.
 pub(crate) fn cancel_move(state: &State, group: &Group, node: NodeId) -> Option<Group> {
-    let old = group.vacating.iter().find(|placement| placement.node == node)?;
+    let old = group.vacating.iter().find(|placement| placement.node.shares_disk_with(node))?;
     let config = state.config(group.id)?;
-    let unfilled =
-        group.placements.iter().filter(|it| same_shard_and_site(it, old) && !is_needed(config, it));
+    let unfilled = group.placements.iter().filter(|new| {
+        same_shard_and_site(new, old)
+            && group.placements_on(new.node).all(|it| !is_needed(config, &it))
+            && has_lanes_for(state, group, new.node, node)
+    });
     // With two copies a site, the other placement may be a former member's that is only catching up.
     let replacement =
         unfilled.min_by_key(|placement| config.placements().any(|known| known == **placement))?;
     let mut group = revisions::is_current(state, group).then(|| revisions::raised(group))?;
-    start_move(&mut group, config, *replacement, node);
+    start_move(&mut group, config, replacement.node, node);
     Some(group)
 }
 
@@ -218,8 +238,9 @@ fn is_site_out(config: &Config, placement: Placement) -> bool {
     config.site_leader(placement.shard, placement.site).is_none()
 }
 
-/// Returns the group with one placement of `shard` moved to a reporting node, at `site` if
-/// possible. Automatic repair never does this for a shard that does not serve, since a lost node
+/// Returns the group with one placement of `shard`, and those beside it, moved to a reporting node,
+/// at `site` if possible.
+/// Automatic repair never does this for a shard that does not serve, since a lost node
 /// may have its last image.
 pub(crate) fn relocate_lost_shard(
     state: &State,
@@ -234,8 +255,10 @@ pub(crate) fn relocate_lost_shard(
     let step = placements
         .iter()
         .find_map(|it| placer.relocate(&group, *it, MoveReason::Repair, &former))?;
+    let config = state.config(group.id)?;
     group.replace_placement(step.from, step.to);
-    group.vacating = vacating(&group.placements, &group.vacating, state.config(group.id)?);
+    group.vacating = vacating(&group.placements, &group.vacating, config);
+    start_move(&mut group, config, step.from.node, step.to);
     Some(group)
 }
 
@@ -244,7 +267,7 @@ fn same_shard_and_site(one: &Placement, other: &Placement) -> bool {
     (one.shard, one.site) == (other.shard, other.site)
 }
 
-/// Lists the placements that should move, each with the reason.
+/// Lists the first placement on each node from which a group should move, with the reason.
 fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
     let mut move_candidates = Vec::new();
     let any_is_leaving = state.fleet.nodes().iter().any(|node| is_leaving(state, node.id));
@@ -262,25 +285,24 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
         if health.serves() && revisions::is_current(state, group) {
             let balance =
                 (state.rebalancing && health.is_fully_in_sync()).then_some(MoveReason::Balance);
-            move_candidates.extend(group.placements.iter().filter_map(|placement| {
-                let must_go = forced_move_reason(state, config, &health, *placement);
-                let would_lose = would_lose_blocks(config, &health, *placement)
-                    && predecessor(state, group, *placement)
+            let reason = |placement: Placement| {
+                let must_go = forced_move_reason(state, config, &health, placement);
+                let would_lose = would_lose_blocks(config, &health, placement)
+                    && predecessor(state, group, placement)
                         .is_some_and(|node| config.fallback.contains(&node));
                 let must_go = must_go.or(would_lose.then_some(MoveReason::LostBlocks));
-                let is_stuck = blocks_its_site(config, &health, *placement)
-                    && predecessor(state, group, *placement).is_some();
-                let shared_host = (shares_host(state, group, *placement)
+                let is_stuck = blocks_its_site(config, &health, placement)
+                    && predecessor(state, group, placement).is_some();
+                let shared_host = (shares_host(state, group, placement)
                     && health.is_fully_in_sync())
                 .then_some(MoveReason::SharedHost);
-                Some((
-                    must_go
-                        .or(is_stuck.then_some(MoveReason::NoRoom))
-                        .or(balance)
-                        .or(shared_host)?,
-                    group,
-                    *placement,
-                ))
+                must_go.or(is_stuck.then_some(MoveReason::NoRoom)).or(balance).or(shared_host)
+            };
+            move_candidates.extend(group.first_placements().filter_map(|first| {
+                // A shard that is still being added says nothing of the members beside it.
+                let counts = |it: &Placement| *it == first || config.has_shard(it.shard);
+                let reasons = group.placements_on(first.node).filter(counts).filter_map(reason);
+                Some((reasons.min()?, group, first))
             }));
         }
     }

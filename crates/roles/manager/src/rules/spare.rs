@@ -18,21 +18,21 @@ pub(crate) fn require_spare(
     moment: Moment,
 ) -> Result<(), Error> {
     let check = |group: &Group, health: GroupHealth| {
-        if state.reports.unsaved(group.id).any(|(at, _)| at == id) {
+        if state.reports.unsaved(group.id).any(|(at, _)| at.disk() == id) {
             let (node, group) = (node.to_string(), group.name.clone());
             return Err(Error::NodeKeepsUnsaved { node, group });
         }
-        if state.reports.diverged(group).any(|(at, kept)| at == id && !kept.sets.is_empty())
-            || diverged::unheard_keepers(state, group).any(|keeper| keeper == id)
+        if state.reports.diverged(group).any(|(at, kept)| at.disk() == id && !kept.sets.is_empty())
+            || diverged::unheard_keepers(state, group).any(|keeper| keeper.disk() == id)
         {
             return Err(Error::NodeKeepsDiverged { node: node.clone(), group: group.name.clone() });
         }
         // A replaced copy counts too, since only a member's report says that no block is lost.
-        let mut own = state.reports.all_copies(group.id).filter(|(at, _)| *at == id);
+        let mut own = state.reports.copies_on_disk(id, group.id);
         // An old record may not show an unreported copy, so that could be of any shard.
         let may_have_any = state.may_have_unreported_copy(id, group.id);
         if !health.does_without(id)
-            || !own.all(|(_, it)| health.is_in_sync_without(&it.placement))
+            || !own.all(|it| health.is_in_sync_without(&it.placement))
             || may_have_any && !health.has_every_shard_in_sync()
         {
             return Err(Error::NodeMayHaveOnlyCopy {
@@ -42,7 +42,7 @@ pub(crate) fn require_spare(
         }
         // A copy that is absent or has been replaced may have the blocks that the members have lost.
         let reported = state.reports.all_copies(group.id).map(|(_, copy)| &copy.placement);
-        let mut copies = group.holders().chain(reported).filter(|copy| copy.node == id);
+        let mut copies = group.holders().chain(reported).filter(|copy| copy.node.disk() == id);
         // Only the node itself reports a copy that has been replaced.
         let may_hold_any = may_have_any && {
             let latest = GroupHealth::of(state, group);

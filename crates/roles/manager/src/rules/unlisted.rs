@@ -155,6 +155,6 @@ fn is_present(state: &State, node: NodeId) -> bool {
 /// forgotten is known by its calls, which are refused.
 fn has_yet_to_report(state: &State, node: NodeId) -> bool {
     let exists = state.fleet.get(node).is_some()
-        || state.reports.certificates.contains_key(&Peer::Node(node));
+        || state.reports.certificates.contains_key(&Peer::Node(node.disk()));
     exists && is_present(state, node) && !state.reports.has_heard(node)
 }

@@ -11,12 +11,12 @@ use twinsite_api::sync::validate::{
     ValidateBody, validate_copy, validate_fence, validate_group, validate_notice,
 };
 use twinsite_api::sync::wire::{
-    Call, Cursor, GatewayOrder, GatewayReport, NodeOrder, NodeReport, Notice, Report, RunId,
-    WitnessOrder, WitnessReport,
+    Call, Cursor, GatewayOrder, GatewayReport, LaneReport, NodeOrder, NodeReport, Notice, Report,
+    RunId, WitnessOrder, WitnessReport,
 };
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Lane, NodeId, Peer, WitnessId};
 use twinsite_protocol::types::status::{
     Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Rule,
 };
@@ -63,14 +63,14 @@ pub(crate) struct Witnesses;
 impl Role for Nodes {
     type Id = NodeId;
     type Body = NodeReport;
-    type Order = NodeOrder;
+    type Order = (Lane, NodeOrder);
     const PEER: fn(NodeId) -> Peer = Peer::Node;
 
     fn hear(state: &mut State, call: Call<NodeId, Self::Body>) -> Result<CallOutcome, Error> {
-        let Some(node) = state.fleet.get(call.id) else {
+        let Some(node) = state.fleet.get(call.id).filter(|it| it.id == call.id) else {
             let message = format!(
                 "node {} is not listed in the manager's settings, and `twinsite node add` has not added it",
-                call.id.0
+                call.id
             );
             return Err(Error::Malformed(message));
         };
@@ -86,53 +86,51 @@ impl Role for Nodes {
         if !report_cache.admit(state.run, call.run, &report) {
             return Ok(CallOutcome::nothing(true));
         }
-        let NodeReport { mut copies, mut diverged, disk } = report.body;
-        // Accept a status only if it carries the group's key, which a node learns by being given a
-        // placement. This proof works even if the catalog predates the placement or has lost the
-        // group.
-        // Where the catalog has the key, another one with the same hash does not count.
-        let is_key_of = |group, key| match state.wanted.get(group) {
-            Some(known) => known.key == key,
-            None => group_id_of(key) == group,
-        };
-        copies.changed.retain(|it| is_key_of(it.group, it.key) && it.placement.node == call.id);
-        diverged.changed.retain(|it| is_key_of(it.group, it.key));
-        let invalid = copies.changed.extract_if(.., |it| validate_copy(it).is_err());
-        copies.gone.extend(invalid.map(|it| it.group));
-        for copy in &mut copies.changed {
-            copy.fences.retain(|(_, fence)| validate_fence(fence).is_ok());
+        let NodeReport { mut lanes, disk } = report.body;
+        let count = u8::try_from(lanes.len()).expect("the call has been validated");
+        let ids = || (0..count).map(|lane| call.id.with_lane(Lane(lane)));
+        ids().zip(&mut lanes).for_each(|(node, lane)| state.drop_invalid(node, lane));
+        let has_large = lanes.iter().flat_map(|it| &it.copies.changed).any(|it| square_of(it) > 0);
+        let may_keep_less = report.full
+            || was_away
+            || lanes.iter().any(|it| !it.copies.gone.is_empty() || !it.diverged.gone.is_empty());
+        if report.full {
+            state.reports.forget_diverged(call.id);
         }
-        for trouble in diverged.changed.iter_mut().filter_map(|it| it.trouble.as_mut()) {
-            make_printable(trouble);
+        let (mut changed, mut routine) = (Vec::new(), 0);
+        for (node, LaneReport { copies, diverged }) in ids().zip(lanes) {
+            let report_cache = &mut state.reports.nodes[&call.id];
+            routine +=
+                copies.changed.iter().filter(|it| report_cache.differs_only_in_scrub(it)).count();
+            let mut groups =
+                report_cache.merge(copies, |copy| copy.group, |it| (it, node.lane()))?;
+            groups.extend(state.reports.merge_diverged(node, diverged)?);
+            changed.extend(groups.into_iter().map(|group| (group, node)));
         }
-        let sets = diverged.changed.iter_mut().flat_map(|it| &mut it.sets);
-        sets.for_each(|set| make_printable(&mut set.path));
-        let routine =
-            copies.changed.iter().filter(|copy| report_cache.differs_only_in_scrub(copy)).count();
-        let has_large = copies.changed.iter().any(|copy| square_of(copy) > 0);
-        let drops_a_copy = !copies.gone.is_empty();
-        let mut changed = report_cache.merge(copies, |copy| copy.group)?;
         if has_large {
             state.limit_unlisted_groups(call.id)?;
         }
-        let may_keep_less = report.full || was_away || drops_a_copy || !diverged.gone.is_empty();
-        changed.extend(state.reports.merge_diverged(call.id, report.full, diverged)?);
         state.reports.prune_reporters();
+        changed.iter().for_each(|(group, node)| state.reports.note_reporter(*node, *group));
         state.reports.applied.insert(call.id, state.version_of(call.applied));
         if may_keep_less {
             state.release_keeper(call.id);
         }
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
-        for group in &changed {
-            state.follow_copy(call.id, *group, was_away);
+        changed.sort();
+        for of_group in changed.chunk_by(|one, other| one.0 == other.0) {
+            state.follow_copies(of_group[0].0, of_group.iter().map(|(_, node)| *node), was_away);
         }
-        if !changed.is_empty() && state.resync_control.cap_bytes_per_second.is_some() {
+        let has_other_lanes = state.reports.lanes.insert(call.id, count).unwrap_or(1) != count;
+        if has_other_lanes
+            || !changed.is_empty() && state.resync_control.cap_bytes_per_second.is_some()
+        {
             state.share_resync_cap();
         }
         Ok(CallOutcome { wants_full: false, had_changes: may_keep_less || changed.len() > routine })
     }
 
-    fn orders(state: &State, id: NodeId, version: u64) -> (Vec<NodeOrder>, u64) {
+    fn orders(state: &State, id: NodeId, version: u64) -> (Vec<Self::Order>, u64) {
         let feed = state.orders.nodes.get(&id);
         feed.map(|feed| (feed.since(version).cloned().collect(), feed.version()))
             .unwrap_or_default()
@@ -194,7 +192,7 @@ impl Role for Witnesses {
         groups.gone.extend(invalid.map(|it| it.group));
         notices.retain(|(_, notice)| validate_notice(notice).is_ok());
         let has_large = groups.changed.iter().any(|status| square_at_witness(status) > 0);
-        let changed = report_cache.merge(groups, |status| status.group)?;
+        let changed = report_cache.merge(groups, |status| status.group, |group| group)?;
         if has_large {
             state.limit_unlisted_groups_of_witness(call.id)?;
         }
@@ -397,10 +395,38 @@ impl State {
         cursor.filter(|cursor| cursor.manager == self.run).map_or(0, |cursor| cursor.version)
     }
 
-    /// Updates everything that is derived from one node's status of one group.
-    fn follow_copy(&mut self, node: NodeId, group: GroupId, was_away: bool) {
-        self.reports.note_reporter(node, group);
-        self.notify_if_former(node, group);
+    /// Takes out of one lane's report what it cannot prove, and what is unfit to keep or show.
+    fn drop_invalid(&self, node: NodeId, LaneReport { copies, diverged }: &mut LaneReport) {
+        // Accept a status only if it carries the group's key, which a node learns by being given a
+        // placement. This proof works even if the catalog predates the placement or has lost the
+        // group.
+        // Where the catalog has the key, another one with the same hash does not count.
+        let is_key_of = |group, key| match self.wanted.get(group) {
+            Some(known) => known.key == key,
+            None => group_id_of(key) == group,
+        };
+        copies.changed.retain(|it| is_key_of(it.group, it.key) && it.placement.node == node);
+        diverged.changed.retain(|it| is_key_of(it.group, it.key));
+        let invalid = copies.changed.extract_if(.., |it| validate_copy(it).is_err());
+        copies.gone.extend(invalid.map(|it| it.group));
+        for copy in &mut copies.changed {
+            copy.fences.retain(|(_, fence)| validate_fence(fence).is_ok());
+        }
+        for trouble in diverged.changed.iter_mut().filter_map(|it| it.trouble.as_mut()) {
+            make_printable(trouble);
+        }
+        let sets = diverged.changed.iter_mut().flat_map(|it| &mut it.sets);
+        sets.for_each(|set| make_printable(&mut set.path));
+    }
+
+    /// Updates everything that is derived from these lanes' statuses of one group.
+    fn follow_copies(
+        &mut self,
+        group: GroupId,
+        lanes: impl Iterator<Item = NodeId> + Clone,
+        was_away: bool,
+    ) {
+        lanes.clone().for_each(|node| self.notify_if_former(node, group));
         self.update_last_known(group);
         self.list_if_newly_serving(group);
         // A node that was away may report a stop that happened long ago, which must not be
@@ -409,7 +435,7 @@ impl State {
             self.reconfig_debounce.forget(group);
         }
         self.track_serving_sites(group);
-        self.record_findings(node, group);
+        lanes.for_each(|node| self.record_findings(node, group));
         self.meter(group);
     }
 
@@ -443,8 +469,13 @@ impl State {
 
     fn record_arbitration(&mut self, arbitration: &Arbitration) {
         let Arbitration { group, at, config, rule } = arbitration;
-        let members: Vec<_> =
-            config.members.iter().map(|placement| self.fleet.name(placement.node)).collect();
+        let members = self.fleet.names(config.members.iter().map(|placement| placement.node));
+        let newest = config.members.last().map(|it| it.node.disk());
+        let beside_newest = config.members.iter().filter(|it| Some(it.node.disk()) == newest);
+        if *rule == Rule::NewShard && beside_newest.count() > 1 {
+            // The group has only spread over more lanes, or else its growth has an event of its own.
+            return;
+        }
         let outcome = match config.sole_site() {
             Some(site) => format!("site {site} carries on alone"),
             None if !config.exposed.is_empty() => {

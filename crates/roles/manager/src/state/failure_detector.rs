@@ -17,7 +17,7 @@ pub(crate) struct FailureDetector {
 
 impl FailureDetector {
     pub(crate) fn is_lost(&self, node: NodeId) -> bool {
-        self.lost.contains(&node)
+        self.lost.contains(&node.disk())
     }
 
     /// Updates the timers, and returns the nodes that have just come to count as lost.

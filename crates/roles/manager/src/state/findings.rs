@@ -34,12 +34,15 @@ impl State {
         let Some(LastKnown { left_out, config, .. }) = self.last_known_states.get(&id) else {
             return;
         };
-        let may_have_to_save = |node: &NodeId| match self.reports.copy_at(*node, id) {
-            Some(copy) => {
-                copy.state == ReplicaState::Out
-                    || copy.config.as_ref().is_none_or(|it| it.id.timeline != config.id.timeline)
-            }
-            None => self.may_have_unreported_copy(*node, id),
+        let may_have_to_save = |node: &NodeId| {
+            self.may_have_unreported_copy(*node, id)
+                || self.reports.copies_on_disk(*node, id).any(|copy| {
+                    copy.state == ReplicaState::Out
+                        || copy
+                            .config
+                            .as_ref()
+                            .is_none_or(|it| it.id.timeline != config.id.timeline)
+                })
         };
         let kept = left_out.iter().copied().filter(may_have_to_save).collect();
         self.last_known_states[&id].left_out = kept;
@@ -50,10 +53,10 @@ impl State {
     pub(super) fn release_keeper(&mut self, node: NodeId) {
         let mut left_out_of = Vec::new();
         for (id, last_known) in &mut self.last_known_states {
-            if last_known.keep_diverged.contains(&node) && !self.reports.keeps_diverged(node, *id) {
-                last_known.keep_diverged.remove(&node);
-            }
-            left_out_of.extend(last_known.left_out.contains(&node).then_some(*id));
+            let keepers = &mut last_known.keep_diverged;
+            keepers.retain(|it| it.disk() != node || self.reports.keeps_diverged(*it, *id));
+            let is_left_out = last_known.left_out.iter().any(|it| it.disk() == node);
+            left_out_of.extend(is_left_out.then_some(*id));
         }
         left_out_of.into_iter().for_each(|id| self.release_left_out(id));
     }
@@ -88,8 +91,12 @@ impl State {
         });
         let known = &mut last_known.findings;
         let new = found.into_iter().filter(|finding| {
+            // Each lane counts blocks of its own, but what befalls the whole node is said once.
+            let is_said = matches!(finding, Finding::Unvouched | Finding::Diverged(_))
+                && known.iter().any(|(at, it)| at.shares_disk_with(node) && it == finding);
             !known.iter().any(|(at, it)| *at == node && it.repeats(*finding))
                 && known.insert((node, *finding))
+                && !is_said
         });
         let (name, node) = (group.name.clone(), self.fleet.name(node));
         for finding in new.collect::<Vec<_>>() {

@@ -2,11 +2,12 @@
 
 use twinsite_api::admin::AdminState;
 use twinsite_protocol::types::ids::{NodeId, Site};
+use twinsite_protocol::util::tables::Set;
 use twinsite_settings::NodeEntry;
 
 use crate::catalog::Node;
 
-/// All known nodes, in order of id.
+/// All known nodes, in order of id. The id of any lane finds its node.
 #[derive(Debug)]
 pub(crate) struct Fleet(Vec<Node>);
 
@@ -48,7 +49,13 @@ impl Fleet {
     }
 
     pub(crate) fn name(&self, id: NodeId) -> String {
-        self.get(id).map_or_else(|| format!("node {}", id.0), |node| node.name.clone())
+        self.get(id).map_or_else(|| format!("node {}", id.disk()), |node| node.name.clone())
+    }
+
+    /// Names each node once, however many of its lanes are among `ids`.
+    pub(crate) fn names(&self, ids: impl IntoIterator<Item = NodeId>) -> Vec<String> {
+        let disks = Set::from_iter(ids.into_iter().map(NodeId::disk));
+        disks.into_iter().map(|id| self.name(id)).collect()
     }
 
     /// Adds or replaces a node. If the record has no rack or host, the node keeps its previous one.
@@ -65,6 +72,6 @@ impl Fleet {
     }
 
     fn position(&self, id: NodeId) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&id, |node| node.id)
+        self.0.binary_search_by_key(&id.disk(), |node| node.id)
     }
 }

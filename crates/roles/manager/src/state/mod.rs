@@ -19,7 +19,7 @@ mod resync;
 mod traffic_history;
 mod wanted;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(crate) use directories::Recollections;
@@ -35,7 +35,7 @@ use twinsite_api::Name;
 use twinsite_api::admin::{AdminState, Event, EventKind, ProcessFault, ResyncControl};
 use twinsite_api::sync::Removals;
 use twinsite_api::sync::wire::RunId;
-use twinsite_protocol::types::ids::{GroupId, Peer, Site};
+use twinsite_protocol::types::ids::{GroupId, NodeId, Peer, Site};
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::util::tables::Map;
 use twinsite_settings::NodeEntry;
@@ -302,7 +302,8 @@ impl State {
         let LastKnown { left_out, config, .. } = last_known;
         if config.id.timeline != timeline {
             // Any node may have a copy that was replaced before the promotion.
-            left_out.extend(self.fleet.present().map(|it| it.id).filter(|it| !config.has(*it)));
+            let is_out = |id: &_| config.members.iter().all(|it| it.node.disk() != *id);
+            left_out.extend(self.fleet.present().map(|it| it.id).filter(is_out));
         }
         self.reports.count_writes_at_risk(group, last_known);
         let copies = self.reports.copies(group).filter(|copy| copy.is_fresh(self.now));
@@ -311,7 +312,9 @@ impl State {
         if !serving.is_empty() {
             let omitted = serving.iter().flat_map(|copy| &copy.status.omitted).copied().collect();
             let known = std::mem::replace(&mut last_known.omitted, omitted);
-            for node in &last_known.omitted - &known {
+            let disks =
+                |lanes: &BTreeSet<NodeId>| BTreeSet::from_iter(lanes.iter().map(|it| it.disk()));
+            for node in &disks(&last_known.omitted) - &disks(&known) {
                 self.record_omission(id, node);
             }
         }

@@ -11,7 +11,7 @@ use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
 use twinsite_api::sync::{ExportChunk, Listing, OrderId, Upload};
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::config::ConfigId;
-use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, VolumeId, WitnessId};
+use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, ShardIndex, VolumeId, WitnessId};
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::Moment;
@@ -29,7 +29,9 @@ pub(super) enum Subject {
 /// One feed of orders for each node, one for all gateways, and one for all witnesses.
 #[derive(Default)]
 pub(crate) struct Orders {
-    pub(super) nodes: HashMap<NodeId, Feed<Subject, NodeOrder>>,
+    pub(super) nodes: HashMap<NodeId, Feed<(Lane, Subject), (Lane, NodeOrder)>>,
+    /// The highest lane of any node that has been given an order.
+    last_lane: Lane,
     pub(super) gateways: Feed<(GroupId, VolumeId), GatewayOrder>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
@@ -106,7 +108,9 @@ impl Orders {
 
     /// Takes back the orders about a group from the nodes and gateways that have yet to fetch them.
     pub(super) fn unpublish(&mut self, group: &Group) {
-        self.nodes.values_mut().for_each(|feed| drop(feed.remove(&Subject::Group(group.id))));
+        for subject in self.lanes().map(|lane| (lane, Subject::Group(group.id))) {
+            self.nodes.values_mut().for_each(|feed| drop(feed.remove(&subject)));
+        }
         group.volumes.iter().for_each(|volume| self.unlist(group.id, volume.spec.id));
     }
 
@@ -210,21 +214,33 @@ impl Orders {
 
     pub(crate) fn end_transient_order(&mut self, node: NodeId, order_id: OrderId) {
         self.transient_orders.remove(&order_id);
-        self.nodes.entry(node).or_default().remove(&Subject::OrderId(order_id));
+        self.nodes
+            .entry(node.disk())
+            .or_default()
+            .remove(&(node.lane(), Subject::OrderId(order_id)));
     }
 
     /// The version of the latest order to a node.
     pub(crate) fn version_for(&self, node: NodeId) -> u64 {
-        self.nodes.get(&node).map_or(0, Feed::version)
+        self.nodes.get(&node.disk()).map_or(0, Feed::version)
     }
 
-    /// The version of the latest order to a node about one group.
+    /// The version of the latest order to a lane about one group.
     pub(super) fn version_about(&self, node: NodeId, group: GroupId) -> u64 {
-        self.nodes.get(&node).map_or(0, |feed| feed.version_of(&Subject::Group(group)))
+        self.nodes
+            .get(&node.disk())
+            .map_or(0, |feed| feed.version_of(&(node.lane(), Subject::Group(group))))
     }
 
     pub(super) fn tell(&mut self, node: NodeId, subject: Subject, order: NodeOrder) {
-        self.nodes.entry(node).or_default().set(subject, order);
+        let lane = node.lane();
+        self.last_lane = self.last_lane.max(lane);
+        self.nodes.entry(node.disk()).or_default().set((lane, subject), (lane, order));
+    }
+
+    /// The lanes that may have been given an order, on any node.
+    pub(super) fn lanes(&self) -> impl Iterator<Item = Lane> + use<> {
+        (0..=self.last_lane.0).map(Lane)
     }
 
     fn withdraw(&mut self, group: GroupId, volumes: &[(VolumeId, Name)]) {

@@ -78,13 +78,15 @@ impl State {
         self.fleet.present().all(|node| self.reports.has_heard(node.id))
     }
 
-    /// Whether the node may hold a copy of the group that its latest report does not list. A silent
-    /// node may have had a layout since that report.
+    /// Whether any lane of the node may hold a copy of the group that its latest report does not list.
+    /// A silent node may have had a layout since that report.
     pub(crate) fn may_have_unreported_copy(&self, node: NodeId, group: GroupId) -> bool {
-        let is_up_to_date = self.reports.hears(node, self.now)
-            || self.reports.version_applied_by(node) >= self.orders.version_about(node, group);
-        self.reports.copy_at(node, group).is_none()
-            && !(self.reports.has_heard(node) && is_up_to_date)
+        self.orders.lanes().map(|lane| node.with_lane(lane)).any(|node| {
+            let is_up_to_date = self.reports.hears(node, self.now)
+                || self.reports.version_applied_by(node) >= self.orders.version_about(node, group);
+            self.reports.copy_at(node, group).is_none()
+                && !(self.reports.has_heard(node) && is_up_to_date)
+        })
     }
 
     /// Whether a node may be given placements. It must be reporting, so that the copies that it

@@ -4,11 +4,12 @@
 //! Its age is measured from the stamp, on the manager's own clock, so a report that the network
 //! delayed never looks fresher than it is.
 
+use std::hash::Hash;
 use std::time::Duration;
 
 use serde::Serialize;
 use twinsite_api::sync::wire::{Changes, Report, RunId};
-use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::types::ids::{GroupId, Lane};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::util::tables::Map;
 
@@ -32,12 +33,12 @@ pub(super) fn too_much() -> Error {
     Error::Malformed("the caller has reported more than one process can hold".to_owned())
 }
 
-/// The latest status of each group, from one node or witness.
-pub(super) struct ReportCache<Status> {
+/// The latest status of each group from one witness, or of each copy from one node.
+pub(super) struct ReportCache<Status, Key = GroupId> {
     /// The run of the process that sent the statuses. `None` until a full report has arrived.
     run: Option<RunId>,
     gathered_after: Moment,
-    pub(super) groups: Map<GroupId, Status>,
+    pub(super) groups: Map<Key, Status>,
     /// The sum of the statuses' [weights](weight).
     weight: usize,
 }
@@ -58,13 +59,13 @@ impl<Status> Timestamped<'_, Status> {
     }
 }
 
-impl<Status> Default for ReportCache<Status> {
+impl<Status, Key> Default for ReportCache<Status, Key> {
     fn default() -> Self {
         ReportCache { run: None, gathered_after: Moment::ZERO, groups: Map::default(), weight: 0 }
     }
 }
 
-impl<Status> ReportCache<Status> {
+impl<Status, Key: Eq + Hash> ReportCache<Status, Key> {
     pub(super) fn is_from(&self, run: RunId) -> bool {
         self.run == Some(run)
     }
@@ -98,17 +99,19 @@ impl<Status> ReportCache<Status> {
         &mut self,
         changes: Changes<Status>,
         group_of: fn(&Status) -> GroupId,
+        key: impl Fn(GroupId) -> Key,
     ) -> Result<Vec<GroupId>, Error>
     where
         Status: Serialize,
     {
         for group in &changes.gone {
-            self.weight -= self.groups.swap_remove(group).as_ref().map_or(0, weight);
+            self.weight -= self.groups.swap_remove(&key(*group)).as_ref().map_or(0, weight);
         }
         let changed = changes.changed.iter().map(group_of).collect();
         for status in changes.changed {
             self.weight += weight(&status);
-            self.weight -= self.groups.insert(group_of(&status), status).as_ref().map_or(0, weight);
+            self.weight -=
+                self.groups.insert(key(group_of(&status)), status).as_ref().map_or(0, weight);
             if self.weight > WEIGHT_MAX {
                 *self = ReportCache::default();
                 return Err(too_much());
@@ -121,18 +124,21 @@ impl<Status> ReportCache<Status> {
         self.run.is_some() && is_recent(self.gathered_after, now)
     }
 
-    pub(super) fn of(&self, group: GroupId) -> Option<Timestamped<'_, Status>> {
+    pub(super) fn of(&self, key: Key) -> Option<Timestamped<'_, Status>> {
         self.groups
-            .get(&group)
+            .get(&key)
             .map(|status| Timestamped { status, gathered_after: self.gathered_after })
     }
 }
 
-impl ReportCache<ReplicaStatus> {
+/// The copies in all the lanes of one node.
+pub(super) type NodeCache = ReportCache<ReplicaStatus, (GroupId, Lane)>;
+
+impl NodeCache {
     /// Whether only the scrub's progress has changed. It changes constantly, even in an idle
     /// cluster.
     pub(super) fn differs_only_in_scrub(&self, new: &ReplicaStatus) -> bool {
-        let old = self.groups.get(&new.group);
+        let old = self.groups.get(&(new.group, new.placement.node.lane()));
         let is_same_but_for_scrub =
             |old: &ReplicaStatus| ReplicaStatus { scrub: new.scrub, ..old.clone() } == *new;
         // Compare the state first, which avoids the clone for most changes.
@@ -175,7 +181,9 @@ mod tests {
         let mut report_cache = ReportCache::default();
         let mut add = |group| {
             let changed = vec![(GroupId(group), "x".repeat(1 << 20))];
-            report_cache.merge(Changes { changed, gone: Vec::new() }, |status| status.0).is_ok()
+            report_cache
+                .merge(Changes { changed, gone: Vec::new() }, |status| status.0, |it| it)
+                .is_ok()
         };
         assert!((0..100).all(|_| add(0)));
         assert!(!(0..100).all(add));

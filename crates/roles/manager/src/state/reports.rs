@@ -1,4 +1,7 @@
 //! The latest report from each node, gateway and witness.
+//!
+//! A node reports all its lanes at once. So a question about the process may name any of its lanes,
+//! and a lane that it does not run counts as heard, and as empty.
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
@@ -7,11 +10,15 @@ use twinsite_api::sync::wire::{Changes, RunId};
 use twinsite_api::sync::{DiskUse, DivergedStatus, GatewayStatus, Removals};
 use twinsite_identity::Identity;
 use twinsite_protocol::types::config::Config;
-use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site, VolumeId, WitnessId};
+use twinsite_protocol::types::ids::{
+    GatewayId, GroupId, Lane, NodeId, Peer, Site, VolumeId, WitnessId,
+};
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus, Unsaved};
 use twinsite_protocol::util::tables::{Map, SmallVec};
 
-use super::report_cache::{Moment, ReportCache, Timestamped, is_recent, too_much, weight};
+use super::report_cache::{
+    Moment, NodeCache, ReportCache, Timestamped, is_recent, too_much, weight,
+};
 use crate::catalog::Group;
 use crate::error::Error;
 
@@ -22,10 +29,12 @@ const INDEXED_GROUPS_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Reports {
-    pub(super) nodes: Map<NodeId, ReportCache<ReplicaStatus>>,
-    /// The diverged extents that each node has saved, by group.
-    diverged: Map<NodeId, Map<GroupId, DivergedStatus>>,
-    /// The nodes that have said anything of each group, in order of id.
+    pub(super) nodes: Map<NodeId, NodeCache>,
+    /// How many lanes each node runs.
+    pub(super) lanes: Map<NodeId, u8>,
+    /// The diverged extents that each node has saved, by group and lane.
+    diverged: Map<NodeId, Map<(GroupId, Lane), DivergedStatus>>,
+    /// The lanes that have said anything of each group, in order of id.
     reporters: Map<GroupId, SmallVec<NodeId, 4>>,
     pub(super) disks: Map<NodeId, DiskUse>,
     /// The version of the orders that each node had applied before its latest report.
@@ -60,12 +69,12 @@ pub(super) struct GatewayCall {
 impl Reports {
     /// Whether the node's latest report is fresh.
     pub(crate) fn hears(&self, node: NodeId, now: Moment) -> bool {
-        self.nodes.get(&node).is_some_and(|report_cache| report_cache.is_fresh(now))
+        self.nodes.get(&node.disk()).is_some_and(|report_cache| report_cache.is_fresh(now))
     }
 
     /// Whether the node has reported what it holds, at any time since this manager started.
     pub(crate) fn has_heard(&self, node: NodeId) -> bool {
-        self.applied.contains_key(&node)
+        self.applied.contains_key(&node.disk())
     }
 
     /// The groups that any node or witness has reported. A group may come more than once.
@@ -107,11 +116,16 @@ impl Reports {
     }
 
     pub(crate) fn version_applied_by(&self, node: NodeId) -> u64 {
-        self.applied.get(&node).copied().unwrap_or_default()
+        self.applied.get(&node.disk()).copied().unwrap_or_default()
     }
 
     pub(crate) fn disk(&self, node: NodeId) -> Option<DiskUse> {
         self.disks.get(&node).copied()
+    }
+
+    /// How many lanes the node ran when it last reported. Every node has one.
+    pub(crate) fn lanes(&self, node: NodeId) -> u8 {
+        self.lanes.get(&node.disk()).copied().unwrap_or(1)
     }
 
     pub(super) fn note_reporter(&mut self, node: NodeId, group: GroupId) {
@@ -137,24 +151,26 @@ impl Reports {
         self.reporters.get(&group).into_iter().flatten().copied()
     }
 
-    /// Merges the diverged extents of an accepted report, and returns the groups that have a new
-    /// status.
+    pub(super) fn forget_diverged(&mut self, node: NodeId) {
+        self.diverged.swap_remove(&node);
+    }
+
+    /// Merges one lane's diverged extents from an accepted report, and returns the groups that have a
+    /// new status.
     pub(super) fn merge_diverged(
         &mut self,
         node: NodeId,
-        full: bool,
         changes: Changes<DivergedStatus>,
     ) -> Result<Vec<GroupId>, Error> {
-        let kept = self.diverged.entry(node).or_default();
-        if full {
-            kept.clear();
-        }
-        changes.gone.iter().for_each(|group| _ = kept.swap_remove(group));
+        let kept = self.diverged.entry(node.disk()).or_default();
+        changes.gone.iter().for_each(|group| _ = kept.swap_remove(&(*group, node.lane())));
         let changed: Vec<_> = changes.changed.iter().map(|status| status.group).collect();
-        kept.extend(changes.changed.into_iter().map(|status| (status.group, status)));
+        kept.extend(
+            changes.changed.into_iter().map(|status| ((status.group, node.lane()), status)),
+        );
         if !changed.is_empty() && kept.values().map(weight).sum::<usize>() > DIVERGED_WEIGHT_MAX {
-            self.diverged.swap_remove(&node);
-            self.nodes.swap_remove(&node);
+            self.diverged.swap_remove(&node.disk());
+            self.nodes.swap_remove(&node.disk());
             return Err(too_much());
         }
         Ok(changed)
@@ -166,8 +182,9 @@ impl Reports {
         if reporters.len() > INDEXED_GROUPS_MAX {
             reporters.retain(|group, reporters| {
                 reporters.iter().any(|node| {
-                    nodes.get(node).is_some_and(|it| it.groups.contains_key(group))
-                        || diverged.get(node).is_some_and(|it| it.contains_key(group))
+                    let (disk, key) = (node.disk(), (*group, node.lane()));
+                    nodes.get(&disk).is_some_and(|it| it.groups.contains_key(&key))
+                        || diverged.get(&disk).is_some_and(|it| it.contains_key(&key))
                 })
             });
         }
@@ -180,14 +197,17 @@ impl Reports {
         group: &Group,
     ) -> impl Iterator<Item = (NodeId, &DivergedStatus)> {
         let nodes = self.reporters(group.id);
-        nodes.filter_map(|node| Some((node, self.diverged.get(&node)?.get(&group.id)?)))
+        nodes.filter_map(|node| Some((node, self.diverged_at(node, group.id)?)))
+    }
+
+    fn diverged_at(&self, node: NodeId, group: GroupId) -> Option<&DivergedStatus> {
+        self.diverged.get(&node.disk())?.get(&(group, node.lane()))
     }
 
     /// Whether the node's latest report, however old, lists diverged extents of the group, or sectors
     /// that it has yet to save as such.
     pub(super) fn keeps_diverged(&self, node: NodeId, group: GroupId) -> bool {
-        let status = self.diverged.get(&node).and_then(|groups| groups.get(&group));
-        status.is_some_and(|status| !status.sets.is_empty())
+        self.diverged_at(node, group).is_some_and(|status| !status.sets.is_empty())
             || self.unsaved(group).any(|(at, _)| at == node)
     }
 
@@ -238,7 +258,7 @@ impl Reports {
         &self,
         group: &Group,
     ) -> impl Iterator<Item = Timestamped<'_, ReplicaStatus>> {
-        group.holders().filter_map(|placement| self.nodes.get(&placement.node)?.of(group.id))
+        group.holders().filter_map(|placement| self.copy_at(placement.node, group.id))
     }
 
     /// Like [`Reports::copies`], but also includes nodes that have no placement.
@@ -246,13 +266,28 @@ impl Reports {
         &self,
         group: GroupId,
     ) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
-        let copy = move |node| Some((node, self.nodes.get(&node)?.groups.get(&group)?));
+        let copy = move |node| Some((node, self.copy_at(node, group)?.status));
         self.reporters(group).filter_map(copy)
     }
 
-    /// The node's latest report of its copy of the group, however old.
-    pub(super) fn copy_at(&self, node: NodeId, group: GroupId) -> Option<&ReplicaStatus> {
-        self.nodes.get(&node)?.groups.get(&group)
+    /// The lane's latest report of its copy of the group, however old.
+    pub(super) fn copy_at(
+        &self,
+        node: NodeId,
+        group: GroupId,
+    ) -> Option<Timestamped<'_, ReplicaStatus>> {
+        self.nodes.get(&node.disk())?.of((group, node.lane()))
+    }
+
+    /// The same for all the lanes of the node.
+    pub(crate) fn copies_on_disk(
+        &self,
+        node: NodeId,
+        group: GroupId,
+    ) -> impl Iterator<Item = &ReplicaStatus> {
+        self.all_copies(group)
+            .filter(move |(at, _)| at.shares_disk_with(node))
+            .map(|(_, copy)| copy)
     }
 
     /// The copies that were in service when they last reported.
@@ -271,7 +306,7 @@ impl Reports {
     pub(crate) fn is_a_member(&self, node: NodeId) -> bool {
         let mut groups =
             self.witnesses.values().flat_map(|report_cache| report_cache.groups.values());
-        groups.any(|status| status.config.has(node))
+        groups.any(|status| status.config.members.iter().any(|it| it.node.shares_disk_with(node)))
     }
 
     /// The nodes that have no placement, but still held a copy when they last reported.

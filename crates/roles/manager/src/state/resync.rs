@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use twinsite_api::admin::ResyncControl;
 use twinsite_api::sync::NodeOrder;
-use twinsite_protocol::types::ids::{GroupId, NodeId, Site};
+use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, Site};
 use twinsite_protocol::types::layout::ResyncLimit;
 use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
 
@@ -43,26 +43,28 @@ impl State {
         }
     }
 
-    /// Sends each node its part of the cap. The nodes that send across the link split their site's
-    /// cap equally. Every other node gets the part that it would have if all were sending, so that
+    /// Sends each lane its part of the cap. The lanes that send across the link split their site's
+    /// cap equally. Every other lane gets the part that it would have if all were sending, so that
     /// it can start a resync while the manager is down.
     pub(super) fn share_resync_cap(&mut self) {
         let cap = self.resync_control.cap_bytes_per_second;
         let senders = if cap.is_some() { self.senders() } else { HashSet::new() };
         for site in Site::BOTH {
-            let nodes = || self.fleet.present().filter(|node| node.site == site);
-            let (all, sending) =
-                (nodes().count(), nodes().filter(|node| senders.contains(&node.id)).count());
-            for node in nodes() {
-                let parts = if senders.contains(&node.id) { sending } else { all };
+            let nodes = self.fleet.present().filter(|node| node.site == site);
+            let lanes = Vec::from_iter(nodes.flat_map(|node| {
+                (0..self.reports.lanes(node.id)).map(|lane| node.id.with_lane(Lane(lane)))
+            }));
+            let sending = lanes.iter().filter(|lane| senders.contains(lane)).count();
+            for lane in &lanes {
+                let parts = if senders.contains(lane) { sending } else { lanes.len() };
                 let bytes_per_second = cap.map(|cap| (cap / parts as u64).max(1));
                 let limit = ResyncLimit { paused: self.resync_control.paused, bytes_per_second };
-                self.orders.tell(node.id, Subject::ResyncLimit, NodeOrder::ResyncLimit(limit));
+                self.orders.tell(*lane, Subject::ResyncLimit, NodeOrder::ResyncLimit(limit));
             }
         }
     }
 
-    /// The nodes that are sending resync data across the link. A silent node may still be sending,
+    /// The lanes that are sending resync data across the link. A silent node may still be sending,
     /// so old reports count.
     fn senders(&self) -> HashSet<NodeId> {
         let groups = self.meters.keys().filter_map(|id| self.wanted.get(*id));

@@ -4,7 +4,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use twinsite_api::admin::{Access, Client, Error, GroupOptions};
-use twinsite_api::sync::{self, Directory, DiskUse, DivergedStatus, NodeOrder, NodeStatus};
+use twinsite_api::sync::{
+    self, Directory, DiskUse, DivergedStatus, LaneStatus, NodeOrder, NodeStatus,
+};
 use twinsite_identity::{Authority, Role};
 use twinsite_protocol::types::ids::{GatewayId, GroupKey, NodeId, Site, WitnessId};
 use twinsite_protocol::types::status::ReplicaStatus;
@@ -75,10 +77,10 @@ fn a_node_is_not_believed_about_a_group_that_it_has_no_placement_in() {
     let (before, (apply_orders, orders)) = (lab.group(), mpsc::channel());
     let status = move || {
         let (copies, diverged) = (vec![forged.clone()].into(), vec![diverged.clone()]);
-        Some(NodeStatus { copies, diverged, disk: Some(disk) })
+        Some(NodeStatus { lanes: vec![LaneStatus { copies, diverged }], disk: Some(disk) })
     };
     let contact = lab.contact(Role::Node(Site::BOTH[unplanned.0 as usize % 2], unplanned));
-    let _liar = sync::node(&contact, unplanned, status, move |it| drop(apply_orders.send(it)));
+    let _liar = sync::node(&contact, unplanned, status, move |_, it| drop(apply_orders.send(it)));
     eventually(true, || {
         lab.client.nodes().unwrap().nodes.iter().any(|node| node.capacity_bytes == Some(77))
     });

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use twinsite_api::Name;
 use twinsite_api::admin::*;
-use twinsite_api::sync::{self, Contact, NodeStatus, SyncThread, WitnessOrder, WitnessSync};
+use twinsite_api::sync::{
+    self, Contact, LaneStatus, NodeStatus, SyncThread, WitnessOrder, WitnessSync,
+};
 use twinsite_identity::{Authority, Credential, Identity, Role, Terms};
 use twinsite_manager::{COMMAND_TIMEOUT, Server};
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Site, WitnessId};
@@ -127,10 +129,13 @@ impl Deployment {
         let (seen, told) = (self.world.clone(), self.world.clone());
         let status = move || {
             let copies = seen.lock().unwrap().node_status(id).into();
-            Some(NodeStatus { copies, diverged: Vec::new(), disk: None })
+            Some(NodeStatus {
+                lanes: vec![LaneStatus { copies, diverged: Vec::new() }],
+                disk: None,
+            })
         };
         let contact = self.contact(Role::Node(Site::BOTH[id.0 as usize % 2], id));
-        let thread = sync::node(&contact, id, status, move |orders| {
+        let thread = sync::node(&contact, id, status, move |_, orders| {
             let mut world = told.lock().unwrap();
             orders.into_iter().for_each(|order| world.apply_orders(id, order));
         });

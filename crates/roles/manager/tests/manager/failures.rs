@@ -7,7 +7,7 @@ use std::time::Duration;
 use twinsite_api::Name;
 use twinsite_api::admin::GroupState::*;
 use twinsite_api::admin::*;
-use twinsite_api::sync::{self, NodeOrder, NodeStatus, WitnessOrder};
+use twinsite_api::sync::{self, LaneStatus, NodeOrder, NodeStatus, WitnessOrder};
 use twinsite_identity::Role;
 use twinsite_protocol::types::config::{LogPoint, RemovedReplica, Seal, TailLimit};
 use twinsite_protocol::types::fence::Access;
@@ -659,9 +659,11 @@ fn a_replaced_survivor_that_the_catalog_has_forgotten_is_kept_and_awaited() {
     expect_to_be_kept(&lab, "cannot know what");
 
     let copies = vec![old_copy].into();
-    let status = NodeStatus { copies, diverged: Vec::new(), disk: None };
+    let status =
+        NodeStatus { lanes: vec![LaneStatus { copies, diverged: Vec::new() }], disk: None };
     let contact = lab.contact(Role::Node(A, survivor));
-    lab.nodes.insert(survivor, sync::node(&contact, survivor, move || Some(status.clone()), drop));
+    lab.nodes
+        .insert(survivor, sync::node(&contact, survivor, move || Some(status.clone()), |_, _| ()));
     lab.await_roles();
     lab.nodes.remove(&survivor);
     lab.await_roles();
@@ -876,11 +878,14 @@ fn move_to_a_node_that_falls_silent(lab: &mut Deployment) -> Name {
     let has_layout = Arc::new(AtomicBool::new(false));
     let is_silent = has_layout.clone();
     let status = move || {
-        let empty = NodeStatus { copies: Vec::new().into(), diverged: Vec::new(), disk: None };
+        let empty = NodeStatus {
+            lanes: vec![LaneStatus { copies: Vec::new().into(), diverged: Vec::new() }],
+            disk: None,
+        };
         (!is_silent.load(SeqCst)).then_some(empty)
     };
     lab.nodes.remove(&new);
-    let node = sync::node(&lab.contact(Role::Node(A, new)), new, status, move |orders| {
+    let node = sync::node(&lab.contact(Role::Node(A, new)), new, status, move |_, orders| {
         has_layout.fetch_or(orders.iter().any(|it| matches!(it, NodeOrder::Layout(_))), SeqCst);
     });
     lab.client.drain_node(&name(&old_name)).unwrap();

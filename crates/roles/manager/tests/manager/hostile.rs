@@ -13,7 +13,8 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use twinsite_api::Name;
 use twinsite_api::admin::{CreateVolume, GroupOptions};
 use twinsite_api::sync::wire::{
-    self, Call, Changes, GatewayReport, NodeReport, Notice, Report, RunId, Stamp, WitnessReport,
+    self, Call, Changes, GatewayReport, LaneReport, NodeReport, Notice, Report, RunId, Stamp,
+    WitnessReport,
 };
 use twinsite_api::sync::{
     DiskUse, DivergedSetId, DivergedSetStatus, DivergedStatus, Listing, NodeOrder, OrderId,
@@ -97,8 +98,10 @@ fn report<Id: Copy + Serialize, Body>(
 
 fn node_report(copies: Vec<ReplicaStatus>, diverged: Vec<DivergedStatus>) -> NodeReport {
     NodeReport {
-        copies: Changes { changed: copies, gone: Vec::new() },
-        diverged: Changes { changed: diverged, gone: Vec::new() },
+        lanes: vec![LaneReport {
+            copies: Changes { changed: copies, gone: Vec::new() },
+            diverged: Changes { changed: diverged, gone: Vec::new() },
+        }],
         disk: Some(DiskUse::default()),
     }
 }

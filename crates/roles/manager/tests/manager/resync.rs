@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use twinsite_api::admin::*;
 use twinsite_api::sync::{
-    self, DivergedSetId, DivergedSetStatus, DivergedStatus, NodeOrder, NodeStatus,
+    self, DivergedSetId, DivergedSetStatus, DivergedStatus, LaneStatus, NodeOrder, NodeStatus,
 };
 use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
@@ -262,11 +262,14 @@ fn diverged_data_is_neither_complete_nor_discarded_while_a_former_copy_is_being_
     let still_holds = holds_copy.clone();
     let status = move || {
         let copies = Vec::from_iter(still_holds.load(SeqCst).then(|| copy.clone())).into();
-        Some(NodeStatus { copies, diverged: diverged.clone(), disk: None })
+        Some(NodeStatus {
+            lanes: vec![LaneStatus { copies, diverged: diverged.clone() }],
+            disk: None,
+        })
     };
     lab.nodes.remove(&former);
     let contact = lab.contact(Role::Node(member.site, former));
-    lab.nodes.insert(former, sync::node(&contact, former, status, drop));
+    lab.nodes.insert(former, sync::node(&contact, former, status, |_, _| ()));
 
     let listed = || lab.client.diverged(&name("g")).unwrap();
     eventually((4096, GroupState::InSync), || (listed().bytes, lab.group().state));
@@ -311,13 +314,15 @@ fn a_discard_that_a_node_may_have_carried_out_is_not_to_be_repeated_blindly() {
     let is_silent = has_order.clone();
     let status = move || {
         let (copies, diverged) = (vec![copy.clone()].into(), diverged.clone());
-        (!is_silent.load(SeqCst)).then_some(NodeStatus { copies, diverged, disk: None })
+        (!is_silent.load(SeqCst))
+            .then_some(NodeStatus { lanes: vec![LaneStatus { copies, diverged }], disk: None })
     };
     lab.nodes.remove(&former);
-    let _node = sync::node(&lab.contact(Role::Node(site, former)), former, status, move |orders| {
-        let is_discard = |order: &NodeOrder| matches!(order, NodeOrder::DiscardDiverged(_, 7));
-        has_order.fetch_or(orders.iter().any(is_discard), SeqCst);
-    });
+    let _node =
+        sync::node(&lab.contact(Role::Node(site, former)), former, status, move |_, orders| {
+            let is_discard = |order: &NodeOrder| matches!(order, NodeOrder::DiscardDiverged(_, 7));
+            has_order.fetch_or(orders.iter().any(is_discard), SeqCst);
+        });
     let listed = || lab.client.diverged(&name("g")).unwrap();
     eventually((4096, GroupState::InSync), || (listed().bytes, lab.group().state));
     assert_refused(lab.client.discard_diverged(&name("g")), "export what it lists before you");
@@ -337,9 +342,9 @@ fn what_a_node_saves_in_the_room_that_a_discard_has_made_is_not_discarded_too() 
         let status = move || {
             reports.fetch_add(seen.load(SeqCst), SeqCst);
             let (copies, diverged) = (vec![copy.clone()].into(), diverged.clone());
-            Some(NodeStatus { copies, diverged, disk: None })
+            Some(NodeStatus { lanes: vec![LaneStatus { copies, diverged }], disk: None })
         };
-        sync::node(&contact, former, status, move |orders| {
+        sync::node(&contact, former, status, move |_, orders| {
             let ordered = orders.iter().filter(|it| matches!(it, NodeOrder::DiscardDiverged(_, 7)));
             discards.fetch_add(ordered.count(), SeqCst);
         })
@@ -380,11 +385,14 @@ fn report_diverged(lab: &mut Deployment, salvaged_at: Option<Index>) -> NodeId {
     }];
     let diverged = vec![DivergedStatus { group, key: copy.key, sets, revision: 7, trouble: None }];
     let status = move || {
-        Some(NodeStatus { copies: Vec::new().into(), diverged: diverged.clone(), disk: None })
+        Some(NodeStatus {
+            lanes: vec![LaneStatus { copies: Vec::new().into(), diverged: diverged.clone() }],
+            disk: None,
+        })
     };
     lab.nodes.remove(&keeper);
     let contact = lab.contact(Role::Node(member.site, keeper));
-    lab.nodes.insert(keeper, sync::node(&contact, keeper, status, drop));
+    lab.nodes.insert(keeper, sync::node(&contact, keeper, status, |_, _| ()));
     eventually(true, || {
         lab.client.diverged(&name("g")).is_ok_and(|it| it.bytes == 4096 && it.complete)
     });
@@ -414,9 +422,14 @@ fn a_new_manager_knows_of_the_diverged_data_of_a_node_that_it_has_not_heard() {
     assert_refused(lab.client.discard_diverged(&name("g")), "does not answer");
 
     // It returns on an empty disk.
-    let empty = || Some(NodeStatus { copies: Vec::new().into(), diverged: Vec::new(), disk: None });
+    let empty = || {
+        Some(NodeStatus {
+            lanes: vec![LaneStatus { copies: Vec::new().into(), diverged: Vec::new() }],
+            disk: None,
+        })
+    };
     let contact = lab.contact(Role::Node(Site::BOTH[keeper.0 as usize % 2], keeper));
-    lab.nodes.insert(keeper, sync::node(&contact, keeper, empty, drop));
+    lab.nodes.insert(keeper, sync::node(&contact, keeper, empty, |_, _| ()));
     eventually(false, || is_saved_as_keeper(&lab, keeper));
     lab.client.discard_diverged(&name("g")).unwrap();
 }
@@ -438,11 +451,11 @@ fn keep_unsaved(lab: &mut Deployment, is_former: bool) -> NodeId {
         let unsaved = Some(Unsaved { bytes: 512, below: KeptId(3) });
         let unsaved = unsaved.filter(|_| !has_given_up.load(SeqCst));
         let copies = vec![ReplicaStatus { unsaved, ..copy.clone() }].into();
-        Some(NodeStatus { copies, diverged: Vec::new(), disk: None })
+        Some(NodeStatus { lanes: vec![LaneStatus { copies, diverged: Vec::new() }], disk: None })
     };
     lab.nodes.remove(&keeper);
     let contact = lab.contact(Role::Node(member.site, keeper));
-    let node = sync::node(&contact, keeper, status, move |orders| {
+    let node = sync::node(&contact, keeper, status, move |_, orders| {
         has_order.fetch_or(orders.contains(&order), SeqCst);
     });
     lab.nodes.insert(keeper, node);
@@ -551,11 +564,14 @@ fn a_replaced_copy_is_named_and_kept_while_the_members_have_lost_blocks() {
     let mut copy = lab.world().node_status(member.node).remove(0);
     (copy.placement.node, copy.state) = (former, ReplicaState::Out);
     let status = move || {
-        Some(NodeStatus { copies: vec![copy.clone()].into(), diverged: Vec::new(), disk: None })
+        Some(NodeStatus {
+            lanes: vec![LaneStatus { copies: vec![copy.clone()].into(), diverged: Vec::new() }],
+            disk: None,
+        })
     };
     lab.nodes.remove(&former);
     let contact = lab.contact(Role::Node(member.site, former));
-    lab.nodes.insert(former, sync::node(&contact, former, status, drop));
+    lab.nodes.insert(former, sync::node(&contact, former, status, |_, _| ()));
     lab.world().scrub = Some(VerifyStatus { blocks_lost: 1, ..VerifyStatus::default() });
     let node = name_of(&lab, former);
     let warning = format!("{node} keeps a replaced copy");

@@ -3,33 +3,78 @@
 use twinsite_api::admin::{Condition, CopyView, Scrub, ScrubProgress};
 use twinsite_protocol::types::ids::{NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
-use twinsite_protocol::types::status::{ReplicaState, Slowness, Wait};
+use twinsite_protocol::types::status::{ReplicaState, Slowness, VerifyStatus, Wait};
+use twinsite_protocol::util::tables::Map;
 
 use super::GroupHealth;
+use crate::catalog::Bundles;
 
 impl GroupHealth<'_> {
-    pub(super) fn copy_view(&self, placement: Placement) -> CopyView {
-        let copy = self.copy(placement.node);
+    /// One view for each node, of the copies on all its lanes.
+    pub(super) fn copy_views(&self, bundles: &Bundles) -> Vec<CopyView> {
+        let mut nodes = Map::<_, Vec<_>>::default();
+        for placement in self.group.holders() {
+            let lanes = nodes.entry(placement.node.disk()).or_default();
+            // A shard that is still being added has no data that the node could lack.
+            if lanes.is_empty() || self.is_active(placement.shard) {
+                lanes.push(*placement);
+            }
+        }
+        nodes.values().map(|lanes| self.copy_view(lanes, bundles)).collect()
+    }
+
+    fn copy_view(&self, lanes: &[Placement], bundles: &Bundles) -> CopyView {
+        let worst = self.worst_of(lanes.iter().copied());
+        let copies = Vec::from_iter(lanes.iter().filter_map(|it| self.copy(it.node)));
+        let passes = Vec::from_iter(copies.iter().filter_map(|copy| copy.scrub?.last_pass));
+        let sum = |of: fn(&VerifyStatus) -> u64| passes.iter().map(of).fold(0, u64::saturating_add);
+        // A pass is complete once each lane that scrubs has made one.
+        let scrubbing = copies.iter().filter(|copy| copy.scrub.is_some()).count();
         CopyView {
-            node: self.fleet.name(placement.node),
-            site: placement.site,
-            shard: placement.shard.0,
-            in_sync: self.is_in_sync(placement),
-            condition: self.condition(placement),
-            heard_by_witness: self.is_heard_by_witness(placement.node),
-            missing: self.missing.contains(&placement.node),
-            too_slow: copy.is_some_and(|copy| copy.slowness.is_some()),
-            leaving: !self.group.wants(placement.node),
-            repaired_bytes: copy.map_or(0, |copy| copy.repaired_bytes),
-            possible_loss: copy.is_some_and(|copy| copy.unvouched),
-            scrub: copy.and_then(|copy| copy.scrub?.last_pass).map(|found| Scrub {
-                blocks_compared: found.blocks_compared,
-                blocks_damaged: found.blocks_repaired.saturating_add(found.blocks_unrepaired),
-                blocks_unrepaired: found.blocks_unrepaired,
-                blocks_lost: found.blocks_lost,
-                blocks_different: found.blocks_different,
+            node: self.fleet.name(worst.node),
+            site: worst.site,
+            shard: bundles.of(lanes[0].shard),
+            in_sync: self.is_in_sync(worst),
+            condition: self.condition(worst),
+            heard_by_witness: lanes.iter().all(|it| self.is_heard_by_witness(it.node)),
+            missing: self.missing.contains(&worst.node),
+            too_slow: copies.iter().any(|copy| copy.slowness.is_some()),
+            leaving: !self.group.is_placed_on(worst.node),
+            repaired_bytes: copies.iter().fold(0, |sum, it| it.repaired_bytes.saturating_add(sum)),
+            possible_loss: copies.iter().any(|copy| copy.unvouched),
+            scrub: (scrubbing > 0 && passes.len() == scrubbing).then(|| Scrub {
+                blocks_compared: sum(|it| it.blocks_compared),
+                blocks_damaged: sum(|it| it.blocks_repaired.saturating_add(it.blocks_unrepaired)),
+                blocks_unrepaired: sum(|it| it.blocks_unrepaired),
+                blocks_lost: sum(|it| it.blocks_lost),
+                blocks_different: sum(|it| it.blocks_different),
             }),
         }
+    }
+
+    /// Of one node's placements, the one whose condition best explains why the node is not in sync. A
+    /// cause comes before the waiting that it causes on the other lanes.
+    pub(super) fn worst_of(&self, lanes: impl Iterator<Item = Placement>) -> Placement {
+        let gravity = |placement: &Placement| match self.condition(*placement) {
+            Condition::Serving => 0,
+            _ if !self.is_active(placement.shard) => 1,
+            Condition::Refilling => 2,
+            Condition::Waiting => 3,
+            Condition::Behind => 4,
+            Condition::CatchingUp if !self.has_no_room(placement.node) => 5,
+            Condition::CatchingUp => 6,
+            Condition::CutOff => 7,
+            Condition::SlowPath => 8,
+            Condition::SlowDisk => 9,
+            Condition::OldDisk => 10,
+            Condition::Silent => 11,
+            Condition::Stalled => 12,
+        };
+        lanes.max_by_key(gravity).expect("the node has a placement")
+    }
+
+    fn is_active(&self, shard: ShardIndex) -> bool {
+        shard.0 < self.group.options.shards
     }
 
     pub(super) fn scrub_progress(&self) -> ScrubProgress {
@@ -85,7 +130,7 @@ impl GroupHealth<'_> {
             (Condition::SlowPath, _) => "is kept out, because too little data gets through to it",
             (Condition::Behind, _) => "is not current",
             (Condition::Waiting, Some(ReplicaState::Waiting(Wait::Members(members)))) => {
-                let names: Vec<_> = members.iter().map(|node| self.fleet.name(*node)).collect();
+                let names = self.fleet.names(members.iter().copied());
                 return format!("waits for {}", names.join(" and "));
             }
             (Condition::Waiting, Some(ReplicaState::Waiting(Wait::OtherSite))) => {

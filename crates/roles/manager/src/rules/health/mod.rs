@@ -12,7 +12,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-use twinsite_api::admin::{AtRisk, GroupState, GroupView, PromotionPlan};
+use twinsite_api::admin::{AtRisk, GroupOptions, GroupState, GroupView, PromotionPlan};
 use twinsite_api::sync::DivergedStatus;
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::config::Config;
@@ -53,12 +53,15 @@ pub(crate) fn view(state: &State, group: &Group) -> GroupView {
     let mut view = health.view();
     if group.shards().any(|shard| health.has_lost_blocks(shard)) {
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
-        view.warnings.extend(former.map(|it| warnings::keeps_replaced_copy(&state.fleet.name(it))));
+        view.warnings
+            .extend(state.fleet.names(former).iter().map(|it| warnings::keeps_replaced_copy(it)));
     }
-    view.warnings.extend(state.reports.unsaved(group.id).map(|(node, unsaved)| {
-        let is_former = group.holders().all(|it| it.node != node);
-        warnings::keeps_unsaved(&group.name, &state.fleet.name(node), unsaved.bytes, is_former)
-    }));
+    view.warnings.extend(diverged::unsaved_bytes(state, group.id).into_iter().map(
+        |(node, bytes)| {
+            let is_former = group.holders().all(|it| it.node.disk() != node);
+            warnings::keeps_unsaved(&group.name, &state.fleet.name(node), bytes, is_former)
+        },
+    ));
     if view.state == GroupState::Unavailable && state.is_held_nowhere(group) {
         view.warnings.push(warnings::held_nowhere(&group.name));
     }
@@ -138,6 +141,7 @@ impl<'a> GroupHealth<'a> {
         let at_risk = self.last_known.and_then(exposure).filter(is_real);
         let shares = Site::BOTH.into_iter().filter_map(|site| exposure_at(self.last_known?, site));
         let sizes = group.volumes.iter().filter_map(|volume| volume.committed);
+        let bundles = group.bundles();
         GroupView {
             name: group.name.clone(),
             state,
@@ -145,7 +149,7 @@ impl<'a> GroupHealth<'a> {
             needs_both_sites: self.config().is_some_and(Config::is_crossed),
             served_volumes: (state == GroupState::Unavailable)
                 .then(|| self.served_volumes().cloned().collect()),
-            copies: group.holders().map(|placement| self.copy_view(*placement)).collect(),
+            copies: self.copy_views(&bundles),
             at_risk_by_site: shares.filter(|_| at_risk.is_some()).collect(),
             at_risk,
             resync: self.resync(),
@@ -171,13 +175,16 @@ impl<'a> GroupHealth<'a> {
             resync_paused: group.resync_paused,
             scrub: self.scrub_progress(),
             prefer: group.prefer,
-            options: group.options,
+            options: GroupOptions {
+                shards: bundles.among_first(group.options.shards),
+                ..group.options
+            },
             volumes: group.volumes.len(),
             size_bytes: sizes.fold(0, u64::saturating_add),
         }
     }
 
-    fn witness_decides(&self) -> bool {
+    pub(crate) fn witness_decides(&self) -> bool {
         self.witness_status.is_some_and(GroupStatus::is_ready)
     }
 
@@ -261,7 +268,7 @@ impl<'a> GroupHealth<'a> {
     pub(crate) fn does_without(&self, node: NodeId) -> bool {
         let members = self.config().into_iter().flat_map(|config| &config.members);
         let copies = self.group.holders().chain(members);
-        copies.filter(|copy| copy.node == node).all(|copy| self.is_in_sync_without(copy))
+        copies.filter(|copy| copy.node.disk() == node).all(|copy| self.is_in_sync_without(copy))
     }
 
     /// Whether each shard has a copy in sync, at one site or the other.
@@ -273,7 +280,7 @@ impl<'a> GroupHealth<'a> {
     /// Whether the copy's shard is in sync on another node.
     pub(crate) fn is_in_sync_without(&self, copy: &Placement) -> bool {
         let mut others = self.group.holders().filter(|it| it.shard == copy.shard);
-        others.any(|other| other.node != copy.node && self.is_in_sync(*other))
+        others.any(|other| !other.node.shares_disk_with(copy.node) && self.is_in_sync(*other))
     }
 
     fn serves_a_shard_at(&self, site: Site) -> bool {
@@ -345,15 +352,14 @@ impl<'a> GroupHealth<'a> {
 
     /// Describes everything that keeps the group from being in sync as wanted.
     pub(crate) fn reason(&self) -> String {
-        let placements =
-            self.group.placements.iter().filter(|placement| !self.is_in_sync(**placement));
-        let describe_condition = |placement: &Placement| {
-            format!("{} {}", self.fleet.name(placement.node), self.describe_condition(*placement))
+        let nodes = self.group.first_placements().map(|first| self.group.placements_on(first.node));
+        let placements = nodes.map(|lanes| self.worst_of(lanes)).filter(|it| !self.is_in_sync(*it));
+        let describe_condition = |placement: Placement| {
+            format!("{} {}", self.fleet.name(placement.node), self.describe_condition(placement))
         };
         let creating = (!self.group.founded).then(|| "it is being created".to_owned());
-        let leaving = self.group.vacating.iter();
-        let leaving = leaving
-            .map(|placement| format!("{} is being replaced", self.fleet.name(placement.node)));
+        let leaving = self.fleet.names(self.group.vacating.iter().map(|placement| placement.node));
+        let leaving = leaving.iter().map(|node| format!("{node} is being replaced"));
         let preference = (!self.has_wanted_preference())
             .then(|| format!("its preference for site {} is not in force yet", self.group.prefer));
         let crossed = (self.config().is_some_and(Config::is_crossed))
@@ -401,15 +407,20 @@ impl<'a> GroupHealth<'a> {
 
     fn warnings(&self) -> Vec<String> {
         let name = |node| self.fleet.name(node);
-        let findings = self.copies.iter().flat_map(|copy| {
-            let describe =
-                move |it| warnings::describe(&self.group.name, &name(copy.placement.node), it);
-            Finding::of(copy).map(describe)
-        });
+        let mut findings = Vec::<(NodeId, Finding)>::new();
+        for copy in &self.copies {
+            let node = copy.placement.node.disk();
+            for finding in Finding::of(copy) {
+                if !findings.iter_mut().any(|(at, sum)| *at == node && sum.absorb(finding)) {
+                    findings.push((node, finding));
+                }
+            }
+        }
+        let describe = |(node, finding)| warnings::describe(&self.group.name, &name(node), finding);
         let problems = self.diverged.iter().filter_map(|(node, status)| {
             Some(warnings::cannot_save(&name(*node), status.trouble.as_ref()?))
         });
-        findings.chain(problems).collect()
+        findings.into_iter().map(describe).chain(BTreeSet::from_iter(problems)).collect()
     }
 
     pub(super) fn held_sites(&self) -> Vec<Site> {

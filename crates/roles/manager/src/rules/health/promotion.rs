@@ -8,18 +8,29 @@ use super::GroupHealth;
 use crate::clock;
 
 impl GroupHealth<'_> {
-    /// Returns a plan for each site that could be promoted. The witness is believed only if it
-    /// knows the newest configuration, because otherwise it could report stale images as current.
+    /// Returns a plan for each site that could be promoted.
     pub(crate) fn promotions(&self) -> Vec<PromotionPlan> {
+        let plan =
+            |site| Some(PromotionPlan { site, shards: self.shard_plans(self.images(site)?) });
+        Site::BOTH.into_iter().filter_map(plan).collect()
+    }
+
+    /// The shards that a promotion of `site` would lose.
+    pub(crate) fn shards_without_image(&self, site: Site) -> Vec<ShardIndex> {
+        let Some(images) = self.images(site) else { return Vec::new() };
+        self.group
+            .shards()
+            .filter(|it| images.iter().all(|image| image.placement.shard != *it))
+            .collect()
+    }
+
+    /// The images that a promotion of `site` would take. The witness is believed only if it knows the
+    /// newest configuration, because otherwise it could report stale images as current.
+    fn images(&self, site: Site) -> Option<&[PromotedImage]> {
         let newest = self.config().map(|config| config.id);
         let witness_status =
-            self.witness_status.filter(|it| Some(it.config.id) == newest && !self.serves());
-        let plan = |site: Site| {
-            let images = &witness_status?.promoted_images[site.index()];
-            let shards = self.group.shards().map(|shard| self.shard_plan(shard, images));
-            (!images.is_empty()).then(|| PromotionPlan { site, shards: shards.collect() })
-        };
-        Site::BOTH.into_iter().filter_map(plan).collect()
+            self.witness_status.filter(|it| Some(it.config.id) == newest && !self.serves())?;
+        Some(&witness_status.promoted_images[site.index()][..]).filter(|it| !it.is_empty())
     }
 
     /// Whether the group needs both sites, and a member says that it cannot reach the other.
@@ -44,13 +55,24 @@ impl GroupHealth<'_> {
         copies.map(|copy| copy.placement.node).collect()
     }
 
-    fn shard_plan(&self, shard: ShardIndex, images: &[PromotedImage]) -> ShardPlan {
-        let volumes = self.group.volumes.iter().filter(|volume| volume.spec.shard == shard);
-        ShardPlan {
-            shard: shard.0,
-            volumes: volumes.map(|volume| volume.name.clone()).collect(),
-            image: images.iter().find(|it| it.placement.shard == shard).map(|it| self.image(it)),
+    /// One plan for each bundle, unless the images on its lanes differ.
+    fn shard_plans(&self, images: &[PromotedImage]) -> Vec<ShardPlan> {
+        let (bundles, mut plans) = (self.group.bundles(), Vec::new());
+        let plan_of = Vec::from_iter(self.group.shards().map(|shard| {
+            let image =
+                images.iter().find(|it| it.placement.shard == shard).map(|it| self.image(it));
+            let plan = ShardPlan { shard: bundles.of(shard), volumes: Vec::new(), image };
+            plans.iter().position(|it| *it == plan).unwrap_or_else(|| {
+                plans.push(plan);
+                plans.len() - 1
+            })
+        }));
+        for volume in &self.group.volumes {
+            if let Some(plan) = plan_of.get(usize::from(volume.spec.shard.0)) {
+                plans[*plan].volumes.push(volume.name.clone());
+            }
         }
+        plans
     }
 
     fn image(&self, image: &PromotedImage) -> Image {

@@ -357,7 +357,9 @@ fn a_copy_is_called_cut_off_only_if_its_source_cannot_reach_it() {
 
 #[test]
 fn reported_fences_reach_the_nodes_without_being_saved() {
-    use twinsite_api::sync::wire::{Call, Changes, NodeOrder, NodeReport, Report, RunId, Stamp};
+    use twinsite_api::sync::wire::{
+        Call, Changes, LaneReport, NodeOrder, NodeReport, Report, RunId, Stamp,
+    };
     use twinsite_protocol::types::fence::{Access, FenceStatus};
 
     use crate::catalog::Record;
@@ -373,8 +375,10 @@ fn reported_fences_reach_the_nodes_without_being_saved() {
     let entry = NodeEntry { id: survivor, name, site: Site::A, address, rack: None, host: None };
     let mut state = State::new(vec![entry], vec![Record::Group(group)]);
     let body = NodeReport {
-        copies: Changes { changed: copies, gone: Vec::new() },
-        diverged: Changes { changed: Vec::new(), gone: Vec::new() },
+        lanes: vec![LaneReport {
+            copies: Changes { changed: copies, gone: Vec::new() },
+            diverged: Changes { changed: Vec::new(), gone: Vec::new() },
+        }],
         disk: None,
     };
     let gathered_after = Stamp { manager: state.run, elapsed: Moment::from_millis(1) };
@@ -391,6 +395,6 @@ fn reported_fences_reach_the_nodes_without_being_saved() {
 
     assert!(state.send_unsaved_fences(id));
     let (orders, _) = Nodes::orders(&state, node("b0"), 0);
-    let Some(NodeOrder::Layout(layout)) = orders.last() else { panic!("{orders:?}") };
+    let Some((_, NodeOrder::Layout(layout))) = orders.last() else { panic!("{orders:?}") };
     assert_eq!((layout.revision, &layout.fences), (1, &vec![(volume, fence.policy)]));
 }

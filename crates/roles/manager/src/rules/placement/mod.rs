@@ -7,7 +7,11 @@
 //! them repair faster. The ranking therefore aims at a fixed number of partners.
 //!
 //! A shard's *weight* estimates its load in bytes: see [`shape`].
+//!
+//! The placer deals in whole nodes. A shard has the same lane on each of its nodes, and keeps it when
+//! it moves, so that a lane talks to only one lane of each partner.
 
+pub(crate) mod lanes;
 pub(crate) mod moves;
 mod rank;
 pub(crate) mod shape;
@@ -16,7 +20,7 @@ mod tests;
 
 use std::collections::HashMap;
 
-use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
+use twinsite_protocol::types::ids::{Lane, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::layout::Placement;
 
 use self::moves::MoveReason;
@@ -38,6 +42,7 @@ pub(crate) struct NodeInfo<'a> {
     pub site: Site,
     pub rack: Option<&'a str>,
     pub host: Option<&'a str>,
+    pub lanes: u8,
     pub capacity_bytes: u64,
     pub short_of_room: bool,
     /// Whether the node may be given new placements.
@@ -48,7 +53,7 @@ pub(crate) struct NodeInfo<'a> {
 pub(crate) struct Placer {
     /// The nodes in order of id. In this module, a node is named by its index in this list.
     nodes: Vec<NodeLoad>,
-    /// The number of shards that each pair of nodes shares, as a matrix in row-major order.
+    /// The number of groups that each pair of nodes shares, as a matrix in row-major order.
     shared: Vec<u32>,
     sites: [OpenNodes; 2],
 }
@@ -64,6 +69,9 @@ struct NodeLoad {
     open: bool,
     weight: f64,
     partners: usize,
+    /// For each lane that the node runs, how many groups start there, and so put their first volumes
+    /// on it.
+    starts: Vec<u32>,
     incoming_moves: u32,
     incoming_weight: f64,
 }
@@ -116,6 +124,7 @@ impl Placer {
                 open: info.open,
                 weight: 0.0,
                 partners: 0,
+                starts: vec![0; info.lanes.into()],
                 incoming_moves: 0,
                 incoming_weight: 0.0,
             });
@@ -126,16 +135,15 @@ impl Placer {
     /// Adds an existing group's placements to the nodes' loads. `is_incoming` selects the
     /// placements whose data has yet to be copied.
     pub(crate) fn count(&mut self, group: &Group, is_incoming: impl Fn(Placement) -> bool) {
-        let weights = shape::weights(group);
-        for (index, placement) in group.placements.iter().enumerate() {
-            let Some(node) = self.index(placement.node) else { continue };
-            let weight = weights[usize::from(placement.shard.0)];
-            self.add_placement(
-                node,
-                &self.peers_among(&group.placements[..index], *placement),
-                weight,
-            );
-            if is_incoming(*placement) {
+        let weights = shape::Weights::of(group);
+        for first in group.first_placements() {
+            let Some(node) = self.index(first.node) else { continue };
+            let (weight, mut peers) = (weights.on(first.node), self.peers(group, first.node));
+            // Each pair counts once.
+            peers.retain(|peer| *peer < node);
+            self.add_placement(node, &peers, weight);
+            self.add_start(node, first.node.lane());
+            if group.placements_on(first.node).any(&is_incoming) {
                 self.add_incoming(node, weight);
             }
         }
@@ -156,10 +164,12 @@ impl Placer {
             let Some(replica_set) = self.choose_replica_set(copies_per_site, weight, &taken) else {
                 break;
             };
+            let lane = self.choose_lane(&replica_set);
             for (index, &node) in replica_set.iter().enumerate() {
+                self.add_start(node, lane);
                 self.add_placement(node, &replica_set[..index], weight);
                 let NodeLoad { node, site, .. } = self.nodes[node];
-                placements.push(Placement { shard, site, node });
+                placements.push(Placement { shard, site, node: node.with_lane(lane) });
             }
             taken.extend(replica_set);
         }
@@ -185,6 +195,21 @@ impl Placer {
             replica_set.push(self.choose(&request, taken)?.0);
         }
         Some(replica_set)
+    }
+
+    /// Of the lanes that all these nodes run, the one at which the fewest groups start.
+    fn choose_lane(&self, nodes: &[usize]) -> Lane {
+        let starts = (0..=u8::MAX).map_while(|lane| {
+            let each = nodes.iter().map(|node| self.nodes[*node].starts.get(usize::from(lane)));
+            Some((each.sum::<Option<u32>>()?, Lane(lane)))
+        });
+        starts.min().expect("every node runs a lane").1
+    }
+
+    fn add_start(&mut self, node: usize, lane: Lane) {
+        if let Some(starts) = self.nodes[node].starts.get_mut(usize::from(lane.0)) {
+            *starts += 1;
+        }
     }
 
     fn choose(&self, request: &PlacementRequest, taken: &[usize]) -> Option<(usize, Rank)> {
@@ -240,15 +265,20 @@ impl Placer {
         self.nodes[node].incoming_weight += weight;
     }
 
-    fn peers_among(&self, placements: &[Placement], me: Placement) -> Vec<usize> {
-        let peers =
-            placements.iter().filter(|placement| placement.shard == me.shard && **placement != me);
-        peers.filter_map(|placement| self.index(placement.node)).collect()
+    /// The other nodes that hold any of the shards of `group` that `node` does.
+    fn peers(&self, group: &Group, node: NodeId) -> Vec<usize> {
+        let shards = Vec::from_iter(group.placements_on(node).map(|placement| placement.shard));
+        let peers = (group.placements.iter())
+            .filter(|it| shards.contains(&it.shard) && !it.node.shares_disk_with(node));
+        let mut peers = Vec::from_iter(peers.filter_map(|placement| self.index(placement.node)));
+        peers.sort();
+        peers.dedup();
+        peers
     }
 
     /// The node's index, or `None` if the manager no longer knows the node.
     fn index(&self, node: NodeId) -> Option<usize> {
-        self.nodes.binary_search_by_key(&node, |usage| usage.node).ok()
+        self.nodes.binary_search_by_key(&node.disk(), |usage| usage.node).ok()
     }
 
     fn pair(&self, one: usize, other: usize) -> usize {

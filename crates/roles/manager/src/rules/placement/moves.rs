@@ -22,7 +22,8 @@ pub(crate) enum MoveReason {
     Balance,
 }
 
-/// The decision to move one placement to another node in the same site.
+/// The decision to move a placement, and those on the other lanes of its node, to another node in the
+/// same site.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Move {
     pub from: Placement,
@@ -44,7 +45,7 @@ impl Placer {
         reason: MoveReason,
         former: &[NodeId],
     ) -> Option<Move> {
-        let (old, peers) = (self.index(from.node), self.peers_among(&group.placements, from));
+        let (old, peers) = (self.index(from.node), self.peers(group, from.node));
         if reason == MoveReason::Balance && !self.is_misplaced(old?, &peers) {
             return None;
         }
@@ -55,7 +56,7 @@ impl Placer {
         }
         let holders = group.holders().map(|placement| placement.node).chain(former.iter().copied());
         let taken: Vec<_> = holders.filter_map(|node| self.index(node)).collect();
-        let weight = shape::weights(group)[usize::from(from.shard.0)];
+        let weight = shape::Weights::of(group).on(from.node);
         let copies_per_site = group.options.copies_per_site;
         let request = PlacementRequest {
             site: from.site,
@@ -85,8 +86,8 @@ impl Placer {
 
     /// Updates the loads for a placement that goes back to the node that it was to replace.
     pub(crate) fn give_back(&mut self, group: &Group, from: Placement, to: NodeId) {
-        let peers = self.peers_among(&group.placements, from);
-        let weight = shape::weights(group)[usize::from(from.shard.0)];
+        let peers = self.peers(group, from.node);
+        let weight = shape::Weights::of(group).on(from.node);
         self.index(from.node).inspect(|old| self.remove_placement(*old, &peers, weight));
         self.index(to).inspect(|new| self.add_placement(*new, &peers, weight));
     }

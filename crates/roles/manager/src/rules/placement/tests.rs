@@ -7,7 +7,7 @@ use twinsite_api::admin::GroupOptions;
 
 use super::moves::{Move, MoveReason};
 use super::rank::{PARTNERS_MAX, SCATTER_WIDTH, SharedFailureDomain};
-use super::shape::{VolumeTotals, lightest_shard};
+use super::shape::{VolumeTotals, next_shard};
 use super::*;
 
 const GIB: u64 = 1 << 30;
@@ -34,6 +34,7 @@ impl Cluster {
             site: Site::BOTH[id as usize % 2],
             rack: Some(RACKS[id as usize / 2 % RACKS.len()]),
             host: None,
+            lanes: 1,
             capacity_bytes: 100 * TIB,
             short_of_room: false,
             open: true,
@@ -51,13 +52,13 @@ impl Cluster {
         let mut placer = self.placer();
         for sizes in groups {
             let totals = sizes.iter().copied().fold(VolumeTotals::default(), VolumeTotals::with);
-            let shards = totals.shards(copies_per_site, self.infos.len() / 2);
+            let shards = totals.bundles(copies_per_site, self.infos.len() / 2);
             let indices = (0..shards).map(ShardIndex);
             let placements = placer.place(indices, copies_per_site, totals.weight_per(shards), &[]);
             let options = GroupOptions { copies_per_site, shards, ..GroupOptions::default() };
             let mut group = Group::new("g".parse().unwrap(), Site::A, options, placements);
             for size in sizes {
-                group.add_volume("v".parse().unwrap(), lightest_shard(&group), size);
+                group.add_volume("v".parse().unwrap(), next_shard(&group), size);
             }
             self.groups.push(group);
         }
@@ -112,7 +113,7 @@ impl Cluster {
             let GroupOptions { copies_per_site, shards, .. } = group.options;
             assert_eq!(nodes.len(), 2 * usize::from(copies_per_site) * usize::from(shards));
             for placement in &group.placements {
-                let peers = placer.peers_among(&group.placements, *placement);
+                let peers = placer.peers(group, placement.node);
                 closest = closest
                     .max(placer.shared_domain(placer.index(placement.node).unwrap(), &peers));
             }
@@ -154,7 +155,7 @@ fn load_is_even_and_partners_are_bounded_at_every_size() {
         println!("{figures}");
         assert!(partners <= PARTNERS_MAX, "{figures}");
         // With 500 nodes, one shard of the big group is more than twice a node's fair share.
-        let shard = shape::weights(&cluster.groups[0])[0];
+        let shard = shape::Weights::of(&cluster.groups[0]).on(cluster.groups[0].placements[0].node);
         let placer = cluster.placer();
         let mean = placer.sites[0].weight / f64::from(per_site);
         let light = placer.nodes.iter().filter(|it| !cluster.groups[0].wants(it.node));
@@ -267,6 +268,6 @@ fn shards_follow_size_and_number_as_far_as_the_nodes_allow() {
         (1000, 56 * GIB, 2, 2, 1),
     ] {
         let totals = (0..volumes).fold(VolumeTotals::default(), |totals, _| totals.with(size));
-        assert_eq!(totals.shards(copies, nodes), shards, "{volumes} of {size} on {nodes}");
+        assert_eq!(totals.bundles(copies, nodes), shards, "{volumes} of {size} on {nodes}");
     }
 }
