@@ -32,6 +32,7 @@ mod scrub;
 mod siblings;
 mod space;
 mod splits;
+mod spreading;
 mod stolen_credentials;
 mod try_script;
 mod uninvited;
