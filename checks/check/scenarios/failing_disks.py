@@ -80,7 +80,7 @@ async def read_errors_in_recovery(s, file):
     writes = [await s.write_patiently(host, start, 4 * KIB) for start in SCRIPTED[:: 4 * KIB][:20]]
     await s.lab.crash("a-node-0")
     header = sectors.encode(host.volume.number, writes[10]["start"], 1, writes[10]["id"])[:24]
-    at = s.lab.files("a-node-0", "journal*")[0].read_bytes().find(header) if file == "journal" else 0
+    at = max(path.read_bytes().find(header) for path in s.lab.files("a-node-0", "journal*")) if file == "journal" else 0
     if at < 0:
         raise StagingError("the write is not in the survivor's journal")
     async with s.lab.failing("a-node-0", "read", file, times=2, at=at):

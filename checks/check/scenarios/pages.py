@@ -20,7 +20,7 @@ def harm_pages(s, name, saved):
     for path in s.rng.sample(files, min(len(files), s.rng.randint(1, 2))):
         how, pages = s.rng.choice(["zeroed", "old", "misplaced", "foreign"]), -(-path.stat().st_size // PAGE)
         peer = s.rng.choice([it for it in s.lab.names(role=s.lab.processes()[name]["role"]) if it != name] or [name])
-        source = {"old": saved, "foreign": s.lab.folder(peer)}.get(how, path.parent) / path.name
+        source = {"old": saved, "foreign": s.lab.folder(peer)}.get(how, s.lab.folder(name)) / path.relative_to(s.lab.folder(name))
         for _ in range(s.rng.choice([1, 3, 30])):
             at, length = s.rng.randrange(pages) * PAGE, s.rng.choice([1, 1, 16]) * PAGE
             origin = s.rng.randrange(pages) * PAGE if how == "misplaced" else at
@@ -113,9 +113,9 @@ async def former_survivor_unreadable_hot_blocks(s):
             await host.request("write", 0, PAGE // SECTOR)
             await sleep(0.1)
 
-    (path,) = s.lab.files("b-node-0", "data.*")
+    (file,) = {path.name for path in s.lab.files("b-node-0", "data.*")}
     writers = [create_task(keep_writing(s.host("guest", "a", volume))) for volume in volumes]
-    async with s.lab.failing("b-node-0", "read", path.name, times=1 << 40, at=0, length=len(volumes) * PAGE):
+    async with s.lab.failing("b-node-0", "read", file, times=1 << 40, at=0, length=len(volumes) * PAGE):
         await s.lab.start("b")
         outcome = await s.lab.twinsite("wait", "in-sync", "--timeout", "240s", timeout=250)
         s.observe("the former survivor is admitted within four minutes", outcome.code == 0, True)

@@ -33,7 +33,7 @@ async def rot_write(s, node, write):
 
     async def locate():
         found = {}
-        for path in s.lab.folder(node).glob("data*"):
+        for path in s.lab.glob(node, "data*"):
             data = path.read_bytes()
             found[path] = [at + 100 for at in range(0, len(data), SECTOR) if data[at : at + 24] in headers]
         return found if sum(map(len, found.values())) >= len(headers) else None

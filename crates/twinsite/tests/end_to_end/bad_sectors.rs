@@ -36,7 +36,9 @@ fn start_survivor(lab: &Lab) {
 
 fn set_unreadable(lab: &Lab, file: &str, bytes: Range<u64>) {
     let list = format!("{} {}", bytes.start, bytes.end);
-    fs::write(lab.path(&format!("lab/a-node-0/{file}.bad")), list).unwrap();
+    for path in lab.files("a-node-0", file) {
+        fs::write(path.with_file_name(format!("{file}.bad")), &list).unwrap();
+    }
 }
 
 fn survivor_log(lab: &Lab) -> String {

@@ -15,6 +15,7 @@ mod guests;
 mod harness;
 mod idle_sockets;
 mod lab_commands;
+mod lanes;
 mod late_writes;
 mod monitoring;
 mod on_call;

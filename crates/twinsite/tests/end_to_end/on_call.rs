@@ -91,20 +91,20 @@ fn the_advice_follows_the_failure() {
 fn status_warns_of_lost_blocks_as_soon_as_verify_has_found_them() {
     let lab = Lab::with_volume("64MiB");
     let data = lab.fill("a", "v", 0, 64 * MIB);
-    let stores = ["a-node-0", "b-node-0"].map(|node| lab.path(&format!("lab/{node}/data.0")));
+    let nodes = ["a-node-0", "b-node-0"];
     let offsets_of = |wanted: &[u8]| {
-        let find = |store| fs::read(store).ok()?.chunks(4096).position(|block| block == wanted);
+        let find = |node| lab.find_block(node, wanted);
         eventually("the block has reached both stores", || {
-            stores.iter().all(|it| find(it).is_some())
+            nodes.iter().all(|it| find(it).is_some())
         });
-        stores.each_ref().map(|store| find(store).unwrap() as u64 * 4096)
+        nodes.map(|node| find(node).unwrap())
     };
     let offsets = offsets_of(&data[..4096]);
     // A node has a good copy in memory until its checkpoint ends, as it has once the next begins.
     let later = noise(u64::MAX, 4096);
     lab.connect("a", "v").write(MIB, &later).unwrap();
     offsets_of(&later);
-    for (store, offset) in stores.iter().zip(offsets) {
+    for (store, offset) in offsets {
         fs::File::options().write(true).open(store).unwrap().write_all_at(b"rot", offset).unwrap();
     }
 

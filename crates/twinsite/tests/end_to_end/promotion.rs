@@ -113,7 +113,7 @@ fn an_ex_survivor_never_serves_what_it_gave_up_and_keeps_it_for_export() {
     lab.admin("group diverged g --discard").succeeds();
     scene.expect_diverged(&exported["volumes"][0], "a-node-0");
     assert_eq!(lab.group("g")["diverged_bytes"], 0);
-    assert_eq!(fs::read_dir(lab.path("lab/a-node-0/diverged")).unwrap().count(), 0);
+    assert!(lab.files("a-node-0", "diverged").iter().all(|it| it.read_dir().unwrap().count() == 0));
     assert_eq!(
         lab.admin("events").succeeds().matches("keeps the extents that it gives up").count(),
         1
@@ -161,7 +161,7 @@ fn what_is_diverged_outlives_the_loss_of_a_file_and_goes_unexported_only_by_cons
     lab.admin("group diverged g --export failed").fails_saying("incomplete");
     lab.admin("group diverged g --discard").fails_saying("--accept-data-loss");
     lab.admin("group diverged g --discard --accept-data-loss").succeeds();
-    assert_eq!(fs::read_dir(lab.path("lab/a-node-0/diverged")).unwrap().count(), 0);
+    assert!(lab.files("a-node-0", "diverged").iter().all(|it| it.read_dir().unwrap().count() == 0));
 }
 
 #[test]
@@ -193,7 +193,8 @@ fn a_group_that_cannot_save_keeps_what_is_diverged_while_another_saves() {
     lab.admin("catalog backup only-g").succeeds();
     let backup = fs::read_to_string(lab.path("only-g")).unwrap();
     let is_id = |word: &&str| word.len() == 32 && u128::from_str_radix(word, 16).is_ok();
-    let obstacle = lab.path("lab/a-node-0/diverged").join(backup.split('"').find(is_id).unwrap());
+    let obstacle = Path::new("diverged").join(backup.split('"').find(is_id).unwrap());
+    let obstacles = Vec::from_iter(lab.lanes("a-node-0").iter().map(|lane| lane.join(&obstacle)));
     lab.add_volume("w", "h", "a", "8MiB");
     let promoted = lab.fill("a", "v", 0, 64 * KIB);
     lab.split(&[("g", "a"), ("h", "a")]);
@@ -206,13 +207,15 @@ fn a_group_that_cannot_save_keeps_what_is_diverged_while_another_saves() {
         lab.admin(&format!("group promote {group} --site b --accept-data-loss")).succeeds();
     }
 
-    fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
-    fs::write(&obstacle, "").unwrap();
+    for obstacle in &obstacles {
+        fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
+        fs::write(obstacle, "").unwrap();
+    }
     lab.control("start a-node-0").succeeds();
     eventually("g cannot save", || lab.group("g").to_string().contains("cannot save"));
     eventually("h is in sync", || lab.group("h")["state"] == "in-sync");
     lab.control("kill a-node-0").succeeds();
-    fs::remove_file(obstacle).unwrap();
+    obstacles.iter().for_each(|obstacle| fs::remove_file(obstacle).unwrap());
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", &promoted);
     lab.admin("group diverged g --discard").fails_saying("no export has all that a-node-0 keeps");
@@ -321,10 +324,9 @@ fn a_promoted_copy_saves_the_staged_block_that_its_image_has_lost() {
     lab.wait_in_sync();
     lab.split(&[("g", "a")]);
     let new = lab.fill("a", "v", 0, 32 * MIB);
-    let path = lab.path("lab/b-node-0/data.0");
-    let at = fs::read(&path).unwrap().chunks(4096).position(|it| *it == old[..4096]).unwrap();
+    let (path, at) = lab.find_block("b-node-0", &old[..4096]).unwrap();
     let file = fs::File::options().write(true).open(path).unwrap();
-    file.write_all_at(b"rot", at as u64 * 4096).unwrap();
+    file.write_all_at(b"rot", at).unwrap();
 
     lab.admin(CRAWL).succeeds();
     lab.control("heal").succeeds();

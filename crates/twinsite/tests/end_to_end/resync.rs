@@ -171,7 +171,7 @@ fn short_of_space_a_group_waits_and_afterwards_gives_the_space_back() {
 }
 
 fn space_used(lab: &Lab, node: &str) -> u64 {
-    let files = std::fs::read_dir(lab.path(&format!("lab/{node}"))).unwrap();
+    let files = lab.lanes(node).into_iter().flat_map(|lane| lane.read_dir().unwrap());
     files.filter_map(|file| file.ok()?.metadata().ok()).map(|file| file.blocks() * 512).sum()
 }
 

@@ -6,14 +6,14 @@ use std::path::Path;
 
 use crate::harness::{Expect, Lab, MIB, eventually, noise};
 
-/// Stops b-node-0 with all its data in its store, lets `harm` change its files, and starts it again.
-fn harm_site_b(lab: &Lab, harm: impl FnOnce(&Path)) {
+/// Stops b-node-0 with all its data in its store, `harm`s the files of these names, and starts it again.
+fn harm_site_b(lab: &Lab, names: &[&str], harm: impl Fn(&Path)) {
     // Recovery ends with a checkpoint, after which the journal can restore nothing.
     lab.control("kill b-node-0").succeeds();
     lab.control("start b-node-0").succeeds();
     lab.wait_in_sync();
     lab.control("kill b-node-0").succeeds();
-    harm(&lab.path("lab/b-node-0"));
+    names.iter().flat_map(|name| lab.files("b-node-0", name)).for_each(|file| harm(&file));
     lab.control("start b-node-0").succeeds();
     lab.wait_in_sync();
 }
@@ -23,9 +23,7 @@ fn ruin_the_index_at_site_b(lab: &Lab) {
     // The commit of the last write is recorded lazily. If a kill lost that record, the next recovery
     // but one would apply the write, find the rot and have it repaired. A pass writes the record.
     lab.admin("group verify g").succeeds();
-    harm_site_b(lab, |folder| {
-        ["index.0", "index-copy.0"].iter().for_each(|it| overwrite(&folder.join(it)))
-    });
+    harm_site_b(lab, &["index.0", "index-copy.0"], overwrite);
 }
 
 fn overwrite(path: &Path) {
@@ -78,7 +76,7 @@ fn the_scrub_follows_its_period_and_keeps_its_place_when_its_node_is_lost() {
     lab.admin("group set g --scrub-period 5years").succeeds();
 
     // Recovery does not notice this rot, so only a background pass can repair it.
-    harm_site_b(&lab, |folder| overwrite(&folder.join("data.0")));
+    harm_site_b(&lab, &["data.0"], overwrite);
     lab.admin("group set g --scrub-period 2s").succeeds();
     eventually("a whole pass has ended", || scrub("passes") > passes + 1);
     assert!(lab.admin("group show g").succeeds().contains("every 2s"));
@@ -93,7 +91,7 @@ fn a_node_that_has_lost_its_data_file_is_repaired_without_being_asked() {
     let data = lab.fill("a", "v", 0, 8 * MIB);
     let passes = || lab.group("g")["scrub"]["passes"].as_u64().unwrap();
     let before = passes();
-    harm_site_b(&lab, |folder| fs::remove_file(folder.join("data.0")).unwrap());
+    harm_site_b(&lab, &["data.0"], |file| fs::remove_file(file).unwrap());
     eventually("a pass has ended", || passes() > before);
     lab.control("kill a-node-0").succeeds();
     lab.wait_alone_at("g", "b");

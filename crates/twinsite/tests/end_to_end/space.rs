@@ -3,8 +3,6 @@
 //! b-node-0 has a disk of 256 MiB. Its journal takes 64 MiB, it is full with 64 MiB left, and
 //! staging leaves about 100 MiB.
 
-use std::os::unix::fs::MetadataExt;
-
 use serde_json::json;
 
 use crate::harness::nbd::{ENOSPC, Failure};
@@ -16,12 +14,8 @@ fn lab_with_junk() -> Lab {
     lab.admin("volume create junk --group g --size 1GiB").succeeds();
     lab.control("disk-fault b-node-0 small").succeeds();
     lab.fill("a", "junk", 0, 80 * MIB);
-    eventually("the junk has reached the store", || stored_at_b(&lab) >= 80 * MIB);
+    eventually("the junk has reached the store", || lab.stored_bytes("b-node-0") >= 80 * MIB);
     lab
-}
-
-fn stored_at_b(lab: &Lab) -> u64 {
-    std::fs::metadata(lab.path("lab/b-node-0/data.0")).map_or(0, |file| file.blocks() * 512)
 }
 
 #[test]
@@ -71,7 +65,7 @@ fn a_copy_that_is_out_frees_a_deleted_volume_and_keeps_its_old_image_of_the_othe
     lab.wait_for_resync_state("g", "no-room");
 
     lab.admin("volume delete junk").succeeds();
-    eventually("the space is free", || stored_at_b(&lab) < 8 * MIB);
+    eventually("the space is free", || lab.stored_bytes("b-node-0") < 8 * MIB);
     lab.control("kill a-node-0").succeeds();
     eventually("site b is promoted", || {
         let promote = lab.admin("group promote g --site b --accept-data-loss").output();

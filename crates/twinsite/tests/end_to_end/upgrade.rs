@@ -85,6 +85,16 @@ fn a_lab_that_lost_power_resumes() {
 }
 
 #[test]
+fn its_nodes_gain_lanes_that_a_new_group_uses() {
+    let lab = unpacked("power-loss");
+    assert_eq!(lab.lanes("a-node-0").len(), 1);
+    lab.control("up --detach --lanes 4").env_remove("TWINSITE_LAB_CATALOG").succeeds();
+    lab.wait_in_sync();
+    crate::lanes::spread_a_group(&lab);
+    lab.expect_mirrored("main", "plain", &expected_image(&lab, "plain"));
+}
+
+#[test]
 fn doctor_warns_of_old_shared_volumes_until_their_access_is_set() {
     let lab = unpacked("power-loss");
     resume(&lab);

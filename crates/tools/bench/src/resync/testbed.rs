@@ -106,6 +106,7 @@ impl Drop for Testbed {
         // A file system that discards each extent as it frees it takes minutes over scattered
         // blocks, so the files are deleted in parallel.
         let files = entries(self.dir.path()).flat_map(|folder| entries(&folder));
+        let files = files.flat_map(|file_or_lane| entries(&file_or_lane).chain([file_or_lane]));
         thread::scope(|scope| files.for_each(|file| _ = scope.spawn(|| fs::remove_file(file))));
     }
 }

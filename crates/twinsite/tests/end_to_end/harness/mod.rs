@@ -2,6 +2,7 @@
 
 mod behind;
 mod browser;
+mod folders;
 mod host;
 mod lab;
 mod load;
