@@ -104,6 +104,11 @@ impl Node {
         ))
     }
 
+    /// The bytes that the resyncs under way have yet to stage here.
+    pub fn reserved_for_staging(&self, now: Instant) -> u64 {
+        self.shared.space.staging.reserved(now)
+    }
+
     /// After [`NodeInput::Shutdown`]: whether every group that can go on without this node does.
     /// The driver waits for that only briefly, since the other nodes may be shutting down too.
     pub fn has_handed_over(&self) -> bool {

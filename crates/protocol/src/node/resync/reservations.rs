@@ -41,6 +41,11 @@ impl SpaceReservations {
         }
     }
 
+    pub(in crate::node) fn reserved(&self, now: Instant) -> u64 {
+        let live = self.reservations.iter().filter(|it| now.since(it.renewed) < RESERVATION_LIFE);
+        live.fold(0, |sum, reservation| sum.saturating_add(reservation.bytes))
+    }
+
     /// The bytes available to `source`: the free space, less the reservations that are older than
     /// its own.
     pub(super) fn available_to(&mut self, now: Instant, source: NodeId) -> u64 {

@@ -48,7 +48,7 @@ use self::diverged::DivergedHandle;
 use self::lanes::Storage;
 use self::orders::{LaneHandle, follow_manager};
 use self::shutdown::{Shutdown, shutdown};
-use self::space::{Space, WriteCounter};
+use self::space::{Space, SpaceUse};
 use crate::mailbox::{Mailbox, mailbox};
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
@@ -82,9 +82,8 @@ async fn serve(
 
     let (senders, mailboxes): (Vec<_>, Vec<_>) = (0..count).map(|_| mailbox()).unzip();
     let (space, for_space) = (Space::new(&settings), senders.clone());
-    let written = space.clone().watch(count, move |input| {
-        for_space.iter().for_each(|lane| lane.order(input()));
-    })?;
+    let mut space_uses =
+        space.clone().watch(count, move |lane, input| for_space[lane].order(input))?;
     let ports = open_ports(&settings, credential, revocations, count).await?;
     // One seed gives the lanes one incarnation, by which their peers know that they started together.
     let seed = rand::random();
@@ -103,7 +102,7 @@ async fn serve(
             ops: Vec::new(),
             monitor,
             synced: last,
-            written: written.clone(),
+            written: space_uses.remove(0),
             completions,
             diverged_data,
             mailbox,
@@ -167,7 +166,7 @@ struct NodeEnvironment {
     completions: mpsc::UnboundedReceiver<Result<NodeInput, DiskError>>,
     monitor: Monitor,
     synced: Lsn,
-    written: WriteCounter,
+    written: SpaceUse,
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
     busy_poll: BusyPoll,
@@ -200,6 +199,7 @@ impl Environment<Node> for NodeEnvironment {
     fn begin_turn(&mut self, now: Instant, node: &Node, network: &mut Network<Message>) {
         self.monitor.begin_turn(now, node, network);
         self.monitor.synced(self.synced);
+        self.written.reserve(node.reserved_for_staging(now));
     }
 
     fn output(&mut self, output: NodeOutput) {

@@ -4,6 +4,7 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::Duration;
@@ -38,15 +39,21 @@ fn reserve_for_own_hosts(capacity: u64, journal: u64) -> u64 {
     reserve(capacity, journal) + journal.min(capacity / 8)
 }
 
-/// Wakes the thread that measures the free space when much has been written.
-#[derive(Clone)]
-pub(super) struct WriteCounter {
+/// How a lane tells the thread that measures the free space what it takes.
+pub(super) struct SpaceUse {
     watcher: Thread,
     bytes: u64,
     limit: u64,
+    reserved: Arc<AtomicU64>,
 }
 
-impl WriteCounter {
+impl SpaceUse {
+    /// Notes what the lane's resyncs have yet to stage.
+    pub(super) fn reserve(&self, bytes: u64) {
+        self.reserved.store(bytes, Relaxed);
+    }
+
+    /// Wakes the thread when much has been written.
     pub(super) fn add(&mut self, bytes: u64) {
         self.bytes += bytes;
         if self.bytes >= self.limit {
@@ -77,31 +84,25 @@ impl Space {
         }
     }
 
-    /// Starts a thread that measures the free space periodically and reports it. It needs a thread
-    /// because `statvfs` may block on a hung disk. Each lane takes a clone of the counter.
+    /// Starts a thread that measures the free space periodically and reports changes to each lane.
+    /// It needs a thread because `statvfs` may block on a hung disk.
     pub(super) fn watch(
         self,
         lanes: u8,
-        report: impl Fn(&dyn Fn() -> NodeInput) + Send + 'static,
-    ) -> io::Result<WriteCounter> {
+        report: impl Fn(usize, NodeInput) + Send + 'static,
+    ) -> io::Result<Vec<SpaceUse>> {
         let for_probe = self.clone();
         self.probe.start(&self.dir, move || for_probe.faults())?;
         let limit = self.journal_bytes / JOURNAL_PARTS / u64::from(lanes);
+        let reserved = Vec::from_iter((0..lanes).map(|_| Arc::<AtomicU64>::default()));
+        let mut told = Told::new(reserved.clone());
         let watch = move || {
-            let mut was_full = false;
             loop {
                 match self.measure() {
                     Ok((disk, full)) => {
-                        self.note(disk, &report);
-                        if std::mem::replace(&mut was_full, full) != full {
-                            match full {
-                                true => {
-                                    tracing::warn!("the disk is full: the node leaves its groups")
-                                }
-                                false => tracing::info!("the disk is no longer full"),
-                            }
-                            report(&|| NodeInput::Full(full));
-                        }
+                        *self.last_seen.lock().expect("nothing panics while it is held") =
+                            Some(disk);
+                        told.update(disk, full, &report);
                     }
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
                 }
@@ -109,7 +110,9 @@ impl Space {
             }
         };
         let watcher = std::thread::Builder::new().name("space".into()).spawn(watch)?;
-        Ok(WriteCounter { watcher: watcher.thread().clone(), bytes: 0, limit })
+        let of_lane =
+            |reserved| SpaceUse { watcher: watcher.thread().clone(), bytes: 0, limit, reserved };
+        Ok(reserved.into_iter().map(of_lane).collect())
     }
 
     /// The latest measurement. This never waits for the disk.
@@ -123,18 +126,6 @@ impl Space {
     pub(super) fn check_room_for(&self, bytes: u64) -> io::Result<()> {
         let full = self.faults().full || self.measure()?.0.free_bytes < bytes;
         if full { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
-    }
-
-    fn note(&self, disk: DiskUse, report: impl Fn(&dyn Fn() -> NodeInput)) {
-        let before = self.last_seen.lock().expect("nothing panics while it is held").replace(disk);
-        report(&|| NodeInput::FreeSpace(disk.free_bytes));
-        if before.unwrap_or_default().refuses_writes != disk.refuses_writes {
-            match disk.refuses_writes {
-                true => tracing::warn!("the disk is nearly full: writes get ENOSPC"),
-                false => tracing::info!("the disk has room for writes again"),
-            }
-            report(&|| NodeInput::NearlyFull(disk.refuses_writes));
-        }
     }
 
     /// Returns the disk's usage, and whether it is full, which means that less than the reserve is
@@ -176,9 +167,70 @@ impl Space {
     }
 }
 
+/// What the lanes were last told.
+struct Told {
+    /// What each lane's resyncs have yet to stage.
+    reserved: Vec<Arc<AtomicU64>>,
+    /// Each lane with its room for staging, in the order in which they began to reserve any.
+    rooms: Vec<(usize, u64)>,
+    nearly_full: bool,
+    full: bool,
+}
+
+impl Told {
+    fn new(reserved: Vec<Arc<AtomicU64>>) -> Told {
+        let rooms = (0..reserved.len()).map(|lane| (lane, u64::MAX)).collect();
+        Told { reserved, rooms, nearly_full: false, full: false }
+    }
+
+    /// Lanes that were each offered all the free space could fill it between them, and all stop half
+    /// way. So what an earlier one still needs is not offered to a later one.
+    fn update(&mut self, disk: DiskUse, full: bool, mut report: impl FnMut(usize, NodeInput)) {
+        let reserved = Vec::from_iter(self.reserved.iter().map(|bytes| bytes.load(Relaxed)));
+        self.rooms.sort_by_key(|(lane, _)| reserved[*lane] == 0);
+        let mut free = disk.free_bytes;
+        for (lane, room) in &mut self.rooms {
+            if std::mem::replace(room, free) != free {
+                report(*lane, NodeInput::FreeSpace(free));
+            }
+            free = free.saturating_sub(reserved[*lane]);
+        }
+        let (lanes, nearly_full) = (0..reserved.len(), disk.refuses_writes);
+        if std::mem::replace(&mut self.nearly_full, nearly_full) != nearly_full {
+            match nearly_full {
+                true => tracing::warn!("the disk is nearly full: writes get ENOSPC"),
+                false => tracing::info!("the disk has room for writes again"),
+            }
+            lanes.clone().for_each(|lane| report(lane, NodeInput::NearlyFull(nearly_full)));
+        }
+        if std::mem::replace(&mut self.full, full) != full {
+            match full {
+                true => tracing::warn!("the disk is full: the node leaves its groups"),
+                false => tracing::info!("the disk is no longer full"),
+            }
+            lanes.for_each(|lane| report(lane, NodeInput::Full(full)));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lane_is_offered_what_those_that_began_before_it_will_leave() {
+        let (mut told, mut rooms) = (Told::new(vec![Arc::default(), Arc::default()]), [0; 2]);
+        let rooms_after = |(lane, bytes): (usize, u64)| {
+            told.reserved[lane].store(bytes, Relaxed);
+            told.update(DiskUse { free_bytes: 110, ..DiskUse::default() }, false, |lane, input| {
+                let NodeInput::FreeSpace(room) = input else { panic!("{input:?}") };
+                rooms[lane] = room;
+            });
+            rooms
+        };
+        let steps = [(0, 0), (1, 100), (0, 100), (1, 0)];
+        assert_eq!(steps.map(rooms_after), [[110, 110], [10, 110], [10, 110], [110, 10]]);
+    }
 
     #[test]
     fn room_is_measured_when_it_is_asked_for() {
