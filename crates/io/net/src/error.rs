@@ -38,7 +38,7 @@ pub enum Error {
     Hello(#[from] HelloError),
     #[error("{expected:?} was dialled, but {found:?} is at that address")]
     Misdirected { expected: Peer, found: Peer },
-    #[error("{0:?} was dialled, but this process has no such lane")]
+    #[error("{0:?} was dialled, but this process does not run that lane")]
     NoSuchLane(Peer),
     #[error("the peer did not follow the handshake")]
     Handshake,

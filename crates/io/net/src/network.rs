@@ -6,6 +6,7 @@ use std::marker::PhantomData;
 use std::mem::take;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -136,6 +137,7 @@ impl<P: Payload> Network<P> {
 
     /// Starts one lane's network, on the current runtime.
     pub fn on(Port { endpoint, opened, process }: Port) -> Network<P> {
+        endpoint.runs.store(true, Relaxed);
         let revoked = endpoint.revocations.subscribe();
         let mut trust_checks = tokio::time::interval(TRUST_CHECK_PERIOD);
         trust_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -33,7 +33,7 @@ pub(crate) struct Process {
 
 impl Port {
     /// Returns a port for each lane. Connections are accepted on the current runtime, and each goes
-    /// to the lane that its hello names.
+    /// to the lane that its hello names, once that has started.
     pub fn open(options: Options, lanes: u8) -> io::Result<Vec<Port>> {
         Port::open_with(options, lanes, Names::system())
     }
@@ -53,6 +53,7 @@ impl Port {
                 revocations: revocations.clone(),
                 names: names.clone(),
                 opened: sender,
+                runs: Arc::default(),
             };
             (endpoint, opened)
         };

@@ -92,4 +92,5 @@ fn a_node_that_returns_empty_with_fewer_lanes_is_filled_again() {
     lab.control("start a-node-0").succeeds();
     assert!(fs::read_to_string(&file).unwrap().contains("lanes = 2"));
     finish_at_site_a(&lab, hosts);
+    assert_eq!(lab.lanes("a-node-0").len(), 4);
 }

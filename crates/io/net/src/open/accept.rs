@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
@@ -83,7 +84,8 @@ async fn answer(
     }
     let hello = read_hello(&mut socket).await?;
     check(&hello, proven.peer, endpoint.me)?;
-    let lane = lanes.iter().position(|it| it.me == hello.to).ok_or(Error::NoSuchLane(hello.to))?;
+    let lane = lanes.iter().position(|it| it.me == hello.to && it.runs.load(Relaxed));
+    let lane = lane.ok_or(Error::NoSuchLane(hello.to))?;
     let proven = AuthenticatedPeer { peer: hello.from, ..proven };
     endpoint.mutes.lifted(hello.from).await;
     let answered = Instant::now();

@@ -11,6 +11,8 @@ mod tls;
 
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 pub(crate) use accept::accept_forever;
@@ -41,6 +43,8 @@ pub(crate) struct Endpoint {
     pub(crate) revocations: Revocations,
     pub(crate) names: Names,
     pub(crate) opened: mpsc::Sender<Opened>,
+    /// Whether the lane has started.
+    pub(crate) runs: Arc<AtomicBool>,
 }
 
 /// A connection whose handshake is complete.

@@ -7,7 +7,7 @@
 mod scrape;
 mod sum;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -17,7 +17,7 @@ use twinsite_identity::Role;
 use twinsite_net::Network;
 use twinsite_protocol::Machine;
 use twinsite_protocol::node::Record;
-use twinsite_protocol::types::ids::{Lsn, NodeId, Peer, Site};
+use twinsite_protocol::types::ids::{Lane, Lsn, NodeId, Peer, Site};
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeEntry;
@@ -32,29 +32,14 @@ const FIRST_CONTACT: Duration = Duration::from_secs(3);
 /// The most turns whose journal syncs are being timed. Turns beyond that are not measured.
 const SYNCS_TIMED_MAX: usize = 4096;
 
-/// Each lane's latest sample.
-#[derive(Clone)]
-struct Samples(Arc<Mutex<Vec<Sample>>>);
-
-impl Samples {
-    fn of(lanes: u8) -> Samples {
-        Samples(Arc::new(Mutex::new(vec![Sample::default(); lanes.into()])))
-    }
-}
-
-impl Default for Samples {
-    fn default() -> Samples {
-        Samples::of(1)
-    }
-}
-
 /// Counts for one lane.
 #[derive(Clone, Default)]
 pub(crate) struct Monitor {
     pub vitals: ProcessMetrics,
     me: Option<Peer>,
-    lane: usize,
-    samples: Samples,
+    lane: u8,
+    /// Each lane's latest.
+    samples: Arc<Mutex<BTreeMap<u8, Sample>>>,
     metrics_cell: MetricsCell,
     /// When the current turn began.
     now: Instant,
@@ -89,10 +74,11 @@ impl Monitor {
         Ok(monitor)
     }
 
-    /// Returns a monitor for each lane.
-    pub(crate) fn split(self, lanes: u8) -> Vec<Monitor> {
-        let first = Monitor { samples: Samples::of(lanes), ..self };
-        (0..lanes.into()).map(|lane| Monitor { lane, ..first.clone() }).collect()
+    /// Nothing more is published until the new lane has taken a sample.
+    pub(crate) fn for_lane(&self, Lane(lane): Lane) -> Monitor {
+        let mut samples = self.samples.lock().expect("nothing panics while it is held");
+        samples.insert(lane, Sample::default());
+        Monitor { lane, ..self.clone() }
     }
 
     pub(crate) fn metrics_cell(&self) -> MetricsCell {
@@ -112,11 +98,11 @@ impl Monitor {
         }
         let samples = self.samples.clone();
         // No lane waits for another. The next turn tries again.
-        let Ok(mut samples) = samples.0.try_lock() else { return };
+        let Ok(mut samples) = samples.try_lock() else { return };
         self.vitals.taken_at = now;
-        samples[self.lane] = self.survey(machine, network);
-        if samples.iter().all(|it| period(it.vitals.taken_at) == period(now)) {
-            self.metrics_cell.post(&sum(&samples));
+        samples.insert(self.lane, self.survey(machine, network));
+        if samples.values().all(|it| period(it.vitals.taken_at) == period(now)) {
+            self.metrics_cell.post(&sum(&Vec::from_iter(samples.values())));
         }
     }
 

@@ -22,7 +22,7 @@ pub(super) fn places(vitals: &mut ProcessMetrics) -> [&mut Connectivity; 3] {
 }
 
 /// Another process counts once, and as down if any lane cannot reach any of its lanes.
-pub(super) fn sum(lanes: &[Sample]) -> ProcessMetrics {
+pub(super) fn sum(lanes: &[&Sample]) -> ProcessMetrics {
     let mut total = lanes[0].vitals.clone();
     lanes[1..].iter().for_each(|lane| add(&mut total, &lane.vitals));
     for (place, reach) in places(&mut total).into_iter().enumerate() {
@@ -86,7 +86,7 @@ mod tests {
             sample.vitals.disk_stalled = lane == 1;
             sample
         };
-        let total = sum(&[lane(0, quick), lane(1, None), lane(2, quick)]);
+        let total = sum(&[&lane(0, quick), &lane(1, None), &lane(2, quick)]);
         let expected = Connectivity { up: 1, down: 1, round_trip: quick, sent_bytes: 30 };
         assert_eq!((total.nodes[1], total.disk_stalled), (expected, true));
     }

@@ -1,196 +1,100 @@
-//! How many lanes a node has, and their storage.
+//! Starts a node's lanes.
 
-use std::io;
-use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::mem::ManuallyDrop;
+use std::path::PathBuf;
+use std::vec;
 
 use anyhow::Context;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use twinsite_protocol::node::{DurableState, NodeInput};
-use twinsite_protocol::types::ids::{Lane, Lsn};
-use twinsite_settings::{LANES_MAX, NodeSettings, lanes_for_cores};
-use twinsite_storage::{DiskError, Engine, EngineOptions, Geometry, lane_folder};
+use twinsite_api::sync::Contact;
+use twinsite_net::{Network, Port, clock, drive};
+use twinsite_protocol::node::{Node, NodeInput, NodeOptions};
+use twinsite_protocol::types::ids::Lane;
+use twinsite_settings::{LANES_MAX, NodeSettings};
 
+use super::diverged::DivergedHandle;
+use super::engines::{Engines, Storage};
+use super::orders::LaneHandle;
+use super::shutdown::Handover;
+use super::space::SpaceWatcher;
+use super::{NodeEnvironment, addresses, compression};
+use crate::mailbox::mailbox;
+use crate::monitor::Monitor;
 use crate::process;
 
-/// By default each lane has at least this much of the disk, since it may keep 2 GiB for reuse.
-const CAPACITY_PER_LANE: u64 = 4 << 30;
-
-/// And this much of the journal, since a smaller one is slow.
-const JOURNAL_PER_LANE: u64 = 4 << 20;
-
-/// The witness has one thread for the heartbeats of all lanes, so a large fleet's nodes get fewer.
-const LANES_IN_FLEET: usize = 1024;
-
-type Completion = Result<NodeInput, DiskError>;
-
-/// One lane's storage, after recovery.
-pub(super) struct Storage {
-    pub engine: Engine,
-    pub durable_state: DurableState,
-    pub last: Lsn,
-    /// Unbounded because the engine must not block. The lane's outstanding requests limit its length.
-    pub completions: mpsc::UnboundedReceiver<Completion>,
+/// The running lanes, and all that they share.
+pub(super) struct Lanes {
+    pub settings: NodeSettings,
+    pub settings_file: PathBuf,
+    /// One seed gives the lanes one incarnation, by which peers know that they are of one run.
+    pub seed: u64,
+    pub engines: Engines,
+    /// Those of the lanes that have not started.
+    pub ports: vec::IntoIter<Port>,
+    pub manager: Contact,
+    pub monitor: Monitor,
+    pub space: SpaceWatcher,
+    pub handover: Handover,
+    pub main_runtime: Handle,
+    /// The first failure ends the process.
+    pub fail: mpsc::Sender<anyhow::Error>,
+    pub running: Vec<LaneHandle>,
 }
 
-/// The size of all the lanes' journals together.
-pub(super) fn journal_bytes(settings: &NodeSettings) -> u64 {
-    settings.journal_bytes.unwrap_or(Geometry::PRODUCTION.journal_bytes)
-}
-
-/// Claims the node's folder and recovers each lane, or makes it. It blocks.
-pub(super) fn recover(settings: &NodeSettings) -> anyhow::Result<Vec<Storage>> {
-    let unusable = || format!("cannot use the folder {}", settings.dir.display());
-    let present = present(&settings.dir).with_context(unusable)?;
-    if settings.lanes.is_some_and(|wanted| wanted < present) {
-        tracing::warn!("the node keeps the {present} lanes that its folder has, despite `lanes`");
-    }
-    let default = || by_default(settings, process::cores(), capacity(&settings.dir));
-    let count = settings.lanes.unwrap_or_else(default).max(present);
-    let (senders, receivers): (Vec<_>, Vec<_>) =
-        (0..count).map(|_| mpsc::unbounded_channel()).unzip();
-    let all = Arc::new(Completions { senders, stalled: Mutex::new(vec![false; count.into()]) });
-    let open = |(lane, completions)| {
-        let options = EngineOptions {
-            dir: lane_folder(&settings.dir, lane),
-            node: settings.id.with_lane(lane),
-            journal_bytes: Some(journal_bytes(settings) / u64::from(count)),
+impl Lanes {
+    /// Starts the next lane.
+    pub(super) fn start(&mut self, storage: Storage) -> anyhow::Result<()> {
+        let (lane, settings) = (Lane(self.running.len() as u8), &self.settings);
+        let Storage { engine, durable_state, last, completions } = storage;
+        let (sender, mailbox) = mailbox();
+        let (for_saves, for_space) = (sender.clone(), sender.clone());
+        let diverged_data = DivergedHandle::start(settings, lane, &self.manager, move |id| {
+            for_saves.order(NodeInput::DivergedSaved(id))
+        })?;
+        self.running.push(LaneHandle { sender, diverged_data: diverged_data.clone() });
+        let environment = NodeEnvironment {
+            engine: ManuallyDrop::new(engine),
+            records: Vec::new(),
+            ops: Vec::new(),
+            monitor: self.monitor.for_lane(lane),
+            synced: last,
+            written: self.space.add_lane(move |input| for_space.order(input)),
+            completions,
+            diverged_data,
+            mailbox,
+            shutdown: self.handover.add_lane(),
             busy_poll: process::busy_poll(settings.poll),
-            disk_faults_file: settings.disk_faults_file.clone(),
         };
-        let all = all.clone();
-        let (engine, durable_state, last) = Engine::open(options, move |it| all.deliver(lane, it))?;
-        anyhow::Ok(Storage { engine, durable_state, last, completions })
-    };
-    // The first lane shows that the folder is this node's, and frees the space for new journals.
-    let mut lanes = (0..count).map(Lane).zip(receivers);
-    let first = open(lanes.next().expect("a node has a lane"))?;
-    std::thread::scope(|scope| {
-        let others = Vec::from_iter(lanes.map(|lane| scope.spawn(|| open(lane))));
-        let others = others.into_iter().map(|it| it.join().expect("a panic ends the process"));
-        [Ok(first)].into_iter().chain(others).collect()
-    })
-}
+        let witnesses = settings.witnesses.iter().map(|witness| witness.id).collect();
+        let options = NodeOptions { id: settings.id.with_lane(lane), witnesses, seed: self.seed };
+        let port = self.ports.next().expect("every possible lane has a port");
+        let file = self.settings_file.clone();
+        let book = process::address_book(file, |now| (compression(&now), addresses(&now)));
+        let failed = format!("the disk under {} has failed", settings.dir.display());
+        let failure = process::spawn_lane(lane, async move || {
+            let network = Network::on(port).with_address_book(book);
+            let node = Node::new(options, durable_state, last, clock::now());
+            drive(node, network, environment).await.context(failed)
+        })?;
+        let fail = self.fail.clone();
+        self.main_runtime.spawn(async move { fail.try_send(failure.await) });
+        Ok(())
+    }
 
-/// Counts up to the last lane that has a folder, so that one which is missing before it starts blank.
-fn present(dir: &Path) -> io::Result<u8> {
-    for lane in (1..LANES_MAX).rev() {
-        if lane_folder(dir, Lane(lane)).try_exists()? {
-            return Ok(lane + 1);
+    /// A copy keeps its lane when it moves, so the manager may name one that this node lacks. That
+    /// is then started, and this blocks meanwhile.
+    pub(super) fn get_or_start(&mut self, Lane(wanted): Lane) -> Option<&LaneHandle> {
+        if wanted >= LANES_MAX {
+            tracing::error!(lane = wanted, "refused orders of the manager for an impossible lane");
+            return None;
         }
-    }
-    Ok(1)
-}
-
-fn by_default(settings: &NodeSettings, cores: usize, capacity: u64) -> u8 {
-    let me = settings.nodes.iter().find(|node| node.id == settings.id);
-    let beside = |me: &twinsite_settings::NodeEntry| {
-        settings.nodes.iter().filter(|it| (&it.host, it.site) == (&me.host, me.site)).count()
-    };
-    let on_this_host = me.filter(|me| me.host.is_some()).map_or(1, beside);
-    let limits = [
-        capacity / CAPACITY_PER_LANE,
-        journal_bytes(settings) / JOURNAL_PER_LANE,
-        (LANES_IN_FLEET / settings.nodes.len()) as u64,
-    ];
-    limits.into_iter().fold(lanes_for_cores(cores / on_this_host).into(), u64::min).max(1) as u8
-}
-
-/// The size of the file system in which `dir` is, or will be made.
-fn capacity(dir: &Path) -> u64 {
-    let stats = Path::new(".").join(dir).ancestors().find_map(|it| rustix::fs::statvfs(it).ok());
-    stats.map_or(0, |stats| stats.f_blocks * stats.f_frsize)
-}
-
-/// Passes each engine's completions to its lane. Every lane is told that the disk has stalled for
-/// as long as any engine finds so, because an idle lane would not notice.
-struct Completions {
-    senders: Vec<mpsc::UnboundedSender<Completion>>,
-    stalled: Mutex<Vec<bool>>,
-}
-
-impl Completions {
-    fn deliver(&self, Lane(lane): Lane, completion: Completion) {
-        let Ok(NodeInput::DiskStalled(is)) = completion else {
-            return drop(self.senders[usize::from(lane)].send(completion));
-        };
-        let mut stalled = self.stalled.lock().expect("nothing panics while it is held");
-        let was = stalled.contains(&true);
-        stalled[usize::from(lane)] = is;
-        if stalled.contains(&true) != was {
-            self.senders.iter().for_each(|it| drop(it.send(Ok(NodeInput::DiskStalled(is)))));
+        for lane in self.running.len() as u8..=wanted {
+            tracing::info!(lane, "adding a lane, because the manager has orders for it");
+            let storage = self.engines.add(&self.settings, Lane(lane));
+            let started = storage.and_then(|storage| self.start(storage));
+            started.map_err(|error| self.fail.try_send(error)).ok()?;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    fn settings(dir: &Path, hosts: &[Option<&str>]) -> NodeSettings {
-        let entry = |(id, host)| json!({"id": id, "name": "", "site": twinsite_protocol::types::ids::Site::A, "address": "", "host": host});
-        let nodes = Vec::from_iter(hosts.iter().enumerate().map(entry));
-        let settings = json!({
-            "id": 0, "dir": dir, "credential": "", "listen": "", "manager": "",
-            "journal_bytes": 16 << 20, "nodes": nodes, "witnesses": [],
-        });
-        serde_json::from_value(settings).unwrap()
-    }
-
-    #[test]
-    fn the_default_follows_the_cores_the_disk_and_the_fleet() {
-        let lanes = |hosts: &[_], cores, gib: u64| {
-            by_default(&settings("".as_ref(), hosts), cores, gib << 30)
-        };
-        assert_eq!([1, 4, 32].map(|cores| lanes(&[None; 2], cores, 1000)), [1, 2, 4]);
-        assert_eq!([1, 9].map(|gib| lanes(&[None; 2], 32, gib)), [1, 2]);
-        assert_eq!(lanes(&[Some("one"); 8], 32, 1000), 2);
-        assert_eq!(lanes(&[None; 1000], 32, 1000), 1);
-    }
-
-    #[test]
-    fn a_folder_gains_lanes_within_one_journals_space_and_never_loses_any() {
-        let scratch = tempfile::tempdir().unwrap();
-        let dir = scratch.path();
-        let open = |lanes| {
-            let settings = NodeSettings { lanes: Some(lanes), ..settings(dir, &[None]) };
-            let count = recover(&settings).unwrap().len() as u8;
-            let len = |name| {
-                let files = (0..count).map(|lane| lane_folder(dir, Lane(lane)).join(name));
-                files.map(|file| file.metadata().unwrap().len()).sum::<u64>()
-            };
-            (count, (len("journal") + len("ballast")) >> 20)
-        };
-        assert_eq!([1, 4, 2].map(open), [(1, 18), (4, 18), (4, 18)]);
-        std::fs::remove_dir_all(lane_folder(dir, Lane(2))).unwrap();
-        let files = dir.read_dir().unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file());
-        files.for_each(|file| std::fs::remove_file(file).unwrap());
-        assert_eq!(open(1), (4, 18));
-    }
-
-    #[test]
-    fn no_lane_is_made_in_a_folder_that_is_not_the_nodes() {
-        let scratch = tempfile::tempdir().unwrap();
-        std::fs::write(scratch.path().join("thesis"), "").unwrap();
-        let settings = NodeSettings { lanes: Some(4), ..settings(scratch.path(), &[None]) };
-        assert!(recover(&settings).is_err());
-        assert_eq!(scratch.path().read_dir().unwrap().count(), 1);
-    }
-
-    #[test]
-    fn every_lane_is_out_until_the_last_stall_has_ended() {
-        let (senders, receivers): (Vec<_>, Vec<_>) =
-            (0..3).map(|_| mpsc::unbounded_channel()).unzip();
-        let all = Completions { senders, stalled: Mutex::new(vec![false; 3]) };
-        for (lane, is, told) in [(1, true, 1), (2, true, 1), (1, false, 1), (2, false, 2)] {
-            all.deliver(Lane(lane), Ok(NodeInput::DiskStalled(is)));
-            assert!(receivers.iter().all(|it| it.len() == told));
-        }
-        for mut lane in receivers {
-            assert!(matches!(lane.try_recv(), Ok(Ok(NodeInput::DiskStalled(true)))));
-            assert!(matches!(lane.try_recv(), Ok(Ok(NodeInput::DiskStalled(false)))));
-        }
+        self.running.get(usize::from(wanted))
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! A write takes these steps:
 //!
-//! 1. [`drive`] passes a message from a gateway or another node to the state machine.
+//! 1. [`twinsite_net::drive`] passes a message from a gateway or a node to the state machine.
 //! 2. The state machine outputs a journal record. `NodeEnvironment` hands each turn's records to
 //!    the engine before it sends the turn's messages, so the disk write overlaps replication.
 //! 3. The engine's journal thread makes the records durable, and reports [`NodeInput::Synced`].
@@ -15,6 +15,7 @@
 
 mod disk_probe;
 mod diverged;
+mod engines;
 mod lanes;
 mod orders;
 mod shutdown;
@@ -22,34 +23,32 @@ mod space;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::iter::zip;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
 
-use anyhow::Context as _;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 use twinsite_api::sync::{Contact, Update};
 use twinsite_busy_poll::BusyPoll;
 use twinsite_identity::{Credential, Role};
-use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock, drive};
-use twinsite_protocol::node::{Node, NodeInput, NodeOptions, NodeOutput, Record};
+use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations, clock};
+use twinsite_protocol::node::{Node, NodeInput, NodeOutput, Record};
 use twinsite_protocol::types::extent::BLOCK;
-use twinsite_protocol::types::ids::{Lane, Lsn, Peer};
+use twinsite_protocol::types::ids::{Lsn, Peer};
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
-use twinsite_settings::NodeSettings;
+use twinsite_settings::{LANES_MAX, NodeSettings};
 use twinsite_storage::{DiskError, Engine};
 
 use self::diverged::DivergedHandle;
-use self::lanes::Storage;
-use self::orders::{LaneHandle, follow_manager};
-use self::shutdown::{Shutdown, shutdown};
+use self::engines::Engines;
+use self::lanes::Lanes;
+use self::orders::follow_manager;
+use self::shutdown::{Handover, Shutdown};
 use self::space::{Space, SpaceUse};
-use crate::mailbox::{Mailbox, mailbox};
+use crate::mailbox::Mailbox;
 use crate::monitor::Monitor;
 use crate::{Args, process, removals};
 
@@ -58,15 +57,18 @@ use crate::{Args, process, removals};
 const COMPLETIONS_PER_TURN: usize = 64;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let (handover, shutdown) = shutdown();
+    let handover = Handover::default();
     let settings = twinsite_settings::load(&args.config)?;
-    process::run_with_handover(serve(settings, args.config.clone(), shutdown), handover)
+    process::run_with_handover(
+        serve(settings, args.config.clone(), handover.clone()),
+        handover.run(),
+    )
 }
 
 async fn serve(
     settings: NodeSettings,
-    file: PathBuf,
-    shutdown: Shutdown,
+    settings_file: PathBuf,
+    handover: Handover,
 ) -> anyhow::Result<Infallible> {
     let site = settings.site().expect("settings are checked as they are loaded");
     let credential = Credential::load_as(&settings.credential, Role::Node(site, settings.id))?;
@@ -74,62 +76,36 @@ async fn serve(
     // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
     let (removals, revocations) = removals::load(&settings.dir, &credential)?;
-    let for_recovery = settings.clone();
-    let storages = tokio::task::spawn_blocking(move || lanes::recover(&for_recovery)).await??;
-    let (count, monitor) = (storages.len() as u8, monitor?);
+    let engines = Engines::default();
+    let (opener, for_recovery) = (engines.clone(), settings.clone());
+    let storages = tokio::task::spawn_blocking(move || opener.recover(&for_recovery)).await??;
+    let monitor = monitor?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
-    let manager = Contact { address, credential: credential.clone(), metrics_cell, removals };
-
-    let (senders, mailboxes): (Vec<_>, Vec<_>) = (0..count).map(|_| mailbox()).unzip();
-    let (space, for_space) = (Space::new(&settings), senders.clone());
-    let mut space_uses =
-        space.clone().watch(count, move |lane, input| for_space[lane].order(input))?;
-    let ports = open_ports(&settings, credential, revocations, count).await?;
-    // One seed gives the lanes one incarnation, by which their peers know that they started together.
-    let seed = rand::random();
-    let (mut handles, mut failures) = (Vec::new(), JoinSet::new());
-    let parts = zip(zip(storages, ports), zip(monitor.split(count), zip(senders, mailboxes)));
-    for (lane, ((storage, port), (monitor, (sender, mailbox)))) in (0..count).map(Lane).zip(parts) {
-        let Storage { engine, durable_state, last, completions } = storage;
-        let for_saves = sender.clone();
-        let diverged_data = DivergedHandle::start(&settings, lane, &manager, move |id| {
-            for_saves.order(NodeInput::DivergedSaved(id))
-        })?;
-        handles.push(LaneHandle { sender, diverged_data: diverged_data.clone() });
-        let environment = NodeEnvironment {
-            engine: ManuallyDrop::new(engine),
-            records: Vec::new(),
-            ops: Vec::new(),
-            monitor,
-            synced: last,
-            written: space_uses.remove(0),
-            completions,
-            diverged_data,
-            mailbox,
-            shutdown: shutdown.clone(),
-            busy_poll: process::busy_poll(settings.poll),
-        };
-        let witnesses = settings.witnesses.iter().map(|witness| witness.id).collect();
-        let options = NodeOptions { id: settings.id.with_lane(lane), witnesses, seed };
-        let book = process::address_book(file.clone(), |now| (compression(&now), addresses(&now)));
-        let failed = format!("the disk under {} has failed", settings.dir.display());
-        failures.spawn_local(process::spawn_lane(lane, async move || {
-            let node = Node::new(options, durable_state, last, clock::now());
-            let network = Network::on(port).with_address_book(book);
-            drive(node, network, environment).await.context(failed)
-        })?);
-    }
-    drop(shutdown);
-    tracing::info!(lanes = count, "the node is up");
-    let _manager = follow_manager(&manager, settings.id, handles, space);
-    Err(failures.join_next().await.expect("a node has a lane")?)
+    let (space, (fail, mut failures)) = (Space::new(&settings), mpsc::channel(1));
+    let mut lanes = Lanes {
+        ports: open_ports(&settings, credential.clone(), revocations).await?.into_iter(),
+        manager: Contact { address, credential, metrics_cell, removals },
+        space: space.clone().watch()?,
+        seed: rand::random(),
+        main_runtime: tokio::runtime::Handle::current(),
+        running: Vec::new(),
+        settings,
+        settings_file,
+        engines,
+        monitor,
+        handover,
+        fail,
+    };
+    storages.into_iter().try_for_each(|storage| lanes.start(storage))?;
+    tracing::info!(lanes = lanes.running.len(), "the node is up");
+    let _manager = follow_manager(lanes, space);
+    Err(failures.recv().await.expect("the lanes live as long as the exchange with the manager"))
 }
 
 async fn open_ports(
     settings: &NodeSettings,
     credential: Credential,
     revocations: Revocations,
-    lanes: u8,
 ) -> anyhow::Result<Vec<Port>> {
     let options = Options {
         credential,
@@ -139,7 +115,7 @@ async fn open_ports(
         compression: compression(settings),
         revocations,
     };
-    Ok(Port::open(options, lanes)?)
+    Ok(Port::open(options, LANES_MAX)?)
 }
 
 fn addresses(settings: &NodeSettings) -> BTreeMap<Peer, String> {

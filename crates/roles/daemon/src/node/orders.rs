@@ -1,34 +1,36 @@
 //! Reports on all the lanes to the manager, and passes each its orders.
 
-use twinsite_api::sync::{self, Contact, LaneStatus, NodeOrder, NodeStatus, SyncThread, Update};
+use std::sync::{Arc, Mutex};
+
+use twinsite_api::sync::{self, LaneStatus, NodeOrder, NodeStatus, SyncThread, Update};
 use twinsite_protocol::node::NodeInput;
-use twinsite_protocol::types::ids::{Lane, NodeId};
 use twinsite_protocol::types::status::ReplicaStatus;
 
 use super::diverged::DivergedHandle;
+use super::lanes::Lanes;
 use super::space::Space;
 use crate::mailbox::MailboxSender;
 
 /// How another thread reaches a lane. Its methods block.
-#[derive(Clone)]
 pub(super) struct LaneHandle {
     pub sender: MailboxSender<NodeInput, Update<ReplicaStatus>>,
     pub diverged_data: DivergedHandle,
 }
 
-pub(super) fn follow_manager(
-    manager: &Contact,
-    id: NodeId,
-    lanes: Vec<LaneHandle>,
-    space: Space,
-) -> SyncThread {
-    let asked = lanes.clone();
+pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
+    let (manager, id) = (lanes.manager.clone(), lanes.settings.id);
+    // Only the sync thread takes this lock.
+    let ordered = Arc::new(Mutex::new(lanes));
+    let asked = ordered.clone();
     let status = move || {
-        let lanes = asked.iter().map(LaneHandle::status).collect::<Option<_>>()?;
+        let running = &asked.lock().expect("a panic ends the process").running;
+        let lanes = running.iter().map(LaneHandle::status).collect::<Option<_>>()?;
         Some(NodeStatus { lanes, disk: space.last_seen() })
     };
-    sync::node(manager, id, status, move |Lane(lane), orders| {
-        orders.into_iter().for_each(|order| lanes[usize::from(lane)].apply(order));
+    sync::node(&manager, id, status, move |lane, orders| {
+        if let Some(lane) = ordered.lock().expect("a panic ends the process").get_or_start(lane) {
+            orders.into_iter().for_each(|order| lane.apply(order));
+        }
     })
 }
 

@@ -9,27 +9,33 @@ use twinsite_protocol::node::{Node, NodeInput};
 /// and its peers detect that by timeout.
 const GRACE: Duration = Duration::from_secs(4);
 
-/// A lane's side of a graceful shutdown. The handover is done once no clone waits for it.
-#[derive(Clone)]
-pub(super) struct Shutdown(Option<watch::Receiver<()>>);
+/// The process's side of a graceful shutdown.
+#[derive(Clone, Default)]
+pub(super) struct Handover(watch::Sender<bool>);
 
-/// Returns a future and its counterpart. When polled, the future asks every lane to hand its groups
-/// over, and it completes when that is done or has timed out.
-pub(super) fn shutdown() -> (impl Future<Output = ()>, Shutdown) {
-    let (ask, asked) = watch::channel(());
-    let handover = async move {
-        ask.send_replace(());
-        if tokio::time::timeout(GRACE, ask.closed()).await.is_err() {
+/// A lane's side. The handover is done once no lane holds its receiver.
+pub(super) struct Shutdown(Option<watch::Receiver<bool>>);
+
+impl Handover {
+    pub(super) fn add_lane(&self) -> Shutdown {
+        let mut asked = self.0.subscribe();
+        asked.mark_changed();
+        Shutdown(Some(asked))
+    }
+
+    /// Asks every lane to hand its groups over, and waits until that is done or has timed out.
+    pub(super) async fn run(self) {
+        self.0.send_replace(true);
+        if tokio::time::timeout(GRACE, self.0.closed()).await.is_err() {
             tracing::warn!("stopping before every group has been handed over");
         }
-    };
-    (handover, Shutdown(Some(asked)))
+    }
 }
 
 impl Shutdown {
     pub(super) fn poll(&mut self, node: &Node, inputs: &mut Vec<NodeInput>) {
-        if let Some(asked) = self.0.as_mut().filter(|it| it.has_changed().is_ok_and(|has| has)) {
-            asked.mark_unchanged();
+        let Some(asked) = &mut self.0 else { return };
+        if asked.has_changed().is_ok_and(|has| has) && *asked.borrow_and_update() {
             inputs.push(NodeInput::Shutdown);
         }
         self.0.take_if(|_| node.has_handed_over());

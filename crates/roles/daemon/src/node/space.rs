@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::Thread;
 use std::time::Duration;
 
@@ -17,10 +17,11 @@ use twinsite_storage::lane_folder;
 
 use super::disk_probe::DiskProbe;
 
-/// The free space is measured this often, and also whenever one part in `JOURNAL_PARTS` of the
-/// journal has been written. What is written between two measurements comes out of the reserve.
+/// The free space is measured this often, and also whenever a lane has written one part in
+/// `JOURNAL_PARTS` of the node's journal.
+/// What is written between two measurements comes out of the reserve.
 const PERIOD: Duration = Duration::from_millis(100);
-const JOURNAL_PARTS: u64 = 8;
+const JOURNAL_PARTS: u64 = 32;
 
 /// Staging leaves one part in this many of the file system to the groups that are in service.
 const IN_SERVICE_PARTS: u64 = 50;
@@ -37,6 +38,24 @@ fn reserve(capacity: u64, journal: u64) -> u64 {
 /// full and has to leave its groups.
 fn reserve_for_own_hosts(capacity: u64, journal: u64) -> u64 {
     reserve(capacity, journal) + journal.min(capacity / 8)
+}
+
+/// The thread that measures the free space.
+pub(super) struct SpaceWatcher {
+    thread: Thread,
+    limit: u64,
+    join: mpsc::Sender<Listener>,
+}
+
+impl SpaceWatcher {
+    pub(super) fn add_lane(&self, report: impl Fn(NodeInput) + Send + 'static) -> SpaceUse {
+        let reserved = Arc::<AtomicU64>::default();
+        let listener =
+            Listener { report: Box::new(report), reserved: reserved.clone(), room: None };
+        self.join.send(listener).expect("the thread never ends");
+        self.thread.unpark();
+        SpaceUse { watcher: self.thread.clone(), bytes: 0, limit: self.limit, reserved }
+    }
 }
 
 /// How a lane tells the thread that measures the free space what it takes.
@@ -77,7 +96,7 @@ impl Space {
     pub(super) fn new(settings: &NodeSettings) -> Space {
         Space {
             dir: settings.dir.clone(),
-            journal_bytes: super::lanes::journal_bytes(settings),
+            journal_bytes: super::engines::journal_bytes(settings),
             faults_file: settings.disk_faults_file.clone(),
             last_seen: Arc::default(),
             probe: DiskProbe::default(),
@@ -86,23 +105,19 @@ impl Space {
 
     /// Starts a thread that measures the free space periodically and reports changes to each lane.
     /// It needs a thread because `statvfs` may block on a hung disk.
-    pub(super) fn watch(
-        self,
-        lanes: u8,
-        report: impl Fn(usize, NodeInput) + Send + 'static,
-    ) -> io::Result<Vec<SpaceUse>> {
+    pub(super) fn watch(self) -> io::Result<SpaceWatcher> {
         let for_probe = self.clone();
         self.probe.start(&self.dir, move || for_probe.faults())?;
-        let limit = self.journal_bytes / JOURNAL_PARTS / u64::from(lanes);
-        let reserved = Vec::from_iter((0..lanes).map(|_| Arc::<AtomicU64>::default()));
-        let mut told = Told::new(reserved.clone());
+        let (limit, (join, joined)) = (self.journal_bytes / JOURNAL_PARTS, mpsc::channel());
+        let mut told = Told::default();
         let watch = move || {
             loop {
+                joined.try_iter().for_each(|lane| told.add(lane));
                 match self.measure() {
                     Ok((disk, full)) => {
                         *self.last_seen.lock().expect("nothing panics while it is held") =
                             Some(disk);
-                        told.update(disk, full, &report);
+                        told.update(disk, full);
                     }
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
                 }
@@ -110,9 +125,7 @@ impl Space {
             }
         };
         let watcher = std::thread::Builder::new().name("space".into()).spawn(watch)?;
-        let of_lane =
-            |reserved| SpaceUse { watcher: watcher.thread().clone(), bytes: 0, limit, reserved };
-        Ok(reserved.into_iter().map(of_lane).collect())
+        Ok(SpaceWatcher { thread: watcher.thread().clone(), limit, join })
     }
 
     /// The latest measurement. This never waits for the disk.
@@ -168,47 +181,52 @@ impl Space {
 }
 
 /// What the lanes were last told.
+#[derive(Default)]
 struct Told {
-    /// What each lane's resyncs have yet to stage.
-    reserved: Vec<Arc<AtomicU64>>,
-    /// Each lane with its room for staging, in the order in which they began to reserve any.
-    rooms: Vec<(usize, u64)>,
+    /// In the order in which they began to reserve room.
+    lanes: Vec<Listener>,
     nearly_full: bool,
     full: bool,
 }
 
+struct Listener {
+    report: Box<dyn Fn(NodeInput) + Send>,
+    /// What the lane's resyncs have yet to stage.
+    reserved: Arc<AtomicU64>,
+    room: Option<u64>,
+}
+
 impl Told {
-    fn new(reserved: Vec<Arc<AtomicU64>>) -> Told {
-        let rooms = (0..reserved.len()).map(|lane| (lane, u64::MAX)).collect();
-        Told { reserved, rooms, nearly_full: false, full: false }
+    fn add(&mut self, lane: Listener) {
+        (lane.report)(NodeInput::NearlyFull(self.nearly_full));
+        (lane.report)(NodeInput::Full(self.full));
+        self.lanes.push(lane);
     }
 
     /// Lanes that were each offered all the free space could fill it between them, and all stop half
     /// way. So what an earlier one still needs is not offered to a later one.
-    fn update(&mut self, disk: DiskUse, full: bool, mut report: impl FnMut(usize, NodeInput)) {
-        let reserved = Vec::from_iter(self.reserved.iter().map(|bytes| bytes.load(Relaxed)));
-        self.rooms.sort_by_key(|(lane, _)| reserved[*lane] == 0);
-        let mut free = disk.free_bytes;
-        for (lane, room) in &mut self.rooms {
-            if std::mem::replace(room, free) != free {
-                report(*lane, NodeInput::FreeSpace(free));
+    fn update(&mut self, disk: DiskUse, full: bool) {
+        self.lanes.sort_by_cached_key(|lane| lane.reserved.load(Relaxed) == 0);
+        let (mut free, nearly_full) = (disk.free_bytes, disk.refuses_writes);
+        for lane in &mut self.lanes {
+            if lane.room.replace(free) != Some(free) {
+                (lane.report)(NodeInput::FreeSpace(free));
             }
-            free = free.saturating_sub(reserved[*lane]);
+            free = free.saturating_sub(lane.reserved.load(Relaxed));
         }
-        let (lanes, nearly_full) = (0..reserved.len(), disk.refuses_writes);
         if std::mem::replace(&mut self.nearly_full, nearly_full) != nearly_full {
             match nearly_full {
                 true => tracing::warn!("the disk is nearly full: writes get ENOSPC"),
                 false => tracing::info!("the disk has room for writes again"),
             }
-            lanes.clone().for_each(|lane| report(lane, NodeInput::NearlyFull(nearly_full)));
+            self.lanes.iter().for_each(|lane| (lane.report)(NodeInput::NearlyFull(nearly_full)));
         }
         if std::mem::replace(&mut self.full, full) != full {
             match full {
                 true => tracing::warn!("the disk is full: the node leaves its groups"),
                 false => tracing::info!("the disk is no longer full"),
             }
-            lanes.for_each(|lane| report(lane, NodeInput::Full(full)));
+            self.lanes.iter().for_each(|lane| (lane.report)(NodeInput::Full(full)));
         }
     }
 }
@@ -219,14 +237,19 @@ mod tests {
 
     #[test]
     fn a_lane_is_offered_what_those_that_began_before_it_will_leave() {
-        let (mut told, mut rooms) = (Told::new(vec![Arc::default(), Arc::default()]), [0; 2]);
+        let (mut told, [reserved, rooms]): (Told, [[Arc<AtomicU64>; 2]; 2]) = Default::default();
+        for (reserved, room) in reserved.clone().into_iter().zip(rooms.clone()) {
+            let report = move |input| {
+                if let NodeInput::FreeSpace(free) = input {
+                    room.store(free, Relaxed);
+                }
+            };
+            told.add(Listener { report: Box::new(report), reserved, room: None });
+        }
         let rooms_after = |(lane, bytes): (usize, u64)| {
-            told.reserved[lane].store(bytes, Relaxed);
-            told.update(DiskUse { free_bytes: 110, ..DiskUse::default() }, false, |lane, input| {
-                let NodeInput::FreeSpace(room) = input else { panic!("{input:?}") };
-                rooms[lane] = room;
-            });
-            rooms
+            reserved[lane].store(bytes, Relaxed);
+            told.update(DiskUse { free_bytes: 110, ..DiskUse::default() }, false);
+            rooms.each_ref().map(|room| room.load(Relaxed))
         };
         let steps = [(0, 0), (1, 100), (0, 100), (1, 0)];
         assert_eq!(steps.map(rooms_after), [[110, 110], [10, 110], [10, 110], [110, 10]]);
