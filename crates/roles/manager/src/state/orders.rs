@@ -26,10 +26,12 @@ pub(super) enum Subject {
     OrderId(OrderId),
 }
 
+type NodeFeed = Feed<(Lane, Subject), (Lane, NodeOrder)>;
+
 /// One feed of orders for each node, one for all gateways, and one for all witnesses.
 #[derive(Default)]
 pub(crate) struct Orders {
-    pub(super) nodes: HashMap<NodeId, Feed<(Lane, Subject), (Lane, NodeOrder)>>,
+    pub(super) nodes: HashMap<NodeId, NodeFeed>,
     /// The highest lane of any node that has been given an order.
     last_lane: Lane,
     pub(super) gateways: Feed<(GroupId, VolumeId), GatewayOrder>,
