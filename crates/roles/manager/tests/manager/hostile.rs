@@ -210,7 +210,7 @@ fn a_viewer_and_a_removed_node_are_refused_before_their_bodies_are_read() {
 fn a_call_cannot_take_much_more_memory_than_an_honest_one() {
     let lab = Deployment::new(1);
     let mut body = node_report(Vec::new(), Vec::new());
-    body.copies.gone = vec![Default::default(); 17 << 20];
+    body.lanes[0].copies.gone = vec![Default::default(); 17 << 20];
     assert_eq!(post(&lab, NODE, &report(&lab, NODE, A0, body)).0, 400);
 
     // The counts of an empty histogram are replaced with a thousand.
