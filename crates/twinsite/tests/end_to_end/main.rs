@@ -33,6 +33,7 @@ mod scrub;
 mod siblings;
 mod space;
 mod splits;
+mod spreading;
 mod stolen_credentials;
 mod try_script;
 mod uninvited;
