@@ -321,7 +321,9 @@ impl<'a> Lookup<'a> {
         entries: &mut [Entry],
     ) -> Result<Bytes, DiskError> {
         let (file, position) = self.root.data.locate(entries[0].address);
-        let mut data = vec![0; entries.len() * BLOCK as usize];
+        // The allocator keeps megabytes in each reading thread for each size that it has served.
+        let mut data = vec![0; entries.len().next_power_of_two() * BLOCK as usize];
+        data.truncate(entries.len() * BLOCK as usize);
         let failed_reads = disk.failed_reads();
         // What cannot be read is left as zeros, which pass the checksum only if the block had zeros.
         salvage(disk, file, position, &mut data, BLOCK as usize, self.patience)?;
