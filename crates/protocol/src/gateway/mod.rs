@@ -4,10 +4,12 @@
 //! - `hosts` knows who each host is, and whether its requests may still be sent.
 //! - `admission` says when there is room for a request.
 //! - `router` sends it to a replica, and again if that fails.
+//! - `lanes` divides the shards among the gateways of one process.
 
 mod admission;
 mod hosts;
 mod interface;
+mod lanes;
 mod router;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,11 +17,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use self::admission::Admission;
 use self::hosts::{Hosts, Need};
 pub use self::interface::{
     Accepted, CheckId, ConnectionId, Demand, Handshake, HostEffect, HostEvent, HostRequest,
     Identity, Proof,
 };
+pub use self::lanes::{Commons, Owners};
 pub use self::router::{
     Acknowledged, Command, Cuts, PointChanges, Router, RouterInput, RouterOutput, SEND_DEADLINE,
 };
@@ -80,7 +84,7 @@ pub enum GatewayInput {
     KeepConnected(BTreeSet<NodeId>),
     /// See [`RouterInput::Removed`].
     Removed(BTreeSet<NodeId>),
-    /// The driver has carried out the last [`GatewayOutput::SavePoints`], or waits no longer for its disk.
+    /// The driver has carried out the oldest unanswered [`GatewayOutput::SavePoints`], or waits no longer for its disk.
     PointsSaved,
     /// Begin no further request. The process ends once it [has no writes](Gateway::has_writes_under_way).
     Stop,
@@ -106,12 +110,20 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// The driver must pass a new `seed` at every start.
-    pub fn new(id: GatewayId, site: Site, seed: u64, now: Instant, saved: Saved) -> Gateway {
+    /// The lane that `id` names, with its [part](Owners::deal) of what is `saved`. The driver must pass a
+    /// new `seed` at every start.
+    pub fn new(
+        id: GatewayId,
+        site: Site,
+        seed: u64,
+        now: Instant,
+        saved: Saved,
+        Commons { pool, timelines }: Commons,
+    ) -> Gateway {
         let mut rng = Rng::new(seed);
         Gateway {
-            hosts: Hosts::new(rng.next_u64()),
-            router: Router::new(id, site, rng.next_u64(), now, saved),
+            hosts: Hosts::new(rng.next_u64(), Admission::new(id.lane(), pool)),
+            router: Router::new(id, site, rng.next_u64(), now, saved).sharing(timelines),
             routed: Vec::new(),
         }
     }

@@ -5,46 +5,146 @@
 //! borrowed less than remains there (a dynamic threshold, as in a switch's shared buffer). One
 //! stalled group therefore takes about half the pool, a second takes half of the rest, and so on. A
 //! group's large and small requests are counted separately, so the large cannot block the small.
+//!
+//! The pool belongs to the process, and a group's borrowings on all its lanes count together. Of the
+//! lanes that wait for it, the one with the oldest request is served first.
+
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::types::class::Class;
-use crate::types::ids::GroupId;
+use crate::types::ids::{GroupId, Lane};
+use crate::types::time::Instant;
 use crate::util::tables::Map;
 
 /// The size of the common pool in bytes. It keeps a 10 Gb/s link busy for 50 ms, and a 100 Mb/s
 /// link can drain it before any request times out.
 const POOL: u64 = 64 << 20;
 
+/// A group has this on each lane that it uses.
 const OWN_SHARE: u64 = 256 << 10;
 
-/// The bytes that each group and class holds, and the total that they have borrowed from the pool.
+/// The most bytes that may be set aside. It is more than the pool lends at one time.
+pub(super) const SET_ASIDE_MAX: u64 = 128 << 20;
+
+type Borrower = (GroupId, Class);
+
+/// The memory that a process's lanes share. Clones share it.
+#[derive(Clone, Default)]
+pub(in crate::gateway) struct Pool(Arc<Mutex<Loans>>);
+
+#[derive(Default)]
+struct Loans {
+    lent: u64,
+    borrowed: Map<Borrower, u64>,
+    set_aside: u64,
+    /// Who waits on each lane, and since when.
+    waiting: Map<Lane, Vec<(Borrower, Instant)>>,
+}
+
+impl Pool {
+    fn loans(&self) -> MutexGuard<'_, Loans> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+impl Loans {
+    /// It ignores the request's size, so that small requests cannot starve a large one.
+    fn has_room(&self, borrower: &Borrower) -> bool {
+        self.borrowed.get(borrower).unwrap_or(&0) + self.lent < POOL
+    }
+
+    fn is_owed_elsewhere(&self, lane: Lane, at_head: Instant) -> bool {
+        let mut others = self.waiting.iter().filter(|it| *it.0 != lane).flat_map(|it| it.1);
+        others.any(|(borrower, since)| *since < at_head && self.has_room(borrower))
+    }
+}
+
+/// The bytes that each group and class holds on one lane.
 #[derive(Default)]
 pub(super) struct MemoryBudget {
-    lent: u64,
-    held: Map<(GroupId, Class), u64>,
+    lane: Lane,
+    pool: Pool,
+    held: Map<Borrower, u64>,
+    /// Who has been refused since the other lanes were last told, and whether they were told of any.
+    refused: Vec<(Borrower, Instant)>,
+    is_waiting: bool,
 }
 
 impl MemoryBudget {
-    /// Whether a request of `bytes` may be admitted. The test for the pool ignores the request's
-    /// size, so that small requests cannot starve a large one.
-    pub(super) fn has_room(&self, group: GroupId, bytes: u64) -> bool {
-        let held = self.held.get(&(group, Class::of(bytes))).copied().unwrap_or(0);
-        held + bytes <= OWN_SHARE || borrowed(held) + self.lent < POOL
+    pub(super) fn new(lane: Lane, pool: Pool) -> MemoryBudget {
+        MemoryBudget { lane, pool, ..MemoryBudget::default() }
     }
 
-    pub(super) fn take(&mut self, group: GroupId, bytes: u64) {
-        let held = self.held.entry((group, Class::of(bytes))).or_default();
-        self.lent += borrowed(*held + bytes) - borrowed(*held);
+    /// Takes room, if there is any, for a request that has been its connection's next since `at_head`.
+    pub(super) fn try_take(&mut self, group: GroupId, bytes: u64, at_head: Instant) -> bool {
+        let (borrower, lane) = ((group, Class::of(bytes)), self.lane);
+        let may_borrow =
+            |it: &Loans| it.has_room(&borrower) && !it.is_owed_elsewhere(lane, at_head);
+        let is_taken = self.take_if(borrower, bytes, may_borrow);
+        self.refused.extend((!is_taken).then_some((borrower, at_head)));
+        is_taken
+    }
+
+    fn take_if(&mut self, who: Borrower, bytes: u64, may_borrow: impl Fn(&Loans) -> bool) -> bool {
+        let held = self.held.entry(who).or_default();
+        let loan = borrowed(*held + bytes) - borrowed(*held);
+        if loan > 0 {
+            let mut loans = self.pool.loans();
+            if !may_borrow(&loans) {
+                return false;
+            }
+            loans.lent += loan;
+            *loans.borrowed.entry(who).or_default() += loan;
+        }
         *held += bytes;
+        true
     }
 
     pub(super) fn release(&mut self, group: GroupId, bytes: u64) {
-        let held =
-            self.held.get_mut(&(group, Class::of(bytes))).expect("only what was taken is released");
-        self.lent -= borrowed(*held) - borrowed(*held - bytes);
+        let who = (group, Class::of(bytes));
+        let held = self.held.get_mut(&who).expect("only what was taken is released");
+        let loan = borrowed(*held) - borrowed(*held - bytes);
         *held -= bytes;
         if *held == 0 {
-            self.held.swap_remove(&(group, Class::of(bytes)));
+            self.held.swap_remove(&who);
         }
+        if loan > 0 {
+            let mut loans = self.pool.loans();
+            loans.lent -= loan;
+            loans.borrowed[&who] -= loan;
+            if loans.borrowed[&who] == 0 {
+                loans.borrowed.swap_remove(&who);
+            }
+        }
+    }
+
+    /// Tells the other lanes who waits here. Each waiter must have tried since the last call.
+    pub(super) fn post_waiters(&mut self) {
+        if std::mem::replace(&mut self.is_waiting, !self.refused.is_empty()) || self.is_waiting {
+            self.pool.loans().waiting.entry(self.lane).or_default().clone_from(&self.refused);
+            self.refused.clear();
+        }
+    }
+
+    /// Releases a request's room, unless too much is set aside already.
+    pub(super) fn try_set_aside(&mut self, group: GroupId, bytes: u64) -> bool {
+        let mut loans = self.pool.loans();
+        if loans.set_aside + bytes > SET_ASIDE_MAX {
+            return false;
+        }
+        loans.set_aside += bytes;
+        drop(loans);
+        self.release(group, bytes);
+        true
+    }
+
+    pub(super) fn drop_set_aside(&mut self, bytes: u64) {
+        self.pool.loans().set_aside -= bytes;
+    }
+
+    pub(super) fn take_back(&mut self, group: GroupId, bytes: u64) {
+        self.drop_set_aside(bytes);
+        self.take_if((group, Class::of(bytes)), bytes, |_| true);
     }
 }
 
@@ -56,33 +156,62 @@ fn borrowed(held: u64) -> u64 {
 mod tests {
     use super::*;
 
+    fn lanes(count: u8) -> Vec<MemoryBudget> {
+        let pool = Pool::default();
+        (0..count).map(|lane| MemoryBudget::new(Lane(lane), pool.clone())).collect()
+    }
+
+    /// The group takes all that it can on every lane.
+    fn stall(lanes: &mut [MemoryBudget], group: GroupId, bytes: u64) {
+        for lane in lanes {
+            while lane.try_take(group, bytes, Instant(0)) {}
+            lane.post_waiters();
+        }
+    }
+
+    fn has_room(lane: &mut MemoryBudget, group: u128, bytes: u64) -> bool {
+        let is_taken = lane.try_take(GroupId(group), bytes, Instant(1));
+        is_taken.then(|| lane.release(GroupId(group), bytes)).is_some()
+    }
+
     #[test]
     fn stalled_groups_are_bounded_and_leave_room_for_others() {
-        let mut memory_budget = MemoryBudget::default();
-        for stalled in (1..100).map(GroupId) {
-            while memory_budget.has_room(stalled, 1 << 20) {
-                memory_budget.take(stalled, 1 << 20);
+        for mut lanes in [lanes(1), lanes(8)] {
+            for stalled in (1..100).map(GroupId) {
+                stall(&mut lanes, stalled, 1 << 20);
+                let held = lanes.iter().flat_map(|it| it.held.values());
+                assert!(held.map(|it| borrowed(*it)).sum::<u64>() <= POOL + (1 << 20));
+                assert!(has_room(
+                    &mut lanes[0],
+                    0,
+                    if stalled.0 < 4 { 32 << 20 } else { OWN_SHARE }
+                ));
             }
-            assert!(memory_budget.lent <= POOL + (1 << 20));
-            assert!(
-                memory_budget
-                    .has_room(GroupId(0), if stalled.0 < 4 { 32 << 20 } else { OWN_SHARE })
-            );
+            assert_eq!(lanes[0].held[&(GroupId(1), Class::Bulk)], POOL / 2 + (1 << 20));
         }
-        assert_eq!(memory_budget.held[&(GroupId(1), Class::Bulk)], POOL / 2 + (1 << 20));
     }
 
     #[test]
     fn one_stalled_group_leaves_room_whatever_the_size_of_its_requests() {
         for bytes in (1..=64).map(|halves| halves << 19) {
-            let mut memory_budget = MemoryBudget::default();
-            while memory_budget.has_room(GroupId(1), bytes) {
-                memory_budget.take(GroupId(1), bytes);
+            for mut lanes in [lanes(1), lanes(8)] {
+                stall(&mut lanes, GroupId(1), bytes);
+                assert!(
+                    lanes.iter_mut().all(|it| has_room(it, 2, 32 << 20) && has_room(it, 1, 4096))
+                );
             }
-            assert!(
-                memory_budget.has_room(GroupId(2), 32 << 20)
-                    && memory_budget.has_room(GroupId(1), 4096)
-            );
         }
+    }
+
+    #[test]
+    fn a_lane_cannot_keep_the_pool_from_an_older_request_on_another() {
+        let (mut lanes, group, bytes) = (lanes(2), GroupId(1), 32 << 20);
+        stall(&mut lanes, group, bytes);
+        lanes[0].release(group, bytes);
+        assert!(!has_room(&mut lanes[0], 1, bytes));
+        assert!(lanes[1].try_take(group, bytes, Instant(0)));
+        lanes[1].post_waiters();
+        lanes[1].release(group, bytes);
+        assert!(has_room(&mut lanes[0], 1, bytes));
     }
 }

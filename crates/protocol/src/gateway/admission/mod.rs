@@ -32,25 +32,21 @@ use std::time::Duration;
 use self::aging::Aging;
 use self::inflight_limit::{AdmissionStamp, InflightLimit};
 use self::memory_budget::MemoryBudget;
+pub(super) use self::memory_budget::Pool;
 use self::queue_timeout::QueueTimeout;
 use super::VolumeAddress;
 use super::interface::{ConnectionId, Demand};
 use crate::types::class::Class;
 use crate::types::extent::BLOCK;
-use crate::types::ids::{GroupId, ShardIndex, VolumeId};
+use crate::types::ids::{GroupId, Lane, ShardIndex, VolumeId};
 use crate::types::time::Instant;
 use crate::util::tables::Map;
-
-/// The most bytes that may be set aside. It is more than the [`MemoryBudget`] lends at one time.
-const SET_ASIDE_MAX: u64 = 128 << 20;
 
 /// The requests that wait for a permit, and the resources that admitted requests hold.
 #[derive(Default)]
 pub(super) struct Admission {
     memory_budget: MemoryBudget,
     flows: Map<FlowKey, FlowState>,
-    /// The bytes of the writes that are set aside.
-    set_aside: u64,
     resuming: bool,
     /// Those of the volumes that have any.
     abandoned_writes: Map<VolumeId, AbandonedWrites>,
@@ -68,6 +64,7 @@ struct AbandonedWrites {
     blocked: Vec<Waiter>,
 }
 
+#[derive(Clone, Copy)]
 struct Waiter {
     connection: ConnectionId,
     request: Request,
@@ -149,6 +146,10 @@ impl Permit {
 }
 
 impl Admission {
+    pub(super) fn new(lane: Lane, pool: Pool) -> Admission {
+        Admission { memory_budget: MemoryBudget::new(lane, pool), ..Admission::default() }
+    }
+
     /// Returns a permit, or else queues the request for one. `last_admitted` is when its connection
     /// last got one.
     pub(super) fn ask(
@@ -160,10 +161,12 @@ impl Admission {
         last_admitted: Instant,
     ) -> Option<Permit> {
         let request = Request::new(address, demand);
-        if self.allows(now, request) {
-            return Some(self.issue(now, request));
-        }
         let at_head = last_admitted.max(request.since);
+        if self.allows(now, request)
+            && let Some(permit) = self.issue(now, request, at_head)
+        {
+            return Some(permit);
+        }
         self.enqueue(now, Waiter { connection, request, at_head });
         None
     }
@@ -215,15 +218,18 @@ impl Admission {
     pub(super) fn advance(&mut self, now: Instant, permits: &mut Vec<(ConnectionId, Permit)>) {
         (0..self.queues.len()).for_each(|queue| self.offer_next(now, queue));
         while let Some(Reverse((_, queue))) = self.due.pop() {
-            // Another flow may have taken the memory meanwhile.
             let Some(place) = self.next_in(now, queue) else { continue };
-            let waiter = self.queues[queue].remove(place).expect("it has just been found");
-            match self.is_blocked(waiter.request) {
-                true => self.enqueue(now, waiter),
-                false => permits.push((waiter.connection, self.issue(now, waiter.request))),
+            let waiter @ Waiter { connection, request, at_head } = self.queues[queue][place];
+            if self.is_blocked(request) {
+                self.enqueue(now, waiter);
+            } else {
+                let Some(permit) = self.issue(now, request, at_head) else { continue };
+                permits.push((connection, permit));
             }
+            self.queues[queue].remove(place);
             self.offer_next(now, queue);
         }
+        self.memory_budget.post_waiters();
     }
 
     fn offer_next(&mut self, now: Instant, queue: usize) {
@@ -232,13 +238,12 @@ impl Admission {
         }
     }
 
-    /// The place of the request whose turn it is, if there is room for it.
+    /// The place of the request whose turn it is, if its flow has room for it.
     fn next_in(&self, now: Instant, queue: usize) -> Option<usize> {
         let (key, queue) = self.queues.get_index(queue)?;
         let flow =
             self.flows.get(key).filter(|it| self.resuming || it.inflight_limit.has_room())?;
-        let place = queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))?;
-        self.memory_budget.has_room(key.group, queue[place].request.bytes).then_some(place)
+        queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))
     }
 
     fn flow_of(&mut self, request: Request) -> &mut FlowState {
@@ -249,28 +254,30 @@ impl Admission {
         request.writes && self.abandoned_writes.contains_key(&request.address.volume)
     }
 
-    fn allows(&self, now: Instant, request @ Request { address, bytes, .. }: Request) -> bool {
+    fn allows(&self, now: Instant, request: Request) -> bool {
         !self.is_blocked(request)
-            && self.memory_budget.has_room(address.group, bytes)
             && (self.resuming
                 || self.flows.get(&request.flow_key()).is_none_or(|it| it.has_room(now, request)))
     }
 
-    fn issue(&mut self, now: Instant, request: Request) -> Permit {
-        self.memory_budget.take(request.address.group, request.bytes);
+    /// Returns none if there is no memory for the request.
+    fn issue(&mut self, now: Instant, request: Request, at_head: Instant) -> Option<Permit> {
+        if !self.memory_budget.try_take(request.address.group, request.bytes, at_head) {
+            return None;
+        }
         let flow = self.flow_of(request);
         let admitted = flow.inflight_limit.take(now, request.bytes);
         flow.aging.see(now, request.since);
-        Permit { request, admitted, abandoned: false, is_set_aside: false }
+        Some(Permit { request, admitted, abandoned: false, is_set_aside: false })
     }
 
     /// Lets other requests have this one's share of the limits, unless too much is set aside already.
     pub(super) fn set_aside(&mut self, permit: &mut Permit) {
         let request = permit.request;
-        if !permit.is_set_aside && self.set_aside + request.bytes <= SET_ASIDE_MAX {
+        if !permit.is_set_aside
+            && self.memory_budget.try_set_aside(request.address.group, request.bytes)
+        {
             permit.is_set_aside = true;
-            self.set_aside += request.bytes;
-            self.memory_budget.release(request.address.group, request.bytes);
             self.flow_of(request).inflight_limit.set_aside(request.bytes);
         }
     }
@@ -279,8 +286,7 @@ impl Admission {
     pub(super) fn take_back(&mut self, permit: &mut Permit) {
         let request = permit.request;
         if std::mem::take(&mut permit.is_set_aside) {
-            self.set_aside -= request.bytes;
-            self.memory_budget.take(request.address.group, request.bytes);
+            self.memory_budget.take_back(request.address.group, request.bytes);
             self.flow_of(request).inflight_limit.take_back(request.bytes);
         }
     }
@@ -298,7 +304,7 @@ impl Admission {
         let Permit { request, mut admitted, abandoned, is_set_aside } = permit;
         admitted.peer_wait = peer_wait;
         if is_set_aside {
-            self.set_aside -= request.bytes;
+            self.memory_budget.drop_set_aside(request.bytes);
         } else {
             self.memory_budget.release(request.address.group, request.bytes);
             let FlowState { inflight_limit, queue_timeout, .. } = self.flow_of(request);

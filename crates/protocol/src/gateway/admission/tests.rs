@@ -1,3 +1,4 @@
+use super::memory_budget::SET_ASIDE_MAX;
 use super::*;
 
 /// Bytes, and whether it writes.
@@ -118,15 +119,20 @@ fn a_write_that_is_set_aside_leaves_its_room_to_others_up_to_a_bound() {
     let request = permits[0].request;
     admission.set_aside(&mut permits[0]);
     admission.take_back(&mut permits[0]);
-    assert!(!admission.allows(NOW, request));
+    let another = |admission: &mut Admission| admission.try_now(10, (request.bytes, true));
+    assert!(another(&mut admission).is_none());
     admission.set_aside(&mut permits[0]);
-    while admission.allows(NOW, request) {
-        permits.push(admission.issue(NOW, request));
+    while let Some(permit) = another(&mut admission) {
+        permits.push(permit);
         permits.iter_mut().for_each(|permit| admission.set_aside(permit));
     }
     assert_eq!(permits.len() as u64, SET_ASIDE_MAX / request.bytes + 1);
     permits.into_iter().for_each(|permit| admission.finish(permit));
-    assert!(admission.allows(NOW, request) && admission.set_aside == 0);
+    for _ in 0..SET_ASIDE_MAX / request.bytes {
+        let mut permit = another(&mut admission).unwrap();
+        admission.set_aside(&mut permit);
+        assert!(permit.is_set_aside);
+    }
 }
 
 #[test]

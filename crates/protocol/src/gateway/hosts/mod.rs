@@ -26,7 +26,7 @@ use self::connection::Connection;
 use self::greeting::Greeting;
 use self::paths::Turn;
 use self::shared::Shared;
-use super::admission::Permit;
+use super::admission::{Admission, Permit};
 use super::interface::{ConnectionId, Demand, Handshake, HostEffect, HostEvent};
 use super::router::{Command, RouterInput};
 use super::{Tag, VolumeAddress};
@@ -62,9 +62,9 @@ fn description(outcome: Outcome) -> Description {
 }
 
 impl Hosts {
-    pub(super) fn new(seed: u64) -> Hosts {
+    pub(super) fn new(seed: u64, admission: Admission) -> Hosts {
         let (greetings, connections, permits) = Default::default();
-        Hosts { greetings, connections, shared: Shared::new(seed), permits }
+        Hosts { greetings, connections, shared: Shared::new(seed, admission), permits }
     }
 
     pub(super) fn handle(&mut self, now: Instant, id: ConnectionId, event: HostEvent) {

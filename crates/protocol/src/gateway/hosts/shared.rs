@@ -51,11 +51,11 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub(super) fn new(seed: u64) -> Shared {
+    pub(super) fn new(seed: u64, admission: Admission) -> Shared {
         Shared {
             rng: Rng::new(seed),
             volumes: Map::default(),
-            admission: Admission::default(),
+            admission,
             running: Running::default(),
             calls: Calls::default(),
             paths: Paths::default(),

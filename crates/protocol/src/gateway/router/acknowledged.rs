@@ -1,10 +1,10 @@
 //! How far a gateway has had writes acknowledged, which its driver keeps on disk.
 //!
 //! The point shows a member that its disk has gone back, even if the witness's has too. So a commit is
-//! held until the driver has answered a save that covers it. One save is under way at a time, and the
-//! next covers all the commits that have arrived meanwhile.
+//! held until the driver has answered a save that covers it. A save begins at once, unless
+//! [`SAVES_MAX`] are under way. The driver answers them in order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::ShardId;
@@ -15,7 +15,11 @@ use crate::types::ids::{GroupId, NodeId, Peer, ShardIndex};
 use crate::types::layout::Placement;
 use crate::types::position::RequestId;
 use crate::types::time::Instant;
+use crate::util::tables::Set;
 use crate::wire::message::GroupMessage;
+
+/// The most saves that are under way at a time.
+const SAVES_MAX: usize = 4;
 
 /// The furthest write of each shard that a gateway has had acknowledged, and by which node.
 pub type Acknowledged = BTreeMap<(GroupId, ShardIndex), (LogPoint, NodeId)>;
@@ -39,13 +43,13 @@ pub(super) struct SavedPoints {
     /// What the driver has been told to save.
     pub(super) all: Acknowledged,
     /// The shards whose points may differ from those.
-    changed: BTreeSet<ShardId>,
+    changed: Set<ShardId>,
     /// The groups that have been seen to lose their last volume. Their points go with the next save.
     /// Nothing is known of a group that no host has used in this run, so its points stay.
     emptied: BTreeSet<GroupId>,
-    /// The commits that the save under way covers, and those that wait for the next. The driver's
+    /// The commits that each save under way covers, and those that wait for the next. The driver's
     /// bound on requests bounds both.
-    saving: Option<Vec<Commit>>,
+    saving: VecDeque<Vec<Commit>>,
     unsaved: Vec<Commit>,
     /// The shards whose points an earlier run has saved. Any other is in use, and tells its copies itself.
     inherited: BTreeSet<ShardId>,
@@ -106,13 +110,13 @@ impl SavedPoints {
         self.changed.insert(shard);
     }
 
-    /// Returns what the driver is to save, unless a save is under way or nothing waits for one.
+    /// Returns what the driver is to save, unless too many saves are under way or nothing waits for one.
     pub(super) fn start_save(&mut self, shards: &mut Shards) -> Option<PointChanges> {
-        if self.saving.is_some() || self.changed.is_empty() {
+        if self.saving.len() == SAVES_MAX || self.changed.is_empty() {
             return None;
         }
         let mut changes = PointChanges::new();
-        for id in std::mem::take(&mut self.changed) {
+        for id in self.changed.drain(..) {
             if let Some(point) = shards.get_mut(id).and_then(|shard| shard.acknowledged())
                 && self.all.insert(id, point) != Some(point)
             {
@@ -126,12 +130,12 @@ impl SavedPoints {
             let of_group = (group, ShardIndex(0))..=(group, ShardIndex(u16::MAX));
             changes.extend(self.all.extract_if(of_group, |_, _| true).map(|(id, _)| (id, None)));
         }
-        self.saving = Some(std::mem::take(&mut self.unsaved));
+        self.saving.push_back(std::mem::take(&mut self.unsaved));
         Some(changes)
     }
 
-    /// Returns the commits that the save has covered.
+    /// Returns the commits that the oldest save has covered.
     pub(super) fn finish_save(&mut self) -> Vec<Commit> {
-        self.saving.take().expect("the driver answers each save once")
+        self.saving.pop_front().expect("the driver answers each save once")
     }
 }

@@ -22,6 +22,7 @@ mod shard;
 mod shards;
 #[cfg(test)]
 mod tests;
+mod timelines;
 mod timeout_scan;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,7 @@ use self::job::Jobs;
 pub use self::shard::SEND_DEADLINE;
 use self::shard::{Context, SendOutcome, Shard, WindowWait};
 use self::shards::Shards;
+pub(super) use self::timelines::Timelines;
 use self::timeout_scan::TimeoutScan;
 use super::{Saved, Tag, VolumeAddress};
 use crate::connections::{Change, Connections, Heard};
@@ -122,7 +124,7 @@ pub enum RouterInput {
     Confirmed(Tag, WriterStamp),
     /// The host still waits for this write.
     HostChecked(Tag),
-    /// The driver has carried out the last [`RouterOutput::SavePoints`], or waits no longer for its disk.
+    /// The driver has carried out the oldest unanswered [`RouterOutput::SavePoints`], or waits no longer for its disk.
     PointsSaved,
 }
 
@@ -191,6 +193,7 @@ impl Router {
             connections: Connections::new(now),
             windows: BTreeMap::new(),
             removed: BTreeSet::new(),
+            timelines: Timelines::default(),
         };
         Router {
             context,
@@ -206,6 +209,11 @@ impl Router {
             ready: ReadyQueue::default(),
             blocked: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn sharing(mut self, timelines: Timelines) -> Router {
+        self.context.timelines = timelines;
+        self
     }
 
     /// Whether the process has just resumed from a pause. While this holds, the driver should
@@ -268,7 +276,7 @@ impl Router {
                 // A promotion may have given the write up. None becomes active within a lease of the
                 // survivor's end, but a reply can wait for longer in the socket of a paused gateway.
                 let reply = match reply {
-                    Reply::Committed(point) if Some(point.timeline) < timeline => {
+                    Reply::Committed(point) if point.timeline < timeline => {
                         Reply::Failed(Failure::Unavailable)
                     }
                     Reply::Committed(_) if !is_leased => Reply::Retry,
@@ -291,8 +299,8 @@ impl Router {
     }
 
     /// The newest timeline in which a write of the group has committed.
-    fn timeline(&mut self, group: GroupId) -> Option<Timeline> {
-        self.shards.of(group).map(|(_, shard)| shard.timeline(&self.context)).max()
+    fn timeline(&mut self, group: GroupId) -> Timeline {
+        self.context.timelines.newest(group, &self.context.removed)
     }
 
     fn release_commit(&mut self, now: Instant, commit: Commit) {
@@ -320,7 +328,10 @@ impl Router {
                     connections.release(now, Peer::Node(node));
                 }
             }
-            RouterInput::Removed(nodes) => self.context.removed = nodes,
+            RouterInput::Removed(nodes) => {
+                self.context.removed = nodes;
+                self.context.timelines.reconsider();
+            }
             RouterInput::Request(tag, address, command, waited) => {
                 let id = (address.group, address.shard);
                 let shard = self.shards.get_or_insert_with(id, || {
@@ -329,7 +340,7 @@ impl Router {
                     self.cuts.watch(id);
                     let mut shard = Shard::new(now, id, self.cuts.all.get(&id).copied());
                     if let Some(&(point, node)) = self.points.all.get(&id) {
-                        shard.note_commit(point, node);
+                        shard.note_commit(&self.context, point, node);
                     }
                     shard.set_placements(
                         now,

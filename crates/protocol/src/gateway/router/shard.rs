@@ -8,6 +8,7 @@ use twox_hash::XxHash3_64;
 
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
+use super::timelines::Timelines;
 use super::{Command, ShardId};
 use crate::connections::Connections;
 use crate::log::reservations::Reservation;
@@ -76,6 +77,7 @@ pub(super) struct Context {
     pub(super) connections: Connections,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
     pub(super) removed: BTreeSet<NodeId>,
+    pub(super) timelines: Timelines,
 }
 
 impl Context {
@@ -292,20 +294,17 @@ impl Shard {
         self.commits.iter().map(|(node, point)| (*point, node)).max()
     }
 
-    pub(super) fn note_commit(&mut self, point: LogPoint, node: NodeId) {
-        let furthest = self.commits.get_or_insert_with(node, || point);
+    pub(super) fn note_commit(&mut self, context: &Context, point: LogPoint, node: NodeId) {
+        let furthest = self.commits.get_or_insert_with(node, LogPoint::default);
+        if point.timeline > furthest.timeline {
+            context.timelines.note(self.group, node, point.timeline);
+        }
         *furthest = point.max(*furthest);
     }
 
     fn forget_commits_of(&mut self, removed: &BTreeSet<NodeId>) {
-        let nodes = Vec::from_iter(self.commits.keys().filter(|node| removed.contains(node)));
+        let nodes = Vec::from_iter(self.commits.keys().filter(|it| removed.contains(&it.disk())));
         nodes.into_iter().for_each(|node| self.commits.remove(node));
-    }
-
-    /// The newest timeline in which a write has been acknowledged by a node that has not been removed.
-    pub(super) fn timeline(&self, context: &Context) -> Timeline {
-        let commits = self.commits.iter().filter(|(node, _)| !context.removed.contains(node));
-        commits.map(|(_, point)| point.timeline).max().unwrap_or_default()
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -696,7 +695,7 @@ impl Shard {
             }
             Reply::Committed(point) => {
                 self.forget_commits_of(&context.removed);
-                self.note_commit(point, from);
+                self.note_commit(context, point, from);
                 return Some(Commit {
                     shard: (self.group, self.index),
                     request: id,
@@ -777,11 +776,11 @@ impl Shard {
         now: Instant,
         jobs: &mut Jobs,
         commit: Commit,
-        newest: Option<Timeline>,
+        newest: Timeline,
     ) {
         let id = commit.request;
         let Some(pending) = self.pending.get(&id).filter(|it| it.failure.is_none()) else { return };
-        if Some(commit.timeline) < newest {
+        if commit.timeline < newest {
             self.fail(now, jobs, id, Failure::Unavailable);
         } else if now >= commit.leased_until {
             self.requeue(id);

@@ -1,5 +1,7 @@
 //! A gateway whose two nodes are scripted by the test.
 
+use std::collections::VecDeque;
+
 use super::*;
 use crate::log::{Applied, Entry, FenceUpdate, Log};
 use crate::types::config::{LogPoint, Timeline};
@@ -42,8 +44,8 @@ struct Fixture {
     /// How many promotions the timeline of each next commit has had. After these it has had none.
     promotions: Vec<u32>,
     saved: Acknowledged,
-    /// The save that the gateway has asked for, and whether it is kept waiting.
-    saving: Option<PointChanges>,
+    /// The saves that the gateway has asked for, and whether they are kept waiting.
+    saving: VecDeque<PointChanges>,
     holds_saves: bool,
 }
 
@@ -71,7 +73,7 @@ impl Fixture {
             host_checks: 0,
             promotions: Vec::new(),
             saved: Acknowledged::new(),
-            saving: None,
+            saving: VecDeque::new(),
             holds_saves: false,
         };
         fixture.apply(Entry::Resize { volume: VolumeId(0), size: 1 << 20 });
@@ -139,7 +141,7 @@ impl Fixture {
                 Effect::Local(RouterOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
                 Effect::Local(RouterOutput::CheckHost(_)) => self.host_checks += 1,
                 Effect::Local(RouterOutput::SavePoints(changes)) => {
-                    assert!(self.saving.replace(changes).is_none(), "two saves are under way");
+                    self.saving.push_back(changes);
                 }
                 Effect::Send(Peer::Node(NodeId(node)), message) => {
                     self.deliver(node as usize, Event::Message(GATEWAY, message));
@@ -155,7 +157,7 @@ impl Fixture {
 
     /// Returns whether one was under way.
     fn finish_save(&mut self) -> bool {
-        let Some(changes) = self.saving.take() else { return false };
+        let Some(changes) = self.saving.pop_front() else { return false };
         for (id, point) in changes {
             match point {
                 Some(point) => self.saved.insert(id, point),
@@ -427,6 +429,20 @@ fn a_gateway_that_knows_of_a_promotion_acknowledges_no_write_of_an_older_timelin
 }
 
 #[test]
+fn no_lane_acknowledges_a_write_from_before_a_promotion_that_another_has_seen() {
+    let (mut seer, mut fresh, mut holding) = (writable(), writable(), with_held_commit());
+    for other in [&mut fresh, &mut holding] {
+        other.gateway.context.timelines = seer.gateway.context.timelines.clone();
+    }
+    seer.promotions = vec![1];
+    seer.write(1, 512);
+    assert_eq!(seer.run(IN_SYNC, 100), Some(true));
+    fresh.write(1, 512);
+    holding.holds_saves = false;
+    assert_eq!([fresh, holding].map(|mut it| it.run(IN_SYNC, 2000)), [Some(false); 2]);
+}
+
+#[test]
 fn a_timeline_is_forgotten_only_with_the_removal_of_the_node_that_named_it() {
     let mut fixture = writable();
     fixture.promotions = vec![1];
@@ -491,6 +507,7 @@ fn a_write_is_acknowledged_only_after_a_save_that_began_after_its_commit() {
     let mut fixture = with_held_commit();
     fixture.write_another();
     assert_eq!((fixture.run(IN_SYNC, 100), fixture.applied.len()), (None, 2));
+    assert_eq!(fixture.saving.len(), 2, "the second save does not wait for the first");
     for later_writes in [1, 0] {
         fixture.finish_save();
         assert_eq!(fixture.run(IN_SYNC, 100), Some(true));
@@ -498,7 +515,7 @@ fn a_write_is_acknowledged_only_after_a_save_that_began_after_its_commit() {
         assert_eq!(point.index.0 + later_writes, fixture.log.committed().index.0);
         fixture.answer = None;
     }
-    assert!(fixture.saving.is_none());
+    assert!(fixture.saving.is_empty());
 }
 
 #[test]

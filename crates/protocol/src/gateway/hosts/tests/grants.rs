@@ -82,7 +82,7 @@ fn a_frozen_holder_is_replaced_after_a_wait_and_stays_so() {
     assert_eq!(fixture.deliver(write), DONE);
     assert_eq!(fixture.write(frozen), refused(Fenced::Replaced));
 
-    fixture.hosts = Hosts::new(1);
+    fixture.hosts = Hosts::new(1, Default::default());
     let identity = fixture.process_of(frozen);
     let again = fixture.connect(identity);
     assert_eq!(fixture.write(again), refused(Fenced::Replaced));
@@ -107,7 +107,7 @@ fn only_a_read_beyond_sector_0_lets_the_holder_outrun_a_newcomer_even_across_a_r
         assert_eq!(fixture.request(destination, read_of(sector)), DONE);
         assert_eq!(fixture.write(source), DONE);
         fixture.tell(source, HostEvent::Gone { answered: true });
-        fixture.hosts = Hosts::new(1);
+        fixture.hosts = Hosts::new(1, Default::default());
         let identity = fixture.process_of(destination);
         let destination = fixture.connect(identity);
         assert_eq!(fixture.write(destination), expected);

@@ -60,7 +60,7 @@ impl Fixture {
     fn new(access: Access) -> Fixture {
         let mut fixture = Fixture {
             now: Instant(1),
-            hosts: Hosts::new(0),
+            hosts: Hosts::new(0, Default::default()),
             log: Log::default(),
             policy: FencePolicy::default(),
             sockets: Vec::new(),

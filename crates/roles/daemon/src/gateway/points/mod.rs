@@ -1,11 +1,17 @@
 //! Keeps on disk how far the gateway has had writes acknowledged, before it answers their hosts.
 //!
-//! One thread writes the points, after which they outlive a crash of the process. Another syncs them,
-//! after which they outlive a loss of power. A save waits for the sync. If that is slow it waits only for
-//! the write, and if that is slow too it waits for nothing: see [`Patience`]. The threads go on, and
-//! catch up when they can. `journal/bugs/L12-gateway-forgets-its-last-second.md` weighs the designs.
+//! A lane's `saves` append the points to its `ring`, on a `device` that needs no other thread. They are
+//! folded from there into the `table`, which all lanes share, and which a lane without a ring waits for.
+//!
+//! One thread writes the table, after which its points outlive a crash of the process. Another syncs it,
+//! after which they outlive a loss of power. A save waits for the append or the sync. If that is slow it waits
+//! only for the write, and if that is slow too it waits for nothing: see [`Patience`]. The threads go on,
+//! and catch up when they can.
 
+mod device;
 mod patience;
+mod ring;
+mod saves;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,9 +27,13 @@ use std::thread;
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 use twinsite_protocol::gateway::{Acknowledged, PointChanges};
 
+pub(super) use self::device::create as create_ring;
 use self::patience::Patience;
+pub(super) use self::saves::{Ended, Saves};
 use self::table::Table;
 use crate::checksummed;
 
@@ -62,6 +72,11 @@ struct Shared<D> {
     wake_syncer: SyncSender<()>,
 }
 
+/// The rings that earlier runs have left.
+pub(super) struct OldRings(Vec<PathBuf>);
+
+/// A handle on the table. Each has its own patience.
+#[derive(Clone)]
 pub(super) struct PointsFile {
     state: Arc<Mutex<State>>,
     wake_writer: SyncSender<()>,
@@ -70,22 +85,26 @@ pub(super) struct PointsFile {
 }
 
 impl PointsFile {
-    /// Returns the points of earlier runs too. A file that is missing or unreadable has none.
-    pub(super) fn open(dir: &Path) -> io::Result<(PointsFile, Acknowledged)> {
+    /// Returns what earlier runs have left too. A file that is missing or unreadable has no points.
+    pub(super) fn open(dir: &Path) -> io::Result<(PointsFile, Acknowledged, OldRings)> {
         let path = dir.join(FILE);
-        let bytes = checksummed::with_retries(|| fs::read(&path)).unwrap_or_else(|error| {
-            if error.kind() != io::ErrorKind::NotFound {
-                tracing::warn!(%error, "ignored {}", path.display());
-            }
-            Vec::new()
-        });
-        let (table, points) = Table::decode(bytes).map_err(|unknown| unknown.at(&path))?;
+        let (mut table, mut points) = Table::decode(read(&path)).map_err(|it| it.at(&path))?;
         if table.damaged_slots > 0 {
             let slots = table.damaged_slots;
             tracing::warn!(slots, "ignored the damaged slots of {}", path.display());
         }
+        let files = checksummed::with_retries(|| dir.read_dir()?.collect::<io::Result<Vec<_>>>())?;
+        let rings = files.iter().filter(|it| it.file_name().to_string_lossy().starts_with(device::PREFIX));
+        let rings = Vec::from_iter(rings.map(fs::DirEntry::path));
+        for path in &rings {
+            let mut changes = ring::replay(&read(path)).map_err(|it| it.at(path))?;
+            // The table is the newer if the ring was given up.
+            changes.retain(|(id, point)| points.get(id) < point.as_ref());
+            points.extend(changes.iter().filter_map(|&(id, point)| Some((id, point?))));
+            table.apply(changes);
+        }
         let disk = RealDisk { dir: dir.into(), file: Mutex::default() };
-        Ok((PointsFile::start(table, disk)?, points))
+        Ok((PointsFile::start(table, disk)?, points, OldRings(rings)))
     }
 
     /// The threads run until the process ends.
@@ -107,11 +126,20 @@ impl PointsFile {
         Ok(file)
     }
 
-    /// Returns once these changes and all earlier ones are durable, or the disk has taken too long.
-    pub(super) async fn save(&mut self, changes: PointChanges) {
-        let save = self.begin_save(changes);
-        if !self.synced.wait_for(save).await {
-            self.written.wait_for(save).await;
+    /// Waits until `save` and all earlier ones are durable, and returns whether the disk was in time.
+    async fn wait_for(&mut self, save: u64, began: Instant) -> bool {
+        let is_synced = self.synced.wait_for(save, began).await;
+        if !is_synced {
+            self.written.wait_for(save, Instant::now()).await;
+        }
+        is_synced
+    }
+
+    /// Deletes the rings once the table has their points.
+    pub(super) async fn absorb(mut self, OldRings(paths): OldRings) {
+        if !paths.is_empty() {
+            self.synced.until_done(self.begin_save(Vec::new())).await;
+            let _ = spawn_blocking(|| paths.into_iter().try_for_each(fs::remove_file)).await;
         }
     }
 
@@ -178,6 +206,15 @@ impl<D: Disk> Shared<D> {
         let Some(save) = lock(&self.state).written else { return Ok(None) };
         self.disk.sync().map(|()| Some(save))
     }
+}
+
+fn read(path: &Path) -> Vec<u8> {
+    checksummed::with_retries(|| fs::read(path)).unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            tracing::warn!(%error, "ignored {}", path.display());
+        }
+        Vec::new()
+    })
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 /// A wait of this length is always allowed.
 pub(super) const FREE_WAIT: Duration = Duration::from_millis(10);
@@ -18,6 +18,7 @@ const REFILL_DIVISOR: u32 = 10;
 const WARNING_PERIOD: Duration = Duration::from_secs(60);
 
 /// Waits for one step of each save: for the write, or for the sync.
+#[derive(Clone)]
 pub(super) struct Patience {
     /// The number of the last save that has taken the step.
     done: watch::Receiver<u64>,
@@ -42,17 +43,33 @@ impl Patience {
         }
     }
 
-    /// Returns whether `save` has taken the step in time.
-    pub(super) async fn wait_for(&mut self, save: u64) -> bool {
-        let began = Instant::now();
-        let refill = (began - std::mem::replace(&mut self.refilled_at, began)) / REFILL_DIVISOR;
+    /// Waits for a step that `began` then, unless it takes too long.
+    pub(super) async fn spend_on<T>(&mut self, step: impl Future<Output = T>, began: Instant) -> Option<T> {
+        let now = Instant::now();
+        let refill = (now - std::mem::replace(&mut self.refilled_at, now)) / REFILL_DIVISOR;
         self.credit = CREDIT_MAX.min(self.credit + refill);
-        if *self.done.borrow() >= self.overdue {
-            let _ = timeout(FREE_WAIT + self.credit, self.done.wait_for(|it| *it >= save)).await;
-            self.credit = self.credit.saturating_sub(began.elapsed().saturating_sub(FREE_WAIT));
-            self.overdue = save;
+        let free_until = now.max(began + FREE_WAIT);
+        let outcome = timeout_at(free_until + self.credit, step).await;
+        self.credit = self.credit.saturating_sub(free_until.elapsed());
+        outcome.ok()
+    }
+
+    /// Nothing more is waited for until `save` has taken the step.
+    pub(super) fn give_up(&mut self, save: u64) {
+        self.overdue = save;
+    }
+
+    pub(super) fn done(&self) -> u64 {
+        *self.done.borrow()
+    }
+
+    /// Returns whether `save` has taken the step in time.
+    pub(super) async fn wait_for(&mut self, save: u64, began: Instant) -> bool {
+        if self.done() >= self.overdue {
+            self.spend_on(self.done.clone().wait_for(|it| *it >= save), began).await;
+            self.give_up(save);
         }
-        let is_done = *self.done.borrow() >= save;
+        let is_done = self.done() >= save;
         if !is_done && began >= self.next_warning {
             self.next_warning = began + WARNING_PERIOD;
             tracing::warn!("{}", self.warning);
@@ -60,7 +77,6 @@ impl Patience {
         is_done
     }
 
-    #[cfg(test)]
     pub(super) async fn until_done(&mut self, save: u64) {
         self.done.wait_for(|it| *it >= save).await.expect("the thread runs");
     }

@@ -17,7 +17,7 @@ const COPY_LEN: usize = 64;
 const SLOT_LEN: usize = 2 * COPY_LEN;
 const PAGE_LEN: usize = 4096;
 
-type ShardId = (GroupId, ShardIndex);
+pub(super) type ShardId = (GroupId, ShardIndex);
 type Entry = (ShardId, (LogPoint, NodeId));
 
 #[derive(Default)]

@@ -1,5 +1,7 @@
 //! The clock is paused. It moves when every task is idle, unless a [`StoppedClock`] exists.
 
+mod rings;
+
 use std::collections::BTreeMap;
 use std::sync::Condvar;
 
@@ -63,6 +65,12 @@ impl FakeDisk {
 
     fn after_a_loss_of_power(&self) -> Acknowledged {
         decode(lock(&self.0.0).durable.clone()).1
+    }
+}
+
+impl PointsFile {
+    async fn save(&mut self, changes: PointChanges) {
+        self.wait_for(self.begin_save(changes), Instant::now()).await;
     }
 }
 
@@ -208,7 +216,7 @@ async fn write_for_a_minute(step_millis: impl Fn(u64) -> u64 + Send + 'static) -
         sleep(Duration::from_millis(2)).await;
         saves += 1;
         asked.send_replace(saves);
-        missed += u64::from(!patience.wait_for(saves).await);
+        missed += u64::from(!patience.wait_for(saves, Instant::now()).await);
     }
     (saves, missed)
 }
@@ -286,7 +294,7 @@ fn of_two_slots_of_one_shard_the_further_counts() {
 async fn a_real_file_keeps_the_points_of_earlier_runs_and_is_made_again_if_it_is_deleted() {
     let (_clock, dir) = (stop_clock(), tempfile::tempdir().unwrap());
     for group in 0..3 {
-        let (mut file, found) = PointsFile::open(dir.path()).unwrap();
+        let (mut file, found, _) = PointsFile::open(dir.path()).unwrap();
         assert_eq!(found, points(0..group, 2));
         file.save(changes(&points([group], 1))).await;
         if group == 1 {

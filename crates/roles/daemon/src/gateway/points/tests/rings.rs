@@ -1,0 +1,221 @@
+//! A lane's saves, on a ring with faults and on real ones.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::task::{Context, Poll};
+
+use super::super::device::Device;
+use super::super::ring::Cursor;
+use super::super::saves::RENEWAL_PAUSE;
+use super::*;
+
+/// It has the faults of writes, and takes a lap of eight appends.
+struct FakeRing(FakeDisk, VecDeque<(u64, Vec<u8>)>);
+
+impl Device for FakeRing {
+    fn sector(&self) -> usize {
+        ring::LEN / 8
+    }
+
+    fn append(&mut self, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+        self.1.push_back((offset, bytes.into()));
+        Ok(false)
+    }
+
+    fn poll_oldest(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut contents = lock(&self.0.0.0);
+        if contents.fault == Some(Fault::HungWrite) {
+            return Poll::Pending;
+        }
+        let (offset, bytes) = self.1.pop_front().unwrap();
+        contents.check(Fault::FailedWrite)?;
+        put(&mut contents.durable, offset, &bytes);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for FakeRing {
+    fn drop(&mut self) {
+        lock(&self.0.0.0).durable.clear();
+    }
+}
+
+struct Lane {
+    saves: Saves,
+    ended: RefCell<VecDeque<Ended>>,
+    table: FakeDisk,
+    ring: FakeDisk,
+}
+
+impl Lane {
+    fn new((table, file): (FakeDisk, PointsFile)) -> Lane {
+        Lane { saves: Saves::new(file), ended: RefCell::default(), table, ring: FakeDisk::default() }
+    }
+
+    async fn run(
+        &self,
+        create: impl Fn() -> io::Result<Box<dyn Device>> + Clone + Send + 'static,
+        test: impl Future<Output = ()>,
+    ) {
+        let _clock = stop_clock();
+        tokio::select! {
+            biased;
+            () = self.saves.follow(|it| self.ended.borrow_mut().push_back(it)) => {}
+            () = self.saves.keep_ring(create) => {}
+            () = test => {}
+        }
+    }
+
+    /// Returns whether the save was durable. The clock moves only by `wait`.
+    async fn save(&self, points: &Acknowledged, wait: Duration) -> bool {
+        if self.saves.begin(&changes(points)) {
+            return true;
+        }
+        yield_now().await;
+        advance(wait).await;
+        until(|| !self.ended.borrow().is_empty()).await;
+        self.ended.borrow_mut().pop_front().unwrap().is_durable
+    }
+
+    async fn save_until(&self, has_ring: impl Fn() -> bool) {
+        let deadline = std::time::Instant::now() + Duration::from_secs(120);
+        while !has_ring() {
+            assert!(std::time::Instant::now() < deadline, "no save has gone to a ring");
+            self.save(&points([0], 1), Duration::ZERO).await;
+            advance(RENEWAL_PAUSE).await;
+        }
+        yield_now().await;
+    }
+
+    fn has_ring(&self) -> bool {
+        !lock(&self.ring.0.0).durable.is_empty()
+    }
+
+    fn after_a_loss_of_power(&self) -> Acknowledged {
+        let appended = ring::replay(&lock(&self.ring.0.0).durable).unwrap();
+        let mut all = self.table.after_a_loss_of_power();
+        all.extend(appended.into_iter().map(|(id, point)| (id, point.unwrap())));
+        all
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let deadline = std::time::Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(std::time::Instant::now() < deadline, "the lane has not got there");
+        yield_now().await;
+    }
+}
+
+async fn with_ring(test: impl AsyncFnOnce(&Lane)) {
+    let lane = Lane::new(FakeDisk::start(None));
+    let ring = lane.ring.clone();
+    let create = move || Ok(Box::new(FakeRing(ring.clone(), VecDeque::new())) as _);
+    let test = async {
+        lane.save_until(|| lane.has_ring()).await;
+        test(&lane).await;
+    };
+    lane.run(create, test).await;
+}
+
+const TOO_LONG: Duration = Duration::from_millis(211);
+
+#[tokio::test(start_paused = true)]
+async fn a_save_waits_only_for_the_ring_which_keeps_whatever_the_table_lacks() {
+    with_ring(async |lane| {
+        lane.table.set(Some(Fault::HungSync));
+        for group in 1..8 {
+            assert!(lane.save(&points([group], 1), Duration::ZERO).await);
+            assert_eq!(lane.after_a_loss_of_power(), points(0..=group, 1));
+        }
+        assert!(!lane.save(&points([8], 1), TOO_LONG).await, "the ring is full");
+        advance(RENEWAL_PAUSE).await;
+        assert!(!lane.save(&points([9], 1), Duration::ZERO).await);
+        assert_eq!(lane.after_a_loss_of_power(), points(0..8, 1));
+        assert_eq!(lane.table.after_a_crash(), points(0..10, 1));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_point_is_lost_over_many_laps() {
+    with_ring(async |lane| {
+        for group in 1..50 {
+            assert!(lane.save(&points([group], 1), Duration::ZERO).await);
+            assert_eq!(lane.after_a_loss_of_power(), points(0..=group, 1));
+            until(|| lane.table.after_a_loss_of_power().len() as u128 + 3 > group).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_table_stands_in_for_a_ring_that_fails_or_hangs_until_there_is_another() {
+    for (fault, wait) in [(Fault::FailedWrite, Duration::ZERO), (Fault::HungWrite, TOO_LONG)] {
+        with_ring(async |lane| {
+            lane.ring.set(Some(fault));
+            lane.table.set((fault == Fault::HungWrite).then_some(Fault::HungSync));
+            for (group, wait) in [(1, wait), (2, Duration::ZERO)] {
+                let is_durable = lane.save(&points([group], 1), wait).await;
+                assert_eq!(is_durable, fault == Fault::FailedWrite);
+                assert_eq!(is_durable, lane.after_a_loss_of_power() == points(0..=group, 1));
+                assert_eq!(lane.table.after_a_crash(), points(0..=group, 1));
+            }
+            [&lane.ring, &lane.table].into_iter().for_each(|disk| disk.set(None));
+            lane.save_until(|| !lane.has_ring()).await;
+            lane.save_until(|| lane.has_ring()).await;
+            assert_eq!(lane.after_a_loss_of_power(), points(0..3, 1));
+        })
+        .await;
+    }
+}
+
+fn rings_in(dir: &Path) -> Vec<PathBuf> {
+    let paths = dir.read_dir().unwrap().map(|it| it.unwrap().path());
+    paths.filter(|it| it.to_str().unwrap().contains(device::PREFIX)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn real_rings_outlive_a_crash_and_go_once_the_table_has_their_points() {
+    let on_disk = std::env::current_exe().unwrap().with_file_name("");
+    for (place, is_deleted) in [Path::new("/dev/shm"), &on_disk].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let folder = tempfile::tempdir_in(place).unwrap();
+        let (dir, path) = (folder.path(), folder.path().to_owned());
+        let lane = Lane::new((FakeDisk::default(), PointsFile::open(dir).unwrap().0));
+        let is_used = |ring: &PathBuf| fs::read(ring).unwrap().starts_with(b"ring");
+        let test = async {
+            lane.save_until(|| rings_in(dir).iter().any(is_used)).await;
+            if is_deleted {
+                fs::remove_file(&rings_in(dir)[0]).unwrap();
+            }
+            assert!(lane.save(&points(0..100, 2), Duration::ZERO).await);
+            let in_table = || decode(fs::read(dir.join(FILE)).unwrap()).1;
+            assert_eq!(in_table() == points(0..100, 2), is_deleted);
+            let (file, found, rings) = PointsFile::open(dir).unwrap();
+            file.absorb(rings).await;
+            assert_eq!([found, in_table()], [(); 2].map(|()| points(0..100, 2)));
+            assert!(rings_in(dir).is_empty());
+        };
+        lane.run(move || create_ring(&path), test).await;
+    }
+}
+
+#[test]
+fn the_last_change_counts_unless_it_is_torn_and_an_old_lap_never_does() {
+    let (mut cursor, mut file, mut record) = (Cursor::new(512), Vec::new(), Vec::new());
+    let mut append = |cursor: &mut Cursor, file: &mut Vec<u8>, points: Acknowledged| {
+        put(file, cursor.encode(&changes(&points), &mut record).unwrap(), &record);
+    };
+    append(&mut cursor, &mut file, points([0], 9));
+    append(&mut cursor, &mut file, points([0], 2));
+    assert_eq!(ring::replay(&file).unwrap(), changes(&points([0], 2)));
+    for end in 512..file.len() {
+        let found = ring::replay(&[&file[..end], &[0xa5; 512]].concat()).unwrap();
+        assert!([9, 2].map(|index| changes(&points([0], index))).contains(&found));
+    }
+    for group in 1..3 {
+        cursor.turn();
+        append(&mut cursor, &mut file, points([group], 1));
+    }
+    assert_eq!(ring::replay(&file).unwrap(), changes(&points(1..3, 1)));
+}
