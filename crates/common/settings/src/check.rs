@@ -23,7 +23,7 @@ pub enum Problem {
     Duplicate { list: &'static str, what: &'static str, value: String },
     #[error("its `nodes` must include this node, whose id is {0}")]
     Unlisted(u32),
-    #[error("a node's id is at most {max}, and cannot be {0}", max = u32::MAX)]
+    #[error("an id is at most {max}, and cannot be {0}", max = u32::MAX)]
     LargeId(u64),
     #[error("lanes = {0} is not from 1 to {LANES_MAX}")]
     Lanes(u8),
@@ -46,9 +46,7 @@ impl Check for NodeSettings {
         split("listen", &self.listen)?;
         managers(&self.manager)?;
         nodes(&self.nodes)?;
-        if let Some(lanes) = self.lanes.filter(|lanes| !(1..=LANES_MAX).contains(lanes)) {
-            return Err(Problem::Lanes(lanes));
-        }
+        lanes(self.lanes)?;
         self.site().ok_or(Problem::Unlisted(self.id.number()))?;
         self.witnesses.first().ok_or(Problem::NoWitness)?;
         unique("witnesses", "id", self.witnesses.iter().map(|witness| witness.id.0))?;
@@ -59,6 +57,10 @@ impl Check for NodeSettings {
 
 impl Check for GatewaySettings {
     fn check(&self) -> Result<(), Problem> {
+        if self.id != self.id.process() {
+            return Err(Problem::LargeId(self.id.0));
+        }
+        lanes(self.lanes)?;
         if let Some(socket) = self.nbd_socket.as_ref().filter(|socket| socket.is_relative()) {
             return Err(Problem::RelativeSocket(socket.clone()));
         }
@@ -98,6 +100,10 @@ fn etcd(etcd: &EtcdSettings) -> Result<(), Problem> {
 
 fn managers(list: &str) -> Result<(), Problem> {
     list.split(',').try_for_each(|address| dialled("manager", address.trim()))
+}
+
+fn lanes(lanes: Option<u8>) -> Result<(), Problem> {
+    lanes.filter(|it| !(1..=LANES_MAX).contains(it)).map_or(Ok(()), |it| Err(Problem::Lanes(it)))
 }
 
 fn nodes(nodes: &[NodeEntry]) -> Result<(), Problem> {

@@ -103,6 +103,8 @@ pub struct GatewaySettings {
     pub manager: String,
     /// Off unless it is given, as [for a node](NodeSettings::metrics).
     pub metrics: Option<SocketAddr>,
+    /// How many lanes to run, if not as many as suit the cores. It may change at any start.
+    pub lanes: Option<u8>,
     /// As [for a node](NodeSettings::compress).
     pub compress: Option<bool>,
     /// Off with fewer than eight cores, as [for a node](NodeSettings::poll).

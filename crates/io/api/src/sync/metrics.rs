@@ -30,8 +30,9 @@ pub struct ProcessMetrics {
     /// therefore counts in neither of `nodes`.
     pub misses_unknown_node: bool,
     /// A node's journal syncs, each timed from handing a batch of records to the journal until it
-    /// is durable.
+    /// is durable. For a gateway, the saves of its points that have had to wait.
     pub syncs: Histogram,
+    /// Whether a node has withdrawn, or a gateway has lately stopped waiting for its disk.
     pub disk_stalled: bool,
     /// The number of arbitrations that a witness has made.
     pub arbitrations: u64,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use twinsite_api::admin::{CertificateView, GroupView, MetricsView, NodeView};
+use twinsite_api::admin::{CertificateView, GroupView, MetricsView, NodeView, RoleKind};
 
 use super::Verdict::{Failed, Ok, Unknown, Warning};
 use super::{Finding, milliseconds};
@@ -23,9 +23,19 @@ const RENEW_SOON: Duration = DAY.saturating_mul(60);
 const RENEW_NOW: Duration = DAY.saturating_mul(7);
 
 pub(super) fn sync_latency(processes: &[MetricsView]) -> Finding {
-    let stalled = some_of(processes.iter().filter(|it| it.disk_stalled).map(|it| &*it.name));
-    if !stalled.is_empty() {
-        return Failed.because(format!("The disk of {stalled} does not answer. See its log."));
+    let [nodes, gateways] = [RoleKind::Node, RoleKind::Gateway].map(|role| {
+        some_of(
+            processes.iter().filter(|it| it.disk_stalled && it.role == role).map(|it| &*it.name),
+        )
+    });
+    if !nodes.is_empty() {
+        return Failed.because(format!("The disk of {nodes} does not answer. See its log."));
+    }
+    if !gateways.is_empty() {
+        return Warning.because(format!(
+            "The disk of {gateways} is slow or failing, so writes have stopped waiting for it. After a \
+             loss of power, a rollback of both sites could go unnoticed. Put `dir` on a faster disk."
+        ));
     }
     let measured = processes.iter();
     let measured = measured.filter_map(|it| Some((it, it.sync_p50_seconds?, it.sync_p99_seconds?)));

@@ -18,6 +18,7 @@ use crate::process;
 
 /// Decides which volumes a client may use. A host may use the volumes that are attached to it. A
 /// volume that is attached to this gateway is available to all of its clients.
+#[derive(Clone)]
 pub(super) struct ExportAcl {
     pub(super) gateway: String,
     pub(super) serve_unattached: bool,

@@ -1,13 +1,14 @@
 //! `twinsite gateway`: serves volumes to hosts over NBD, and sends their requests to the nodes.
 //!
-//! A write takes these steps, all but one on the same thread:
+//! The main thread's `reception` answers a host's handshake, and gives its connection to the `lane` that
+//! owns the volume's shard. A write then takes these steps, all on that lane's thread:
 //!
 //! 1. The NBD server (`twinsite_nbd`) reads the header, and the `backend` module announces the write
 //!    to the [`Gateway`] state machine.
 //! 2. That admits it once its connection has a seat or a stamp, and there is room for it.
 //! 3. The NBD server reads the payload, and the backend passes it on.
 //! 4. [`drive`] runs the state machine, which sends the write to a node and waits for the result.
-//! 5. Two other threads write and sync the `points` at which writes have committed.
+//! 5. The lane saves the `points` at which writes have committed.
 //! 6. The backend answers the NBD request.
 //!
 //! The `directory` says which nodes hold each volume, `listen` which hosts may use it, and `records`
@@ -16,52 +17,59 @@
 mod backend;
 mod cache;
 mod directory;
+mod lane;
 mod listen;
 mod points;
+mod reception;
 mod records;
 mod saved;
 mod saver;
 mod translate;
 
 use std::cell::OnceCell;
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::rc::Rc;
 
 use tokio::sync::watch;
-use tokio::task::spawn_local;
-use twinsite_api::sync::Contact;
+use tokio::task::{JoinSet, spawn_local};
+use twinsite_api::sync::{Contact, Directory};
 use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
-use twinsite_net::{Compression, Network, Options, clock, drive};
-use twinsite_protocol::gateway::{Gateway, Saved};
+use twinsite_net::{Compression, Options, Port};
+use twinsite_protocol::gateway::{Commons, Owners, Saved};
+use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::GatewaySettings;
 use twinsite_storage::{Folder, Owner};
 
-use self::backend::NbdBackend;
+use self::backend::{Inbox, Services};
 use self::directory::Volumes;
+use self::lane::{Own, Setup};
 use self::listen::ExportAcl;
 use self::points::PointsFile;
+use self::reception::Reception;
 use self::records::Records;
 use self::saver::Saver;
 use crate::monitor::Monitor;
 use crate::{Args, checksummed, format_12, process, removals};
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let backend = Rc::new(OnceCell::new());
-    let role = serve(twinsite_settings::load(&args.config)?, args.config.clone(), backend.clone());
+    let reception = Rc::new(OnceCell::new());
+    let role =
+        serve(twinsite_settings::load(&args.config)?, args.config.clone(), reception.clone());
     process::run_with_handover(role, async {
-        if let Some(backend) = backend.get() {
-            backend.stop().await;
+        if let Some(reception) = reception.get() {
+            reception.stop().await;
         }
     })
 }
 
-/// Puts the backend in `started` before it serves any host.
+/// Puts the reception in `started` before it serves any host.
 async fn serve(
     settings: GatewaySettings,
-    file: PathBuf,
-    started: Rc<OnceCell<Rc<NbdBackend>>>,
+    settings_file: PathBuf,
+    started: Rc<OnceCell<Rc<Reception>>>,
 ) -> anyhow::Result<Infallible> {
     let role = Role::Gateway(settings.site, settings.id);
     let credential = Credential::load_as(&settings.credential, role)?;
@@ -69,7 +77,7 @@ async fn serve(
     let _folder = Folder::claim(&settings.dir, Owner::Gateway(settings.id))?;
     // Every file is read before any is written, in case one has an unknown format.
     let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
-    let (points_file, points) = PointsFile::open(&settings.dir)?;
+    let (points_file, points, old_rings) = PointsFile::open(&settings.dir)?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
     let monitor = Monitor::start(role, &settings.nodes, settings.metrics)?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
@@ -83,43 +91,53 @@ async fn serve(
         .socket()
         .map(|socket| Records::open(socket, &settings.dir, has_run_before))
         .transpose()?;
-    let revoked = revocations.subscribe();
-    let network = Network::start(Options {
+    let (revoked, count) = (revocations.subscribe(), lane::count(&settings));
+    let options = Options {
         credential,
         listener: None,
         addresses: process::node_addresses(&settings.nodes),
         compression: compression(&settings),
-        cuts_file: settings.cuts_file,
+        cuts_file: settings.cuts_file.clone(),
         revocations,
-    })?
-    .with_address_book(process::address_book(file, |now| {
-        (compression(&now), process::node_addresses(&now.nodes))
-    }));
-    tracing::info!(volumes = volumes.current().volumes.len(), "the gateway is up");
+    };
+    let ports = Port::open(options, count.get())?;
+    tracing::info!(volumes = volumes.current().volumes.len(), lanes = count, "the gateway is up");
 
-    let (saved, cuts) = (Saved { points: points.clone(), cuts }, watch::Sender::default());
-    saved::keep(&settings.dir, saved::CUTS, cuts.subscribe());
-    let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now(), saved);
-    let busy_poll = process::busy_poll(settings.poll);
-    let budgets = Limits::default().into();
-    let backend =
-        Rc::new(NbdBackend::new(gateway, cuts, volumes, acl, monitor, busy_poll, budgets));
-    started.get_or_init(|| backend.clone());
-    backend.keep_points(points_file);
-    backend.follow_groups_of(&points);
-    if let Some(records) = records.map(Rc::new) {
-        backend.keep_records(records.clone());
-        spawn_local(records.keep_swept());
+    let mut owners = Owners::new(settings.site, count);
+    let parts = deal(&mut owners, Saved { points, cuts }, &volumes.current());
+    let services = Services {
+        volumes: volumes.clone(),
+        acl: acl.clone(),
+        budgets: Limits::default().into(),
+        points: points_file.clone(),
+        cuts: watch::Sender::new(parts.iter().map(|it| it.cuts.clone()).collect()),
+    };
+    saved::keep(&settings.dir, services.cuts.subscribe());
+    spawn_local(points_file.absorb(old_rings));
+    let setup = Setup { settings, settings_file, commons: Commons::default(), services, revoked };
+    let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
+    for ((saved, port), monitor) in parts.into_iter().zip(ports).zip(monitor.split(count.get())) {
+        let (lane, (inbox, orders)) = (Lane(lanes.len() as u8), Inbox::new());
+        let (setup, own) = (setup.clone(), Own { lane, saved, port, monitor, orders });
+        failures.spawn_local(process::spawn_lane(lane, || lane::run(setup, own))?);
+        lanes.push(inbox);
     }
-    spawn_local(backend.clone().follow_directory());
-    spawn_local(backend.clone().follow_removals(revoked));
-    spawn_local(backend.clone().keep_connected(settings.site));
-    spawn_local(twinsite_nbd::accept(listener, Some(tls), backend.clone(), Limits::default()));
+
+    let records = records.map(Rc::new).inspect(|it| drop(spawn_local(it.clone().keep_swept())));
+    let reception = Rc::new(Reception { volumes, acl, records, owners: owners.into(), lanes });
+    started.get_or_init(|| reception.clone());
+    spawn_local(twinsite_nbd::accept(listener, Some(tls), reception, Limits::default()));
     // systemd then starts the guests.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot tell systemd that the gateway is up");
     }
-    match drive(backend.machine(), network, &*backend).await? {}
+    Err(failures.join_next().await.expect("there is a lane")?)
+}
+
+fn deal(owners: &mut Owners, saved: Saved, directory: &Directory) -> Vec<Saved> {
+    let listings = directory.volumes.values();
+    let groups: HashMap<_, _> = listings.map(|it| (it.address.group, &it.placements[..])).collect();
+    owners.deal(saved, |group| groups.get(&group).copied().unwrap_or_default())
 }
 
 fn compression(settings: &GatewaySettings) -> Compression {

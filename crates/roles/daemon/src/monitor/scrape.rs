@@ -35,7 +35,9 @@ impl MetricsSource for Process {
         match self.metrics_cell.latest() {
             None => Health::Unready("it is starting"),
             Some(vitals) if clock::now().since(vitals.taken_at) > STUCK_AFTER => Health::Stuck,
-            Some(vitals) if vitals.disk_stalled => Health::Unready("its disk is full or has hung"),
+            Some(vitals) if vitals.disk_stalled && matches!(self.me, Peer::Node(_)) => {
+                Health::Unready("its disk is full or has hung")
+            }
             Some(_) => Health::Ready,
         }
     }

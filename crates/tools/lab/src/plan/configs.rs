@@ -71,6 +71,7 @@ impl Configs<'_> {
             nbd_beyond_loopback: false,
             nbd_tls: NbdTls::default(),
             serve_unattached: true,
+            lanes: None,
             metrics: member.metrics(),
             manager: self.managers(member),
             compress: self.compress,

@@ -128,7 +128,8 @@ impl World {
                     self.gateway_folders.remove(&id);
                 }
                 let saved = self.gateway_folders.get(&id).cloned().unwrap_or_default();
-                let gateway = Gateway::new(id, site_of_gateway(id), seed, now, saved);
+                let gateway =
+                    Gateway::new(id, site_of_gateway(id), seed, now, saved, Default::default());
                 Program::Gateway(Box::new(Server::new(gateway)))
             }
         };

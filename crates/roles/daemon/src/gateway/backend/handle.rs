@@ -15,9 +15,11 @@ use twinsite_protocol::gateway::{
     Accepted, ConnectionId, Handshake, HostEvent, Identity, VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
+use twinsite_protocol::types::ids::Lane;
 use twinsite_protocol::types::outcome::Failure;
 
 use super::NbdBackend;
+use super::listings::listing_of;
 use super::machine::SharedMachine;
 use crate::gateway::directory::Volumes;
 
@@ -25,18 +27,20 @@ use crate::gateway::directory::Volumes;
 pub(super) type Connections = Rc<RefCell<HashMap<ConnectionId, Rc<Connection>>>>;
 
 /// Saves a process's record for as long as the process lives.
-pub(super) type Recorder =
-    Box<dyn Fn(ProcessRecord) -> Pin<Box<dyn Future<Output = io::Result<()>>>>>;
+pub(in crate::gateway) type Recorder =
+    Box<dyn Fn(ProcessRecord) -> Pin<Box<dyn Future<Output = io::Result<()>>>> + Send>;
 
 /// A volume that the directory lets a client use.
 #[derive(Clone)]
-pub(super) struct Target {
-    pub(super) name: String,
-    pub(super) address: VolumeAddress,
+pub(in crate::gateway) struct Target {
+    pub name: String,
+    pub address: VolumeAddress,
+    /// The lane that owns its shard.
+    pub lane: Lane,
     /// The name in the client's certificate.
-    pub(super) host: Option<String>,
-    client_address: Option<IpAddr>,
-    attachment: Attachment,
+    pub host: Option<String>,
+    pub client_address: Option<IpAddr>,
+    pub attachment: Attachment,
 }
 
 /// What the state machine's effects on a connection need.
@@ -67,24 +71,6 @@ fn name_of_address(address: IpAddr) -> Option<String> {
 }
 
 impl NbdBackend {
-    /// Finds a volume in the directory. `host` is the name in the client's certificate.
-    pub(super) async fn look_up(
-        &self,
-        volume: &str,
-        host: Option<&str>,
-        address: Option<IpAddr>,
-    ) -> Option<Target> {
-        let listing = self.volumes.find(volume, |listing| self.acl.allows(listing, host)).await?;
-        self.placement(&listing);
-        Some(Target {
-            name: volume.into(),
-            address: listing.address,
-            host: host.map(Into::into),
-            client_address: address,
-            attachment: self.acl.attachment(&listing, host),
-        })
-    }
-
     /// Makes a connection to the volume's shard. A process needs a `recorder`. The future is safe to cancel.
     pub(super) async fn connect(
         &self,
@@ -92,9 +78,11 @@ impl NbdBackend {
         identity: Identity,
         recorder: Option<Recorder>,
     ) -> Result<(ExportHandle, Accepted), Failure> {
+        assert_eq!(target.lane, self.lane, "two lanes would share a shard");
         // The directory may change while the caller waits, and while the shard is asked.
         let is_listed = || self.bar(target, &self.volumes.current()).map_or(Ok(()), Err);
         is_listed()?;
+        self.placement(listing_of(target, &self.volumes.current()).ok_or(Failure::OutOfRange)?);
         let (id, (greeting, greeted)) = (ConnectionId(self.new_number()), oneshot::channel());
         let (key, was_answered, has_been_fenced) = Default::default();
         let connection = Rc::new(Connection {

@@ -18,7 +18,7 @@ use super::handle::Target;
 pub(super) type KnownPlacements = (u64, Vec<Placement>);
 
 /// There is none if the volume has been deleted, even if another has its name now.
-fn listing_of<'a>(target: &Target, directory: &'a Directory) -> Option<&'a Listing> {
+pub(super) fn listing_of<'a>(target: &Target, directory: &'a Directory) -> Option<&'a Listing> {
     directory.volumes.get(target.name.as_str()).filter(|it| it.address == target.address)
 }
 

@@ -1,7 +1,7 @@
 //! The gateway's state machine, which the NBD connections share with the event loop.
 //!
 //! A connection gives it each event at once, and so learns without a turn of the loop that a request
-//! is admitted. Only the loop polls it.
+//! is admitted. Only the loop polls it. A save that ends at once releases its writes in the same poll.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
@@ -9,23 +9,28 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use twinsite_net::clock;
-use twinsite_protocol::gateway::{ConnectionId, Gateway, GatewayInput, GatewayOutput, HostEvent};
+use twinsite_protocol::gateway::{
+    ConnectionId, Gateway, GatewayInput, GatewayOutput, HostEvent, PointChanges,
+};
 use twinsite_protocol::machine::Rejection;
 use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::{Effect, Event, Machine};
 
+use crate::gateway::points::Saves;
+
 pub(in crate::gateway) struct SharedMachine {
     gateway: RefCell<Gateway>,
+    pub(in crate::gateway) saves: Saves,
     /// Whether it has had an input since it was last polled.
     is_stirred: Cell<bool>,
     event_loop: Cell<Option<Waker>>,
 }
 
 impl SharedMachine {
-    pub(super) fn new(gateway: Gateway) -> SharedMachine {
+    pub(super) fn new(gateway: Gateway, saves: Saves) -> SharedMachine {
         let (is_stirred, event_loop) = Default::default();
-        SharedMachine { gateway: gateway.into(), is_stirred, event_loop }
+        SharedMachine { gateway: gateway.into(), saves, is_stirred, event_loop }
     }
 
     pub(super) fn get(&self) -> Ref<'_, Gateway> {
@@ -57,6 +62,15 @@ impl SharedMachine {
     }
 }
 
+/// A poll asks for one at most.
+fn take_save(effects: &mut Vec<Effect<GatewayOutput>>) -> Option<PointChanges> {
+    let is_save = |it: &mut _| matches!(it, Effect::Local(GatewayOutput::SavePoints(_)));
+    match effects.extract_if(.., is_save).next()? {
+        Effect::Local(GatewayOutput::SavePoints(changes)) => Some(changes),
+        _ => None,
+    }
+}
+
 impl Machine for &SharedMachine {
     type Input = GatewayInput;
     type Output = GatewayOutput;
@@ -67,7 +81,15 @@ impl Machine for &SharedMachine {
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
         self.is_stirred.set(false);
-        self.gateway.borrow_mut().poll(now, effects);
+        let mut gateway = self.gateway.borrow_mut();
+        gateway.poll(now, effects);
+        while let Some(changes) = take_save(effects)
+            && self.saves.begin(&changes)
+        {
+            let now = clock::now();
+            gateway.handle(now, Event::Local(GatewayInput::PointsSaved));
+            gateway.poll(now, effects);
+        }
     }
 
     fn has_backlog(&self) -> bool {

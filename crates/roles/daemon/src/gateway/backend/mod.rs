@@ -1,16 +1,15 @@
-//! Connects the NBD server to the [`Gateway`] state machine, and decides nothing itself.
+//! Connects one lane's hosts to its [`Gateway`] state machine, and decides nothing itself.
 //!
-//! [`NbdBackend`] is both the server's [`Exports`] and the state machine's [`Environment`]. As the
-//! first, it answers handshakes. As the second, it polls the connections and carries out each
-//! [`HostEffect`]. Both run on one thread, so there are no locks.
+//! [`NbdBackend`] is the state machine's [`Environment`]: it polls the connections and carries out each
+//! [`HostEffect`]. It runs on the lane's thread, so there are no locks.
 
 mod handle;
-mod handshake;
+mod inbox;
 mod listings;
 mod machine;
 mod requests;
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -18,27 +17,25 @@ use std::task::Context;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::task::spawn_local;
 use tokio::time::sleep;
 use twinsite_busy_poll::BusyPoll;
-use twinsite_nbd::{Budgets, Caller, Client, Export, Exports, Refusal};
+use twinsite_nbd::Budgets;
 use twinsite_net::{Environment, Network, clock};
-use twinsite_protocol::gateway::{
-    Cuts, Gateway, GatewayInput, GatewayOutput, HostEffect, PointChanges,
-};
-use twinsite_protocol::types::ids::GroupId;
+use twinsite_protocol::gateway::{Cuts, Gateway, GatewayInput, GatewayOutput, HostEffect};
+use twinsite_protocol::types::ids::{GroupId, Lane};
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 
-use self::handle::{Connection, Connections, ExportHandle};
+use self::handle::{Connection, Connections};
+pub(super) use self::handle::{Recorder, Target};
+pub(super) use self::inbox::{Berth, Inbox, Orders};
 use self::listings::KnownPlacements;
 use self::machine::SharedMachine;
 use self::requests::Hosts;
 use super::directory::Volumes;
 use super::listen::ExportAcl;
-use super::points::PointsFile;
-use super::records::Records;
+use super::points::{Ended, PointsFile, Saves};
 use crate::monitor::Monitor;
 
 /// Busy polling stops at this many running requests, because queueing then dominates their latency.
@@ -51,13 +48,14 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// may throw away those that it has not read.
 const STOP_DELAY: Duration = Duration::from_millis(100);
 
-/// The state that the NBD connections and the gateway's event loop share.
+/// For so long after a save that was not waited for, the disk is reported as stalled.
+const DISK_SUSPECT_FOR: Duration = Duration::from_secs(60);
+
+/// The state that the NBD connections and the lane's event loop share.
 pub(super) struct NbdBackend {
     machine: Rc<SharedMachine>,
     volumes: Volumes,
     acl: ExportAcl,
-    /// It is set if the gateway listens on a Unix socket.
-    records: OnceCell<Rc<Records>>,
     connections: Connections,
     /// The placements that the state machine has been given. They cover only groups that hosts have
     /// used.
@@ -66,39 +64,48 @@ pub(super) struct NbdBackend {
     /// them, and the cached directory may lack them.
     inherited_groups: RefCell<HashSet<GroupId>>,
     hosts: RefCell<Hosts>,
-    /// The last id of a connection or tag of a request.
+    /// The last id of a connection or tag of a request. No two lanes have the same.
     last_number: Cell<u64>,
     monitor: RefCell<Monitor>,
     busy_poll: RefCell<BusyPoll>,
-    cuts: watch::Sender<Cuts>,
-    /// The last changes that the state machine has asked to have saved. It asks for one save at a time.
-    point_changes: watch::Sender<PointChanges>,
+    lane: Lane,
+    cuts: watch::Sender<Vec<Cuts>>,
+    disk_suspect_until: Cell<Instant>,
+}
+
+/// What the process does for all its lanes.
+#[derive(Clone)]
+pub(super) struct Services {
+    pub(super) volumes: Volumes,
+    pub(super) acl: ExportAcl,
+    pub(super) budgets: Budgets,
+    pub(super) points: PointsFile,
+    /// Each lane's cuts.
+    pub(super) cuts: watch::Sender<Vec<Cuts>>,
 }
 
 impl NbdBackend {
     pub(super) fn new(
+        lane: Lane,
         gateway: Gateway,
-        cuts: watch::Sender<Cuts>,
-        volumes: Volumes,
-        acl: ExportAcl,
+        Services { volumes, acl, budgets, points, cuts }: Services,
         monitor: Monitor,
         busy_poll: BusyPoll,
-        budgets: Budgets,
     ) -> NbdBackend {
         NbdBackend {
-            machine: Rc::new(SharedMachine::new(gateway)),
+            machine: Rc::new(SharedMachine::new(gateway, Saves::new(points))),
             volumes,
             acl,
-            records: OnceCell::new(),
             connections: Connections::default(),
             placements: RefCell::default(),
             inherited_groups: RefCell::default(),
             hosts: Hosts::new(budgets).into(),
-            last_number: Cell::new(0),
+            last_number: Cell::new(u64::from(lane.0) << 55),
             monitor: monitor.into(),
             busy_poll: busy_poll.into(),
+            lane,
             cuts,
-            point_changes: watch::Sender::default(),
+            disk_suspect_until: Cell::default(),
         }
     }
 
@@ -111,62 +118,26 @@ impl NbdBackend {
         self.last_number.get()
     }
 
-    /// From now on, saves the points in `file` whenever the state machine asks, and answers it.
-    pub(super) fn keep_points(&self, mut file: PointsFile) {
-        let (mut asked, machine) = (self.point_changes.subscribe(), self.machine.clone());
-        spawn_local(async move {
-            while asked.changed().await.is_ok() {
-                let changes = asked.borrow_and_update().clone();
-                file.save(changes).await;
-                machine.tell(GatewayInput::PointsSaved);
+    /// Tells the state machine of each save that ends after a wait.
+    pub(super) async fn follow_saves(self: Rc<Self>) {
+        let report = |Ended { took, is_durable }| {
+            self.monitor.borrow_mut().vitals.syncs.record(took);
+            if !is_durable {
+                self.disk_suspect_until.set(clock::now() + DISK_SUSPECT_FOR);
             }
-        });
+            self.machine.tell(GatewayInput::PointsSaved);
+        };
+        self.machine.saves.follow(report).await;
     }
 
     /// Submits no more requests, and returns when the writes under way have been answered. A host
     /// would otherwise send them again after the restart, and they would take effect twice.
-    pub(super) async fn stop(&self) {
+    async fn stop(&self) {
         self.machine.tell(GatewayInput::Stop);
         while self.machine.get().has_writes_under_way() {
             sleep(STOP_POLL_INTERVAL).await;
         }
         sleep(STOP_DELAY).await;
-    }
-}
-
-impl Exports for NbdBackend {
-    type Volume = ExportHandle;
-    type Permit = Permit;
-
-    fn list(&self, host: Option<&str>) -> Vec<String> {
-        let directory = self.volumes.current();
-        let allowed = directory.volumes.iter().filter(|(_, it)| self.acl.allows(it, host));
-        allowed.map(|(name, _)| name.to_string()).collect()
-    }
-
-    async fn find(&self, name: &str, caller: Caller<'_>) -> Result<Export<ExportHandle>, Refusal> {
-        self.describe_export(name, caller).await
-    }
-
-    async fn check_name(&self, name: &str, caller: Caller<'_>) -> Result<(), Refusal> {
-        self.resolve(name, caller).await.map(drop)
-    }
-
-    async fn open(&self, name: &str, caller: Caller<'_>) -> Result<Export<ExportHandle>, Refusal> {
-        self.open_export(name, caller).await
-    }
-
-    async fn claim(
-        &self,
-        name: &str,
-        caller: Caller<'_>,
-        is_handover: bool,
-    ) -> Result<String, Refusal> {
-        self.claim_export(name, caller, is_handover).await
-    }
-
-    fn hand_over(&self, handle: ExportHandle, client: Client) {
-        self.serve(handle, client);
     }
 }
 
@@ -189,16 +160,18 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
         machine: &&'a SharedMachine,
         network: &mut Network<Message>,
     ) {
-        self.monitor.borrow_mut().begin_turn(now, machine, network);
+        let mut monitor = self.monitor.borrow_mut();
+        monitor.vitals.disk_stalled = now < self.disk_suspect_until.get();
+        monitor.begin_turn(now, machine, network);
     }
 
     fn output(&mut self, output: GatewayOutput) {
         let (id, effect) = match output {
             GatewayOutput::Host(id, effect) => (id, effect),
-            GatewayOutput::SaveCuts(cuts) => return drop(self.cuts.send_replace(cuts)),
-            GatewayOutput::SavePoints(changes) => {
-                return drop(self.point_changes.send_replace(changes));
+            GatewayOutput::SaveCuts(cuts) => {
+                return self.cuts.send_modify(|all| all[usize::from(self.lane.0)] = cuts);
             }
+            GatewayOutput::SavePoints(_) => unreachable!("the save has begun already"),
         };
         let if_open =
             |act: &dyn Fn(&Rc<Connection>)| self.connections.borrow().get(&id).map_or((), act);

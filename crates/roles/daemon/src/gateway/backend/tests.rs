@@ -1,12 +1,14 @@
 //! Tests the backend and its state machine between a scripted NBD client and a scripted node.
 
+use std::num::NonZeroU8;
+
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::LocalSet;
+use tokio::task::{LocalSet, spawn_local};
 use twinsite_api::sync::Directory;
 use twinsite_nbd::{Limits, accept};
-use twinsite_protocol::gateway::{CheckId, Proof, Saved};
+use twinsite_protocol::gateway::{CheckId, Owners, Proof};
 use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
@@ -17,6 +19,7 @@ use twinsite_protocol::{Effect, Event, Machine};
 
 use super::*;
 use crate::gateway::directory::tests::directory_of;
+use crate::gateway::reception::Reception;
 
 const READ: u16 = 0;
 const WRITE: u16 = 1;
@@ -28,10 +31,10 @@ struct Client<S = TcpStream> {
 }
 
 impl Client {
-    async fn connect(backend: &Rc<NbdBackend>) -> Option<Client> {
+    async fn connect(reception: &Rc<Reception>) -> Option<Client> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        spawn_local(accept(listener.into(), None, backend.clone(), Limits::default()));
+        spawn_local(accept(listener.into(), None, reception.clone(), Limits::default()));
         Client::greet(stream).await
     }
 }
@@ -66,6 +69,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Client<S> {
 const NODE: Peer = Peer::Node(NodeId(0));
 
 struct Scene {
+    reception: Rc<Reception>,
     backend: Rc<NbdBackend>,
     manager: watch::Sender<Directory>,
     requests: mpsc::UnboundedReceiver<(RequestId, Request)>,
@@ -111,19 +115,27 @@ async fn run(backend: Rc<NbdBackend>, requests: mpsc::UnboundedSender<(RequestId
 async fn with_scene(test: impl AsyncFnOnce(Scene)) {
     let scene = async {
         let (manager, directory) = watch::channel(directory(&[("v", 1)]));
-        let backend = Rc::new(NbdBackend::new(
-            Gateway::new(GatewayId(0), Site::A, 0, clock::now(), Saved::default()),
-            watch::Sender::default(),
-            Volumes::new(directory),
-            ExportAcl { gateway: "gateway".into(), serve_unattached: true },
-            Monitor::default(),
-            BusyPoll::new(false),
-            Limits::default().into(),
-        ));
+        let (volumes, dir) = (Volumes::new(directory), tempfile::tempdir().unwrap());
+        let acl = ExportAcl { gateway: "gateway".into(), serve_unattached: true };
+        let services = Services {
+            volumes: volumes.clone(),
+            acl: acl.clone(),
+            budgets: Limits::default().into(),
+            points: PointsFile::open(dir.path()).unwrap().0,
+            cuts: watch::Sender::new(vec![Cuts::new()]),
+        };
+        let (saved, commons, monitor) = Default::default();
+        let gateway = Gateway::new(GatewayId(0), Site::A, 0, clock::now(), saved, commons);
+        let backend =
+            Rc::new(NbdBackend::new(Lane(0), gateway, services, monitor, BusyPoll::new(false)));
+        let (owners, (inbox, orders)) = (Owners::new(Site::A, NonZeroU8::MIN).into(), Inbox::new());
+        let reception =
+            Rc::new(Reception { volumes, acl, records: None, owners, lanes: vec![inbox] });
+        spawn_local(backend.clone().follow_orders(orders));
         let (sender, requests) = mpsc::unbounded_channel();
         spawn_local(backend.clone().follow_directory());
         spawn_local(run(backend.clone(), sender));
-        test(Scene { backend, manager, requests }).await;
+        test(Scene { reception, backend, manager, requests }).await;
     };
     let scene = tokio::time::timeout(Duration::from_secs(60), scene);
     LocalSet::new().run_until(scene).await.expect("nothing gets stuck");
@@ -156,8 +168,8 @@ impl Scene {
     }
 
     async fn connect(&mut self, answer: Result<Outcome, Failure>) -> Option<Client> {
-        let backend = self.backend.clone();
-        tokio::join!(Client::connect(&backend), self.answer(answer)).0
+        let reception = self.reception.clone();
+        tokio::join!(Client::connect(&reception), self.answer(answer)).0
     }
 
     async fn list(&self, volumes: &[(&str, u64)]) {
@@ -214,8 +226,8 @@ async fn a_deletion_fails_old_connections_although_another_volume_has_the_name()
 async fn a_handshake_fails_if_its_volume_loses_its_name_meanwhile() {
     for news in [&[("v", 2)], &[("w", 2)]] {
         with_scene(async |mut scene| {
-            let backend = scene.backend.clone();
-            let (client, ()) = tokio::join!(Client::connect(&backend), async {
+            let reception = scene.reception.clone();
+            let (client, ()) = tokio::join!(Client::connect(&reception), async {
                 let (id, _) = scene.next_request().await;
                 scene.list(news).await;
                 scene.reply(id, described(4096));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::task::{Context, Poll, ready};
@@ -55,7 +55,14 @@ pub(in crate::gateway) fn create(dir: &Path) -> io::Result<Box<dyn Device>> {
 
 /// It asks for no times, because the next write would then have to change them.
 fn check_listed(ring: &NamedTempFile) -> io::Result<()> {
-    match rustix::fs::statx(ring, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK)?.stx_nlink {
+    match rustix::fs::statx(
+        ring,
+        "",
+        AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC,
+        StatxFlags::NLINK,
+    )?
+    .stx_nlink
+    {
         0 => Err(io::ErrorKind::NotFound.into()),
         _ => Ok(()),
     }
@@ -103,8 +110,8 @@ impl Device for Direct {
 
 /// Writes through io_uring, and reports the results in order.
 struct Queue {
+    completions: AsyncFd<RawFd>,
     uring: IoUring,
-    completions: AsyncFd<OwnedFd>,
     writes: VecDeque<Write>,
     /// How many writes came before those.
     ended: u64,
@@ -121,9 +128,10 @@ struct Write {
 impl Queue {
     fn new() -> io::Result<Queue> {
         let uring = IoUring::new(QUEUE_LEN)?;
-        let descriptor = uring.as_fd().try_clone_to_owned()?;
-        // SAFETY: it owns the descriptor, which is never taken out or replaced.
-        let completions = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        let descriptor = uring.as_raw_fd();
+        // SAFETY: the descriptor is never replaced, and is closed after this has been dropped.
+        let completions =
+            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
         Ok(Queue { uring, completions, writes: VecDeque::new(), ended: 0 })
     }
 
@@ -187,7 +195,8 @@ mod tests {
     /// A full pipe stands for the disk.
     #[tokio::test]
     async fn a_write_that_hangs_holds_up_the_later_results_and_not_the_thread() {
-        let ((mut reader, mut hung), working) = (io::pipe().unwrap(), tempfile::tempfile().unwrap());
+        let ((mut reader, mut hung), working) =
+            (io::pipe().unwrap(), tempfile::tempfile().unwrap());
         let mut contents = vec![0; rustix::pipe::fcntl_getpipe_size(&hung).unwrap()];
         hung.write_all(&contents).unwrap();
         let mut queue = Queue::new().unwrap();

@@ -94,7 +94,8 @@ impl PointsFile {
             tracing::warn!(slots, "ignored the damaged slots of {}", path.display());
         }
         let files = checksummed::with_retries(|| dir.read_dir()?.collect::<io::Result<Vec<_>>>())?;
-        let rings = files.iter().filter(|it| it.file_name().to_string_lossy().starts_with(device::PREFIX));
+        let rings =
+            files.iter().filter(|it| it.file_name().to_string_lossy().starts_with(device::PREFIX));
         let rings = Vec::from_iter(rings.map(fs::DirEntry::path));
         for path in &rings {
             let mut changes = ring::replay(&read(path)).map_err(|it| it.at(path))?;

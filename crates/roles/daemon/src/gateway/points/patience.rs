@@ -44,7 +44,11 @@ impl Patience {
     }
 
     /// Waits for a step that `began` then, unless it takes too long.
-    pub(super) async fn spend_on<T>(&mut self, step: impl Future<Output = T>, began: Instant) -> Option<T> {
+    pub(super) async fn spend_on<T>(
+        &mut self,
+        step: impl Future<Output = T>,
+        began: Instant,
+    ) -> Option<T> {
         let now = Instant::now();
         let refill = (now - std::mem::replace(&mut self.refilled_at, now)) / REFILL_DIVISOR;
         self.credit = CREDIT_MAX.min(self.credit + refill);

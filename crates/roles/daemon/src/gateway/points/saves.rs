@@ -110,7 +110,9 @@ impl Saves {
 
     async fn wait_for_append(&self, table: &mut PointsFile, began: Instant) -> bool {
         let append = poll_fn(|cx| match self.state.borrow_mut().ring() {
-            Some(ring) => Poll::Ready(ready!(ring.device.poll_oldest(cx)).inspect_err(warn).is_ok()),
+            Some(ring) => {
+                Poll::Ready(ready!(ring.device.poll_oldest(cx)).inspect_err(warn).is_ok())
+            }
             None => Poll::Ready(false),
         });
         let has_succeeded = table.synced.spend_on(append, began).await;
@@ -145,7 +147,8 @@ impl Saves {
 
     async fn use_ring(&self, device: Box<dyn Device>, table: &mut PointsFile) {
         let (cursor, record) = (Cursor::new(device.sector()), Vec::new());
-        self.state.borrow_mut().ring = Some(Ring { device, cursor, other_half: 0, record, is_given_up: false });
+        self.state.borrow_mut().ring =
+            Some(Ring { device, cursor, other_half: 0, record, is_given_up: false });
         while self.state.borrow_mut().ring().is_some() {
             self.state.borrow_mut().fold();
             sleep(FOLD_PERIOD).await;

@@ -49,7 +49,12 @@ struct Lane {
 
 impl Lane {
     fn new((table, file): (FakeDisk, PointsFile)) -> Lane {
-        Lane { saves: Saves::new(file), ended: RefCell::default(), table, ring: FakeDisk::default() }
+        Lane {
+            saves: Saves::new(file),
+            ended: RefCell::default(),
+            table,
+            ring: FakeDisk::default(),
+        }
     }
 
     async fn run(
@@ -178,7 +183,9 @@ fn rings_in(dir: &Path) -> Vec<PathBuf> {
 #[tokio::test(start_paused = true)]
 async fn real_rings_outlive_a_crash_and_go_once_the_table_has_their_points() {
     let on_disk = std::env::current_exe().unwrap().with_file_name("");
-    for (place, is_deleted) in [Path::new("/dev/shm"), &on_disk].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    for (place, is_deleted) in
+        [Path::new("/dev/shm"), &on_disk].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let folder = tempfile::tempdir_in(place).unwrap();
         let (dir, path) = (folder.path(), folder.path().to_owned());
         let lane = Lane::new((FakeDisk::default(), PointsFile::open(dir).unwrap().0));

@@ -1,15 +1,18 @@
 //! Turns the name that an NBD client asks for into a connection to a volume, under the right identity.
 
+use std::io;
 use std::rc::Rc;
 
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_local;
 use twinsite_api::{BadExportName, ExportName, Name};
 use twinsite_nbd::{Caller, Export, Origin, Refusal};
 use twinsite_protocol::gateway::{Accepted, Identity};
 use twinsite_protocol::types::fence::Fenced;
 use twinsite_protocol::types::outcome::Failure;
 
-use super::NbdBackend;
-use super::handle::{ExportHandle, Recorder, Target};
+use super::Reception;
+use crate::gateway::backend::{Berth, Recorder, Target};
 use crate::gateway::records::{Key, Records, Standing};
 use crate::gateway::translate;
 
@@ -45,12 +48,7 @@ fn refusal_of_grant(failure: Failure) -> Refusal {
     ))
 }
 
-impl NbdBackend {
-    /// It must precede any connection on a Unix socket.
-    pub(in crate::gateway) fn keep_records(&self, records: Rc<Records>) {
-        self.records.get_or_init(|| records);
-    }
-
+impl Reception {
     pub(super) async fn resolve(
         &self,
         name: &str,
@@ -60,7 +58,7 @@ impl NbdBackend {
             BadExportName::Volume => Refusal::Unknown,
             _ => Refusal::Other(error.to_string()),
         })?;
-        let target = self.look_up(name.volume.as_str(), caller.host, caller.origin.address()).await;
+        let target = self.look_up(name.volume.as_str(), caller).await;
         Ok((name, target.ok_or(Refusal::Unknown)?))
     }
 
@@ -69,7 +67,7 @@ impl NbdBackend {
         &self,
         name: &str,
         caller: Caller<'_>,
-    ) -> Result<Export<ExportHandle>, Refusal> {
+    ) -> Result<Export<Berth>, Refusal> {
         let (name, target) = self.resolve(name, caller).await?;
         Ok(export(&name, self.connect_as(&target, Identity::Anonymous).await?))
     }
@@ -78,7 +76,7 @@ impl NbdBackend {
         &self,
         text: &str,
         caller: Caller<'_>,
-    ) -> Result<Export<ExportHandle>, Refusal> {
+    ) -> Result<Export<Berth>, Refusal> {
         let (name, target) = self.resolve(text, caller).await?;
         let seat = name.seat.as_ref().map(Name::to_string);
         let connected = match (name.grant, caller.origin) {
@@ -121,7 +119,7 @@ impl NbdBackend {
         &self,
         target: &Target,
         identity: Identity,
-    ) -> Result<(ExportHandle, Accepted), Refusal> {
+    ) -> Result<(Berth, Accepted), Refusal> {
         self.connect(target, identity, None).await.map_err(refusal)
     }
 
@@ -130,8 +128,8 @@ impl NbdBackend {
         target: &Target,
         seat: Option<String>,
         key: Key,
-    ) -> Result<(ExportHandle, Accepted), Refusal> {
-        let records = self.records.get().expect("a gateway with a socket keeps records").clone();
+    ) -> Result<(Berth, Accepted), Refusal> {
+        let records = self.records.as_ref().expect("a gateway with a socket keeps records").clone();
         let _turn = records.turn(&key).await;
         let identity = match records.standing(&key) {
             Standing::Recorded(record) if record.grant.volume != target.address.volume => {
@@ -141,13 +139,26 @@ impl NbdBackend {
             Standing::New { is_inherited } => Identity::NewProcess { seat, is_inherited },
             Standing::Forgotten => return Err(Refusal::Other(FORGOTTEN.into())),
         };
-        let recorder: Recorder =
-            Box::new(move |record| Box::pin(records.clone().save(key.clone(), record)));
-        self.connect(target, identity, Some(recorder)).await.map_err(refusal)
+        self.connect(target, identity, Some(recorder(records.clone(), key))).await.map_err(refusal)
     }
 }
 
-fn export(name: &ExportName, (volume, accepted): (ExportHandle, Accepted)) -> Export<ExportHandle> {
+/// Lets a lane have records saved by this thread. A connection asks for one at a time.
+fn recorder(records: Rc<Records>, key: Key) -> Recorder {
+    let (ask, mut asked) = mpsc::unbounded_channel::<(_, oneshot::Sender<_>)>();
+    spawn_local(async move {
+        while let Some((record, answer)) = asked.recv().await {
+            let _ = answer.send(records.clone().save(key.clone(), record).await);
+        }
+    });
+    Box::new(move |record| {
+        let (answer, answered) = oneshot::channel();
+        let _ = ask.send((record, answer));
+        Box::pin(async { answered.await.map_err(io::Error::other)? })
+    })
+}
+
+fn export(name: &ExportName, (volume, accepted): (Berth, Accepted)) -> Export<Berth> {
     Export {
         size: accepted.size,
         volume,

@@ -1,0 +1,83 @@
+//! What the main thread asks of a lane. No request of a host passes here.
+
+use std::rc::Rc;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_local;
+use twinsite_nbd::Client;
+use twinsite_protocol::gateway::{Accepted, Identity};
+use twinsite_protocol::types::outcome::Failure;
+
+use super::{NbdBackend, Recorder, Target};
+
+/// The NBD server bounds the number of handshakes, and each has one order at a time.
+pub(in crate::gateway) struct Inbox(mpsc::UnboundedSender<Order>);
+
+/// The lane's end of an [`Inbox`].
+pub(in crate::gateway) struct Orders(mpsc::UnboundedReceiver<Order>);
+
+type Order = Box<dyn FnOnce(Rc<NbdBackend>) + Send>;
+
+/// A lane's connection to a shard, which waits for its client. Dropping this ends it.
+pub(in crate::gateway) struct Berth(oneshot::Sender<Client>);
+
+impl Berth {
+    pub(in crate::gateway) fn take(self, client: Client) {
+        let _ = self.0.send(client);
+    }
+}
+
+impl Inbox {
+    pub(in crate::gateway) fn new() -> (Inbox, Orders) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Inbox(sender), Orders(receiver))
+    }
+
+    fn spawn<F: Future<Output = ()> + 'static>(
+        &self,
+        task: impl FnOnce(Rc<NbdBackend>) -> F + Send + 'static,
+    ) {
+        // A lane that has failed is about to end the process.
+        let _ = self.0.send(Box::new(|backend| drop(spawn_local(task(backend)))));
+    }
+
+    /// Makes a connection to the volume's shard. A process needs a `recorder`. The future is safe to cancel.
+    pub(in crate::gateway) async fn connect(
+        &self,
+        target: Target,
+        identity: Identity,
+        recorder: Option<Recorder>,
+    ) -> Result<(Berth, Accepted), Failure> {
+        let ((mut answer, answered), (berth, client)) = (oneshot::channel(), oneshot::channel());
+        self.spawn(async move |backend| {
+            let connected = tokio::select! {
+                biased;
+                () = answer.closed() => return,
+                connected = backend.connect(&target, identity, recorder) => connected,
+            };
+            let _ = answer.send(connected.as_ref().map(|it| it.1).map_err(|failure| *failure));
+            if let (Ok((handle, _)), Ok(client)) = (connected, client.await) {
+                backend.serve(handle, client);
+            }
+        });
+        Ok((Berth(berth), answered.await.unwrap_or(Err(Failure::Unavailable))?))
+    }
+
+    /// The lane stops at once. The future ends when its writes have been answered.
+    pub(in crate::gateway) fn stop(&self) -> impl Future<Output = ()> + use<> {
+        let (done, stopped) = oneshot::channel();
+        self.spawn(async |backend| {
+            backend.stop().await;
+            let _ = done.send(());
+        });
+        async { _ = stopped.await }
+    }
+}
+
+impl NbdBackend {
+    pub(in crate::gateway) async fn follow_orders(self: Rc<Self>, Orders(mut orders): Orders) {
+        while let Some(order) = orders.recv().await {
+            order(self.clone());
+        }
+    }
+}

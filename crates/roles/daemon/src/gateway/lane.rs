@@ -1,0 +1,71 @@
+//! One lane of a gateway: a thread with its own state machine, hosts and connections to the nodes.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::num::NonZeroU8;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use tokio::sync::watch;
+use tokio::task::spawn_local;
+use twinsite_net::{Network, Port, clock, drive};
+use twinsite_protocol::gateway::{Commons, Gateway, Saved};
+use twinsite_protocol::types::ids::{Lane, Peer};
+use twinsite_settings::GatewaySettings;
+
+use super::backend::{NbdBackend, Orders, Services};
+use super::{compression, points};
+use crate::monitor::Monitor;
+use crate::process;
+
+/// Only as many lanes have work as the nodes in use have lanes.
+const DEFAULT_LANES_MAX: usize = 8;
+
+pub(super) fn count(settings: &GatewaySettings) -> NonZeroU8 {
+    let by_cores = || (process::cores() / 2).min(DEFAULT_LANES_MAX) as u8;
+    NonZeroU8::new(settings.lanes.unwrap_or_else(by_cores)).unwrap_or(NonZeroU8::MIN)
+}
+
+/// What every lane is given.
+#[derive(Clone)]
+pub(super) struct Setup {
+    pub(super) settings: GatewaySettings,
+    pub(super) settings_file: PathBuf,
+    pub(super) commons: Commons,
+    pub(super) services: Services,
+    pub(super) revoked: watch::Receiver<BTreeSet<Peer>>,
+}
+
+/// What only one is given.
+pub(super) struct Own {
+    pub(super) lane: Lane,
+    pub(super) saved: Saved,
+    pub(super) port: Port,
+    pub(super) monitor: Monitor,
+    pub(super) orders: Orders,
+}
+
+pub(super) async fn run(
+    Setup { settings, settings_file, commons, services, revoked }: Setup,
+    Own { lane, saved, port, monitor, orders }: Own,
+) -> anyhow::Result<Infallible> {
+    let network = Network::on(port)
+        .with_address_book(process::address_book(settings_file, |now| {
+            (compression(&now), process::node_addresses(&now.nodes))
+        }));
+    let (id, points) = (settings.id.with_lane(lane), saved.points.clone());
+    let gateway = Gateway::new(id, settings.site, rand::random(), clock::now(), saved, commons);
+    let busy_poll = process::busy_poll(settings.poll);
+    let backend = Rc::new(NbdBackend::new(lane, gateway, services, monitor, busy_poll));
+    backend.follow_groups_of(&points);
+    spawn_local(backend.clone().follow_directory());
+    spawn_local(backend.clone().follow_removals(revoked));
+    spawn_local(backend.clone().follow_saves());
+    spawn_local(backend.clone().follow_orders(orders));
+    if lane == Lane(0) {
+        spawn_local(backend.clone().keep_connected(settings.site));
+    }
+    let (saver, create) = (backend.clone(), move || points::create_ring(&settings.dir));
+    spawn_local(async move { saver.machine().saves.keep_ring(create).await });
+    match drive(backend.machine(), network, &*backend).await? {}
+}

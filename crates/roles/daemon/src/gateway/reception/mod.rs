@@ -1,0 +1,91 @@
+//! Answers the handshakes of NBD clients, on the main thread, and sends each client to its shard's lane.
+
+mod handshake;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use twinsite_nbd::{Caller, Client, Export, Exports, Refusal};
+use twinsite_protocol::gateway::{Accepted, Identity, Owners};
+use twinsite_protocol::types::outcome::Failure;
+
+use super::backend::{Berth, Inbox, Recorder, Target};
+use super::directory::Volumes;
+use super::listen::ExportAcl;
+use super::records::Records;
+
+pub(super) struct Reception {
+    pub(super) volumes: Volumes,
+    pub(super) acl: ExportAcl,
+    /// A gateway has them if it listens on a Unix socket.
+    pub(super) records: Option<Rc<Records>>,
+    pub(super) owners: RefCell<Owners>,
+    pub(super) lanes: Vec<Inbox>,
+}
+
+impl Reception {
+    /// Finds a volume in the directory.
+    async fn look_up(&self, volume: &str, Caller { host, origin }: Caller<'_>) -> Option<Target> {
+        let listing = self.volumes.find(volume, |listing| self.acl.allows(listing, host)).await?;
+        let shard = (listing.address.group, listing.address.shard);
+        Some(Target {
+            name: volume.into(),
+            address: listing.address,
+            lane: self.owners.borrow_mut().lane_of(shard, &listing.placements),
+            host: host.map(Into::into),
+            client_address: origin.address(),
+            attachment: self.acl.attachment(&listing, host),
+        })
+    }
+
+    async fn connect(
+        &self,
+        target: &Target,
+        identity: Identity,
+        recorder: Option<Recorder>,
+    ) -> Result<(Berth, Accepted), Failure> {
+        self.lanes[usize::from(target.lane.0)].connect(target.clone(), identity, recorder).await
+    }
+
+    /// Stops all lanes at once, and returns when their writes have been answered.
+    pub(super) async fn stop(&self) {
+        for stopped in Vec::from_iter(self.lanes.iter().map(Inbox::stop)) {
+            stopped.await;
+        }
+    }
+}
+
+impl Exports for Reception {
+    type Volume = Berth;
+
+    fn list(&self, host: Option<&str>) -> Vec<String> {
+        let directory = self.volumes.current();
+        let allowed = directory.volumes.iter().filter(|(_, it)| self.acl.allows(it, host));
+        allowed.map(|(name, _)| name.to_string()).collect()
+    }
+
+    async fn find(&self, name: &str, caller: Caller<'_>) -> Result<Export<Berth>, Refusal> {
+        self.describe_export(name, caller).await
+    }
+
+    async fn check_name(&self, name: &str, caller: Caller<'_>) -> Result<(), Refusal> {
+        self.resolve(name, caller).await.map(drop)
+    }
+
+    async fn open(&self, name: &str, caller: Caller<'_>) -> Result<Export<Berth>, Refusal> {
+        self.open_export(name, caller).await
+    }
+
+    async fn claim(
+        &self,
+        name: &str,
+        caller: Caller<'_>,
+        is_handover: bool,
+    ) -> Result<String, Refusal> {
+        self.claim_export(name, caller, is_handover).await
+    }
+
+    fn hand_over(&self, berth: Berth, client: Client) {
+        berth.take(client);
+    }
+}
