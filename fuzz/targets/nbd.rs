@@ -6,10 +6,8 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use twinsite_nbd::memory::{Memory, Volume};
 use twinsite_nbd::wire::{allocation, magic, option};
-use twinsite_nbd::{
-    BLOCK_MIN, Backend, Command, Caller, Refusal, Export, Limits, PAYLOAD_MAX, Reply, RequestInfo,
-    serve_connection,
-};
+use twinsite_nbd::rig::{Backend, Reply, serve_connection};
+use twinsite_nbd::{BLOCK_MIN, Command, Caller, Refusal, Export, Limits, PAYLOAD_MAX, RequestInfo};
 
 /// So large that a request of any length may fit.
 const SIZE: u64 = 1 << 40;

@@ -6,7 +6,7 @@
 
 **Fix.** The buffer's size follows that of the connection's reads, and a connection that has sent no request for a second gives it back.
 
-**Test.** `the_buffer_is_large_only_while_much_arrives_at_once` in `crates/io/nbd/src/transmission/inbox.rs`.
+**Test.** `memory_is_held_only_for_bytes_that_wait` in `crates/io/nbd/src/transmission/inbox.rs`.
 
 **Cost.** A connection with a large buffer sets a timer whenever it waits for a request.
 

@@ -14,7 +14,7 @@ While the budget for reading ahead is used up, only a permit shows a client's sp
 read ahead keeps its permit only if its payload is there at once. Otherwise it reads it into the buffer for slow clients.
 
 **Test.** `slow_payloads_do_not_add_up_while_nothing_can_be_read_ahead`, `a_client_that_sends_a_payload_slowly_lets_another_have_its_room`, `a_client_cannot_keep_the_slow_client_buffer_full_by_sending_a_little` and `the_delays_of_many_slow_payloads_do_not_add_up` in
-`crates/io/nbd/tests/server/flow.rs`, and `a_client_that_reads_slowly_but_steadily_gives_way_to_another` in `slow_buffer.rs`.
+`crates/io/nbd/tests/server/flow.rs`, and `a_client_that_reads_slowly_but_steadily_gives_way_to_another` in the same file.
 
 **Cost.** A write whose payload takes over a second waits for its turn twice. A host that is merely slow can be disconnected while 512 MiB are held for such hosts. In those 5 s, a quick host's large write may wait twice too.
 

@@ -1,20 +1,20 @@
 //! The interface between the NBD server and the storage that it serves.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{ClientProbe, Process, Reply};
+use crate::{Client, ConnectionError, Process, Ticket};
 
-/// The store behind the server. It lives on the server's thread, so it need not be `Send`.
-pub trait Backend {
-    /// The backend's handle for one connection's export. It is dropped as soon as the connection ends,
-    /// and nobody then reads the replies that the backend still holds.
+/// No request is [overdue](Backend::is_overdue) before it has waited this long.
+pub const OVERDUE_MIN: Duration = Duration::from_secs(3);
+
+/// What a handshake asks of the storage. It lives on the accepting thread, so it need not be `Send`.
+pub trait Exports {
+    /// The handle for one connection's export. It is dropped if the handshake goes no further.
     type Volume;
-
-    /// The backend's capacity for one request. Dropping the permit releases that capacity.
-    type Permit;
 
     /// The names of the exports that a client may use. `host` is the name in its certificate.
     fn list(&self, host: Option<&str>) -> Vec<String>;
@@ -54,34 +54,61 @@ pub trait Backend {
         async { Err(Refusal::Other("this server has no grants".into())) }
     }
 
-    /// Called when the handshake is complete, before the first request is read.
-    fn connected(&self, _: &Self::Volume, _: ClientProbe) {}
+    /// Takes a connection whose handshake is complete, to put it in a [`Table`](crate::Table). All the
+    /// connections to one volume must go to the same table.
+    fn hand_over(&self, volume: Self::Volume, client: Client);
+}
 
-    /// Called if the client itself ends the connection and has no write to send again: it has had every
-    /// reply, and its last write succeeded. Over TCP that takes `NBD_CMD_DISC`, since a proxy may close.
-    fn closed(&self, _: &Self::Volume) {}
+/// What a [`Table`](crate::Table) tells the storage. No method may block.
+///
+/// Each of a connection's requests is announced, admitted and submitted, before the next is announced.
+/// The defaults suit a backend that admits everything.
+pub trait Backend {
+    /// The backend's handle for one connection.
+    type Volume;
 
-    /// Waits until the backend has capacity for a request. The connection's later requests wait
-    /// behind it.
-    fn permit(
-        &self,
-        volume: &Self::Volume,
-        info: RequestInfo,
-    ) -> impl Future<Output = Self::Permit>;
+    /// A request has begun to arrive. The client has had `checks` checks since its last reply.
+    fn announce(&mut self, _: &Self::Volume, _: RequestInfo, _checks: usize) {}
+
+    /// Whether the announced request may be submitted. If that changes, the backend must
+    /// [wake](crate::Table::wake) the connection.
+    fn is_admitted(&self, _: &Self::Volume) -> bool {
+        true
+    }
+
+    /// The announced request gives up its place or its admission. It may be announced again.
+    fn withdraw(&mut self, _: &Self::Volume) {}
 
     /// Whether a request that has not been submitted yet should fail now, so that the client gets
-    /// an answer in time. The server asks this periodically while the request waits.
+    /// an answer in time. The server asks this periodically after [`OVERDUE_MIN`].
     fn is_overdue(&self, _: &Self::Volume, _: RequestInfo) -> bool {
         false
     }
 
-    /// Called when a request fails without being submitted, because it or an earlier one was
-    /// overdue.
-    fn refused(&self, _: RequestInfo) {}
+    /// A request has failed without being submitted, because it or an earlier one was overdue.
+    fn refused(&mut self, _: RequestInfo) {}
 
-    /// Starts a command, which is aligned, not empty and inside the export. The reply may be sent
-    /// at once or later, in any order.
-    fn submit(&self, volume: &Self::Volume, command: Command, reply: Reply, permit: Self::Permit);
+    /// Starts a command, which is aligned, not empty and inside the export. Replies may come in any order.
+    fn submit(&mut self, volume: &Self::Volume, command: Command, ticket: Ticket);
+
+    /// Answers a [check](crate::Table::check). `checks` is as above.
+    fn seen(&mut self, _: &Self::Volume, _check: u64, _is_there: bool, _checks: usize) {}
+
+    /// The connection has ended, which withdraws its announced request and drops its checks.
+    ///
+    /// It `is_answered` if the client itself ended it and has no write to send again: it has had every
+    /// reply, and its last write succeeded. Over TCP that takes `NBD_CMD_DISC`, since a proxy may close.
+    fn gone(&mut self, _: Self::Volume, _is_answered: bool, _: Result<(), ConnectionError>) {}
+}
+
+/// What a check of a client must show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    /// That its socket is open at some moment after the check was asked for. It fails within seconds.
+    Fresh,
+    /// That its socket has been open within the last moments. If its machine is silent this waits,
+    /// unless a newer connection to the export may be waiting for this one.
+    Recent,
 }
 
 /// What is known of a client in its handshake.
@@ -98,7 +125,7 @@ pub enum Origin {
     Tcp(IpAddr),
     /// It has no process if that has ended, or is hidden from the server.
     Unix(Option<Process>),
-    /// A stream that was given to [`serve_connection`](crate::serve_connection).
+    /// A stream that was given to [`serve_connection`](crate::rig::serve_connection).
     Stream,
 }
 
@@ -154,7 +181,7 @@ pub struct RequestInfo {
     pub writes: bool,
     /// Whether it only looks at the first sector.
     pub is_glance: bool,
-    /// When the request began to wait for the server. See [`Reply::waited`].
+    /// When the request began to wait for the server. See [`Ticket::waited`].
     pub since: Instant,
 }
 

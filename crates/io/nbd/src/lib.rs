@@ -1,19 +1,19 @@
 //! An NBD server that is independent of the storage behind it.
 //!
-//! Implement [`Backend`] and run [`serve`] inside a [`tokio::task::LocalSet`]. Each connection is
-//! one task on the backend's thread. The `handshake` module negotiates an export. The
-//! `transmission` module then validates each request, passes it to the backend with a [`Reply`],
-//! and writes the accumulated replies with one system call.
+//! Run [`accept`] inside a [`tokio::task::LocalSet`]. It negotiates one of the [`Exports`] with each
+//! [`Client`], which then moves to a [`Table`] on any thread. That thread's loop polls the table, which
+//! validates each request, passes it to the [`Backend`], and writes the replies. A request usually
+//! takes one `recv` and one `send`, and no task or timer.
 //!
 //! The backend must make every write durable and visible to all connections before it answers. That
 //! is why FUA and flush cost nothing here, and why clients may open several connections.
 
 mod backend;
-mod client_socket;
 mod error;
 mod handshake;
 pub mod memory;
 mod process;
+pub mod rig;
 mod server;
 mod socket;
 mod tls;
@@ -21,14 +21,15 @@ mod transmission;
 pub mod wire;
 
 pub use backend::{
-    Answer, Backend, Caller, Chunk, Command, Export, Failure, Origin, Refusal, RequestInfo, Run,
+    Answer, Backend, Caller, Chunk, Command, Export, Exports, Failure, OVERDUE_MIN, Origin, Proof,
+    Refusal, RequestInfo, Run,
 };
 pub use error::ConnectionError;
 pub use process::Process;
-pub use server::{Budgets, Limits, serve, serve_connection};
+pub use server::{Client, Limits, accept};
 pub use socket::Listener;
 pub use tls::Tls;
-pub use transmission::{ClientProbe, Reply};
+pub use transmission::{Budgets, Key, Table, Ticket};
 
 /// The minimum block size in bytes. Offsets and lengths must be multiples of it.
 pub const BLOCK_MIN: u32 = 512;

@@ -5,9 +5,8 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
-use crate::{
-    Answer, BLOCK_MIN, Backend, Caller, Chunk, Command, Export, Refusal, Reply, RequestInfo, Run,
-};
+use crate::rig::{Backend, Reply};
+use crate::{Answer, BLOCK_MIN, Caller, Chunk, Command, Export, Refusal, RequestInfo, Run};
 
 const SECTOR: u64 = BLOCK_MIN as u64;
 

@@ -1,26 +1,29 @@
-//! Accepts connections, and runs the handshake and then the transmission phase on each.
+//! Accepts connections, runs the handshake on each, and hands it over.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncWriteExt, split};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
+use tokio_rustls::rustls::ServerConnection;
 use twinsite_handshakes::{Evicted, Handshakes, Slot};
 
-use crate::client_socket::{ClientSocket, PriorConnection};
 use crate::handshake::{Ending, Handshake, Pace, Security, Session, within};
-use crate::socket::Accepted;
-use crate::transmission::{Client, ReadAheadBudget, SlowClientBuffer};
-use crate::{Backend, ConnectionError, Listener, Origin, PAYLOAD_MAX, Tls, transmission};
+use crate::socket::{Accepted, Socket};
+use crate::transmission::Transport;
+use crate::{ConnectionError, Exports, Listener, Origin, PAYLOAD_MAX, Tls};
 
 /// The pause after `accept` fails, as it does when file descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// The server's resource limits. A client that reaches one waits until there is room, or until its
-/// request is [overdue](Backend::is_overdue).
+/// request is [overdue](crate::Backend::is_overdue).
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The most open connections. This includes those in their handshake, which have a much lower
@@ -58,100 +61,115 @@ impl Default for Limits {
     }
 }
 
-/// The memory that [`Limits`] allow to all connections together. Clones share it.
-#[derive(Clone)]
-pub struct Budgets {
-    limits: Limits,
-    slow_buffer: Rc<SlowClientBuffer>,
-    read_ahead_budget: ReadAheadBudget,
+/// A connection whose handshake is complete, on its way to a [`Table`](crate::Table) on any thread.
+/// Dropping it closes the connection.
+pub struct Client {
+    pub(crate) transport: Transport,
+    pub(crate) tls: Option<Box<ServerConnection>>,
+    pub(crate) session: Session,
+    /// When the handshake ended.
+    pub(crate) greeted: Instant,
+    /// For log messages.
+    pub(crate) address: String,
+    pub(crate) places: Option<Places>,
 }
 
-impl From<Limits> for Budgets {
-    fn from(limits: Limits) -> Budgets {
-        let slow_buffer = SlowClientBuffer::new(limits.slow_client_bytes);
-        Budgets { limits, slow_buffer, read_ahead_budget: Rc::new(limits.read_ahead_bytes.into()) }
+/// A connection's places among all connections, and among its host's.
+pub(crate) type Places = (OwnedSemaphorePermit, Arc<()>);
+
+impl Client {
+    pub(crate) fn new(
+        transport: Transport,
+        tls: Option<Box<ServerConnection>>,
+        session: Session,
+        address: String,
+        places: Option<Places>,
+    ) -> Client {
+        Client { transport, tls, session, greeted: Instant::now(), address, places }
     }
 }
 
-/// Serves until it is dropped, which closes every connection. It must run in a
+/// Accepts clients until it is dropped, and gives each to [`Exports::hand_over`]. It must run in a
 /// [`tokio::task::LocalSet`].
-pub async fn serve<B>(
+pub async fn accept<E: Exports + 'static>(
     listener: Listener,
     tls: Option<Tls>,
-    backend: Rc<B>,
+    exports: Rc<E>,
     limits: Limits,
-) -> Infallible
-where
-    B: Backend + 'static,
-{
-    let Budgets { slow_buffer, read_ahead_budget, .. } = limits.into();
-    let (sockets, pace, hosts) = Default::default();
-    let server = Rc::new(Server {
-        backend,
-        tls,
-        limits,
-        slow_buffer,
-        read_ahead_budget,
-        sockets,
-        pace,
-        hosts,
-    });
-    let (slots, mut connections) = (Handshakes::default(), JoinSet::new());
+) -> Infallible {
+    let (pace, hosts) = Default::default();
+    let server = Rc::new(Server { exports, tls, limits, pace, hosts });
+    let (slots, mut handshakes) = (Handshakes::default(), JoinSet::new());
+    let places = Arc::new(Semaphore::new(limits.connections));
     loop {
+        let next = async { (places.clone().acquire_owned().await, listener.accept().await) };
         tokio::select! {
-            accepted = listener.accept(), if connections.len() < limits.connections => {
-                match accepted {
-                    Ok(accepted) => {
-                        let slot = slots.admit(accepted.origin.address());
-                        connections.spawn_local(server.clone().handle_connection(accepted, slot));
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an NBD connection");
-                        tokio::time::sleep(ACCEPT_PAUSE).await;
-                    }
+            (place, accepted) = next => match accepted {
+                Ok(accepted) => {
+                    let place = place.expect("the semaphore is never closed");
+                    let slot = slots.admit(accepted.origin.address());
+                    handshakes.spawn_local(server.clone().greet(accepted, slot, place));
                 }
-            }
-            Some(ended) = connections.join_next() => ended.expect("a connection broke an invariant"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an NBD connection");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                }
+            },
+            Some(ended) = handshakes.join_next() => ended.expect("a handshake broke an invariant"),
         }
     }
 }
 
-struct Server<B> {
-    backend: Rc<B>,
+pub(crate) fn log_ending(client: &str, ending: &Result<(), ConnectionError>) {
+    match ending {
+        Ok(()) | Err(ConnectionError::Gone) => tracing::debug!(%client, "an NBD client left"),
+        Err(error) => tracing::warn!(%client, %error, "closed an NBD connection"),
+    }
+}
+
+struct Server<E> {
+    exports: Rc<E>,
     tls: Option<Tls>,
     limits: Limits,
-    slow_buffer: Rc<SlowClientBuffer>,
-    read_ahead_budget: ReadAheadBudget,
     pace: Pace,
     /// Each open connection holds a reference to its host's entry.
-    hosts: RefCell<HashMap<Option<String>, Rc<()>>>,
-    /// The connections that have chosen an export, by its name.
-    sockets: RefCell<HashMap<String, Vec<Weak<ClientSocket>>>>,
+    hosts: RefCell<HashMap<Option<String>, Arc<()>>>,
 }
 
-impl<B: Backend> Server<B> {
-    async fn handle_connection(
+/// A client that has chosen an export.
+struct Chosen<V> {
+    volume: V,
+    session: Session,
+    socket: Box<dyn Socket>,
+    tls: Option<Box<ServerConnection>>,
+    host: Option<String>,
+}
+
+impl<E: Exports> Server<E> {
+    async fn greet(
         self: Rc<Self>,
-        Accepted { reader, writer, client, origin }: Accepted,
+        Accepted { socket, client, origin }: Accepted,
         slot: Slot,
+        place: OwnedSemaphorePermit,
     ) {
-        match slot.run(self.run_phases(reader, &ClientSocket::new(writer), origin, &slot)).await {
+        match slot.run(self.negotiate(socket, origin, &slot)).await {
             Err(Evicted) => tracing::debug!(%client, "evicted an NBD client in its handshake"),
-            Ok(Ok(()) | Err(ConnectionError::Gone)) => {
-                tracing::debug!(%client, "an NBD client left")
+            Ok(Ok(Some(chosen))) => {
+                if let failed @ Err(_) = self.hand_over(chosen, client.clone(), place) {
+                    log_ending(&client, &failed);
+                }
             }
-            Ok(Err(error)) => tracing::warn!(%client, %error, "closed an NBD connection"),
+            Ok(ending) => log_ending(&client, &ending.map(drop)),
         }
     }
 
-    async fn run_phases(
+    async fn negotiate(
         &self,
-        mut reader: impl AsyncRead + Unpin,
-        socket: &Rc<ClientSocket>,
+        socket: Box<dyn Socket>,
         origin: Origin,
         slot: &Slot,
-    ) -> Result<(), ConnectionError> {
-        let (mut writer, timeout) = (&**socket, self.limits.handshake_timeout);
+    ) -> Result<Option<Chosen<E::Volume>>, ConnectionError> {
+        let ((mut reader, mut writer), timeout) = (split(socket), self.limits.handshake_timeout);
         let security = match &self.tls {
             None => Security::Unavailable,
             Some(tls) if tls.terms(origin.address()).required => Security::Required,
@@ -159,96 +177,46 @@ impl<B: Backend> Server<B> {
         };
         let handshake = Handshake::begin(&mut reader, &mut writer, origin, timeout).await?;
         slot.mark_started();
-        let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.backend, security);
-        match self.pace.run(negotiation).await? {
-            Ending::Leave => Ok(()),
-            Ending::StartTls => self.run_phases_in_tls(handshake, reader, socket, slot).await,
-            Ending::Transmit(session) => {
-                let _counted = self.count_connection(None)?;
-                slot.release();
-                self.transmit(session, reader, writer, socket).await
+        let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.exports, security);
+        match (self.pace.run(negotiation).await?, reader.unsplit(writer)) {
+            (Ending::Leave, _) => Ok(None),
+            (Ending::StartTls, socket) => self.negotiate_in_tls(handshake, socket).await,
+            (Ending::Transmit(volume, session), socket) => {
+                Ok(Some(Chosen { volume, session, socket, tls: None, host: None }))
             }
         }
     }
 
-    async fn run_phases_in_tls(
+    async fn negotiate_in_tls(
         &self,
         handshake: Handshake,
-        reader: impl AsyncRead + Unpin,
-        socket: &Rc<ClientSocket>,
-        slot: &Slot,
-    ) -> Result<(), ConnectionError> {
+        socket: Box<dyn Socket>,
+    ) -> Result<Option<Chosen<E::Volume>>, ConnectionError> {
         let tls = self.tls.as_ref().expect("TLS starts only where it is offered");
-        let tls = tls.terms(handshake.origin.address());
-        let timeout = self.limits.handshake_timeout;
-        let accepting = within(timeout, tls.accept(tokio::io::join(reader, &**socket)));
-        let (stream, host) = self.pace.run(accepting).await?;
-        let (mut reader, mut writer) = tokio::io::split(stream);
+        let (tls, timeout) = (tls.terms(handshake.origin.address()), self.limits.handshake_timeout);
+        let (stream, host) = self.pace.run(within(timeout, tls.accept(socket))).await?;
+        let (mut reader, mut writer) = split(stream);
         let security = Security::Started { host: host.as_deref() };
-        let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.backend, security);
-        if let Ending::Transmit(session) = self.pace.run(negotiation).await? {
-            let _counted = self.count_connection(host.clone())?;
-            slot.release();
-            self.transmit(session, reader, &mut writer, socket).await?;
-        }
-        within(timeout, async { Ok(writer.shutdown().await?) }).await
+        let negotiation = handshake.negotiate(&mut reader, &mut writer, &*self.exports, security);
+        let Ending::Transmit(volume, session) = self.pace.run(negotiation).await? else {
+            return within(timeout, async { Ok(writer.shutdown().await?) }).await.map(|()| None);
+        };
+        let (socket, tls) = reader.unsplit(writer).into_inner();
+        Ok(Some(Chosen { volume, session, socket, tls: Some(Box::new(tls)), host }))
     }
 
-    async fn transmit(
+    fn hand_over(
         &self,
-        session: Session<B::Volume>,
-        reader: impl AsyncRead + Unpin,
-        writer: impl AsyncWrite + Unpin,
-        socket: &Rc<ClientSocket>,
+        Chosen { volume, session, socket, tls, host }: Chosen<E::Volume>,
+        address: String,
+        place: OwnedSemaphorePermit,
     ) -> Result<(), ConnectionError> {
-        let prior_connections = self.register_connection(&session.name, socket);
-        let (slow_buffer, read_ahead_budget) =
-            (self.slow_buffer.clone(), self.read_ahead_budget.clone());
-        let client =
-            Client { socket: Some(socket), prior_connections, slow_buffer, read_ahead_budget };
-        transmission::run(reader, writer, &*self.backend, session, client, self.limits).await
+        let of_host = self.hosts.borrow_mut().entry(host).or_default().clone();
+        if Arc::strong_count(&of_host) - 1 > self.limits.host_connections {
+            return Err(ConnectionError::Refused("its host has too many connections".into()));
+        }
+        let client = Client::new(socket.detach()?, tls, session, address, Some((place, of_host)));
+        self.exports.hand_over(volume, client);
+        Ok(())
     }
-
-    fn count_connection(&self, host: Option<String>) -> Result<Rc<()>, ConnectionError> {
-        let counted = self.hosts.borrow_mut().entry(host).or_default().clone();
-        let is_allowed = Rc::strong_count(&counted) - 1 <= self.limits.host_connections;
-        is_allowed
-            .then_some(counted)
-            .ok_or_else(|| ConnectionError::Refused("its host has too many connections".into()))
-    }
-
-    /// Records a new connection to `export`, and returns the earlier ones that have a backlog.
-    fn register_connection(&self, export: &str, socket: &Rc<ClientSocket>) -> Vec<PriorConnection> {
-        let mut exports = self.sockets.borrow_mut();
-        let sockets = exports.entry(export.into()).or_default();
-        sockets.retain(|socket| socket.strong_count() > 0);
-        let prior_connections = sockets
-            .iter()
-            .filter_map(Weak::upgrade)
-            .inspect(|socket| socket.note_newer_connection())
-            .filter_map(|socket| PriorConnection::new(&socket))
-            .collect();
-        sockets.push(Rc::downgrade(socket));
-        prior_connections
-    }
-}
-
-/// Serves one client over any byte stream, until it disconnects or the connection fails. Unlike
-/// [`serve`], it offers no TLS, and learns of a hang-up only by reading or writing.
-pub async fn serve_connection<B: Backend>(
-    mut reader: impl AsyncRead + Unpin,
-    mut writer: impl AsyncWrite + Unpin,
-    backend: &B,
-    budgets: impl Into<Budgets>,
-) -> Result<(), ConnectionError> {
-    let Budgets { limits, slow_buffer, read_ahead_budget } = budgets.into();
-    let client =
-        Client { socket: None, prior_connections: Vec::new(), slow_buffer, read_ahead_budget };
-    let handshake =
-        Handshake::begin(&mut reader, &mut writer, Origin::Stream, limits.handshake_timeout)
-            .await?;
-    let ending =
-        handshake.negotiate(&mut reader, &mut writer, backend, Security::Unavailable).await?;
-    let Ending::Transmit(session) = ending else { return Ok(()) };
-    transmission::run(reader, writer, backend, session, client, limits).await
 }

@@ -1,14 +1,15 @@
 //! TCP and Unix sockets behind one interface.
 
-use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustix::net::sockopt;
-use tokio::io::{AsyncRead, Interest, Ready};
-use tokio::net::{TcpListener, TcpStream, UnixListener, tcp, unix};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
+use crate::transmission::Transport;
 use crate::{Origin, Process};
 
 /// How long a connection may be silent before its host is probed, and the time between probes.
@@ -23,8 +24,7 @@ pub enum Listener {
 }
 
 pub(crate) struct Accepted {
-    pub(crate) reader: Box<dyn AsyncRead + Unpin>,
-    pub(crate) writer: WriteHalf,
+    pub(crate) socket: Box<dyn Socket>,
     /// The client's address as text, for log messages.
     pub(crate) client: String,
     pub(crate) origin: Origin,
@@ -46,11 +46,8 @@ impl Listener {
                 if let Err(error) = tune(&stream) {
                     tracing::debug!(%client, %error, "cannot set socket options");
                 }
-                let (reader, writer) = stream.into_split();
-                let (reader, writer) = (Box::new(reader), WriteHalf::Tcp(writer));
                 Accepted {
-                    reader,
-                    writer,
+                    socket: Box::new(stream),
                     client: client.to_string(),
                     origin: Origin::Tcp(client.ip()),
                 }
@@ -58,9 +55,7 @@ impl Listener {
             Listener::Unix(listener) => {
                 let (stream, _) = ready!(listener.poll_accept(cx))?;
                 let origin = Origin::Unix(Process::of_peer(&stream));
-                let (reader, writer) = stream.into_split();
-                let (reader, writer) = (Box::new(reader), WriteHalf::Unix(writer));
-                Accepted { reader, writer, client: "local".into(), origin }
+                Accepted { socket: Box::new(stream), client: "local".into(), origin }
             }
         }))
     }
@@ -79,31 +74,21 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     Ok(sockopt::set_socket_keepalive(stream, true)?)
 }
 
-pub(crate) enum WriteHalf {
-    Tcp(tcp::OwnedWriteHalf),
-    Unix(unix::OwnedWriteHalf),
+/// A client's socket during its handshake.
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin {
+    /// Takes it out of the runtime.
+    fn detach(self: Box<Self>) -> io::Result<Transport>;
 }
 
-impl WriteHalf {
-    pub(crate) async fn ready(&self, interest: Interest) -> io::Result<Ready> {
-        match self {
-            WriteHalf::Tcp(half) => half.ready(interest).await,
-            WriteHalf::Unix(half) => half.ready(interest).await,
-        }
+impl Socket for TcpStream {
+    fn detach(self: Box<Self>) -> io::Result<Transport> {
+        Ok(Transport::Tcp(self.into_std()?.into()))
     }
+}
 
-    pub(crate) fn poll_write_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        match self {
-            WriteHalf::Tcp(half) => half.as_ref().poll_write_ready(cx),
-            WriteHalf::Unix(half) => half.as_ref().poll_write_ready(cx),
-        }
-    }
-
-    pub(crate) fn try_write_vectored(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        match self {
-            WriteHalf::Tcp(half) => half.try_write_vectored(slices),
-            WriteHalf::Unix(half) => half.try_write_vectored(slices),
-        }
+impl Socket for UnixStream {
+    fn detach(self: Box<Self>) -> io::Result<Transport> {
+        Ok(Transport::Unix(self.into_std()?.into()))
     }
 }
 
@@ -148,13 +133,4 @@ pub(crate) fn peer_state(socket: impl AsFd) -> io::Result<PeerState> {
         // The former is `u32::MAX` until there has been a measurement.
         shortest_round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
     })
-}
-
-impl AsFd for WriteHalf {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        match self {
-            WriteHalf::Tcp(half) => half.as_ref().as_fd(),
-            WriteHalf::Unix(half) => half.as_ref().as_fd(),
-        }
-    }
 }

@@ -2,15 +2,12 @@
 
 use std::net::IpAddr;
 
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use twinsite_identity::{Anonymous, Credential, Identity, Role};
 
 use crate::ConnectionError;
-
-/// The size of the read buffer in bytes. Without it, rustls reads only 4 KiB per system call.
-const READ_AHEAD: usize = 64 << 10;
 
 /// The server's TLS configuration.
 #[derive(Clone)]
@@ -59,8 +56,8 @@ impl Terms {
     pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         plain: S,
-    ) -> Result<(TlsStream<BufReader<S>>, Option<String>), ConnectionError> {
-        let stream = self.acceptor.accept(BufReader::with_capacity(READ_AHEAD, plain)).await?;
+    ) -> Result<(TlsStream<S>, Option<String>), ConnectionError> {
+        let stream = self.acceptor.accept(plain).await?;
         let (_, connection) = stream.get_ref();
         let host = match connection.peer_certificates().map(|_| Identity::of_peer(connection)) {
             None => None,

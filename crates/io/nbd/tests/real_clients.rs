@@ -10,8 +10,9 @@ use std::rc::Rc;
 use rand::RngCore;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use twinsite_nbd::Limits;
 use twinsite_nbd::memory::Memory;
-use twinsite_nbd::{Limits, serve};
+use twinsite_nbd::rig::serve;
 
 struct Rig {
     address: SocketAddr,

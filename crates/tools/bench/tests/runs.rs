@@ -16,9 +16,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use twinsite_bench::{BenchArgs, FloorServer, Report};
 use twinsite_nbd::memory::Volume;
-use twinsite_nbd::{
-    Answer, Backend, Caller, Command, Export, Failure, Limits, Refusal, Reply, RequestInfo,
-};
+use twinsite_nbd::rig::{Backend, Reply};
+use twinsite_nbd::{Answer, Caller, Command, Export, Failure, Limits, Refusal, RequestInfo};
 
 /// What a server does with a command, given the volume that it is meant for.
 type Behaviour = fn(&Volume, Command) -> Result<Answer, Failure>;
@@ -66,7 +65,7 @@ fn start(disks: &Disks, behaviour: Behaviour) -> SocketAddr {
         tokio::task::LocalSet::new().block_on(&runtime, async {
             let server = Rc::new(Server { disks, behaviour, held: RefCell::default() });
             let listener = tokio::net::TcpListener::from_std(listener).unwrap();
-            tokio::task::spawn_local(twinsite_nbd::serve(
+            tokio::task::spawn_local(twinsite_nbd::rig::serve(
                 listener.into(),
                 None,
                 server.clone(),

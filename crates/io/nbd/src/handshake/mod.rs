@@ -12,17 +12,16 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use self::negotiation::Negotiation;
 pub(crate) use self::pace::Pace;
 use crate::wire::{handshake_flag, magic};
-use crate::{Backend, ConnectionError, Origin};
+use crate::{ConnectionError, Exports, Origin};
 
 /// The longest option that is accepted, in bytes. Valid options are shorter, because a name is at
 /// most 4 KiB.
 const OPTION_MAX: u32 = 8 << 10;
 
 /// The export that the client chose, and the features that it negotiated.
-pub(crate) struct Session<V> {
+pub(crate) struct Session {
     /// The volume's own name.
     pub(crate) name: String,
-    pub(crate) volume: V,
     pub(crate) fences_late_writes: bool,
     pub(crate) negotiated: Negotiated,
 }
@@ -56,7 +55,7 @@ pub(crate) enum Ending<V> {
     Leave,
     /// Negotiation begins afresh inside TLS, and nothing agreed so far counts.
     StartTls,
-    Transmit(Session<V>),
+    Transmit(V, Session),
 }
 
 /// A connection on which the initial greeting and flags have been exchanged.
@@ -79,7 +78,7 @@ impl Handshake {
 
     /// Handles options until one ends the negotiation. It reads no byte beyond that option, so that
     /// plaintext cannot be injected into the TLS stream that may follow.
-    pub(crate) async fn negotiate<B: Backend>(
+    pub(crate) async fn negotiate<B: Exports>(
         &self,
         reader: &mut (impl AsyncRead + Unpin),
         writer: &mut (impl AsyncWrite + Unpin),

@@ -6,7 +6,7 @@ use super::options::{ClientOption, Contexts, InfoRequest};
 use super::{Ending, Negotiated, Security, Session};
 use crate::wire::{allocation, export_flag, info, magic, option, option_reply};
 use crate::{
-    BLOCK_MIN, BLOCK_PREFERRED, Backend, Caller, ConnectionError, Export, Origin, PAYLOAD_MAX,
+    BLOCK_MIN, BLOCK_PREFERRED, Caller, ConnectionError, Export, Exports, Origin, PAYLOAD_MAX,
     Refusal,
 };
 
@@ -28,7 +28,7 @@ pub(super) struct Negotiation<'a, B> {
     idle_options: u32,
 }
 
-impl<'a, B: Backend> Negotiation<'a, B> {
+impl<'a, B: Exports> Negotiation<'a, B> {
     pub(super) fn new(
         backend: &'a B,
         padded: bool,
@@ -72,7 +72,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             }
             Some(ClientOption::StartTls) => ending = self.start_tls(&mut out),
             Some(ClientOption::ExportName(name)) => {
-                ending = Some(Ending::Transmit(self.open_by_name(name, &mut out.bytes).await?));
+                ending = Some(self.open_by_name(name, &mut out.bytes).await?);
             }
             Some(ClientOption::Abort) => {
                 out.ack();
@@ -89,7 +89,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
                 let opened = self.backend.open(info_request.export, self.caller()).await;
                 if let Some(export) = out.accept(info_request.export, opened) {
                     self.describe(&info_request, &export, &mut out);
-                    ending = Some(Ending::Transmit(self.session(info_request.export, export)));
+                    ending = Some(self.session(info_request.export, export));
                 }
             }
             Some(ClientOption::StructuredReply) => {
@@ -135,7 +135,7 @@ impl<'a, B: Backend> Negotiation<'a, B> {
         &self,
         name: &str,
         out: &mut Vec<u8>,
-    ) -> Result<Session<B::Volume>, ConnectionError> {
+    ) -> Result<Ending<B::Volume>, ConnectionError> {
         let export = self
             .backend
             .open(name, self.caller())
@@ -197,17 +197,13 @@ impl<'a, B: Backend> Negotiation<'a, B> {
             | only_if(export.allows_several_connections, MULTI_CONN)
     }
 
-    fn session(&self, name: &str, export: Export<B::Volume>) -> Session<B::Volume> {
+    fn session(&self, name: &str, export: Export<B::Volume>) -> Ending<B::Volume> {
         let block_status = self.block_status_of.as_deref() == Some(name);
         let negotiated =
             Negotiated { size: export.size, structured: self.structured, block_status };
         let Export { volume, alias_of, fences_late_writes, .. } = export;
-        Session {
-            name: alias_of.unwrap_or_else(|| name.into()),
-            volume,
-            fences_late_writes,
-            negotiated,
-        }
+        let name = alias_of.unwrap_or_else(|| name.into());
+        Ending::Transmit(volume, Session { name, fences_late_writes, negotiated })
     }
 }
 

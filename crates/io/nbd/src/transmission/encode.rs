@@ -41,11 +41,11 @@ const FLAGS_END: usize = 6;
 
 /// The bytes with which [`rest_of_reply`] lets any reply begin: the magic number, and then the flags
 /// of a reply that has one chunk, or the upper bytes of the error.
-pub(super) fn common_start(structured: bool) -> Vec<u8> {
-    match structured {
-        true => [&magic::STRUCTURED_REPLY.to_be_bytes()[..], &chunk::DONE.to_be_bytes()].concat(),
-        false => [&magic::SIMPLE_REPLY.to_be_bytes()[..], &[0; 3]].concat(),
-    }
+pub(super) fn common_start(structured: bool) -> impl Iterator<Item = u8> {
+    const DONE: [u8; 2] = chunk::DONE.to_be_bytes();
+    let (magic, rest): (u32, &[u8]) =
+        if structured { (magic::STRUCTURED_REPLY, &DONE) } else { (magic::SIMPLE_REPLY, &[0; 3]) };
+    magic.to_be_bytes().into_iter().chain(rest.iter().copied())
 }
 
 /// Appends a reply of which `sent` bytes of the [`common_start`] have been sent already.
@@ -55,8 +55,7 @@ pub(super) fn rest_of_reply(
     result: Result<Answer, Failure>,
     sent: usize,
 ) {
-    let mut whole = Frames::default();
-    match result {
+    out.skipping(sent, |whole| match result {
         Ok(Answer::Written) if context.structured => {
             chunk_header(whole.header(), context, chunk::NONE, true, 0);
         }
@@ -64,14 +63,13 @@ pub(super) fn rest_of_reply(
         result @ Ok(Answer::Read(_)) if sent >= FLAGS_END => {
             let mut context = *context;
             context.header.flags |= command_flag::DONT_FRAGMENT;
-            reply(&mut whole, &context, result);
+            reply(whole, &context, result);
         }
-        result => reply(&mut whole, context, result),
-    }
-    out.append(whole, sent);
+        result => reply(whole, context, result),
+    });
 }
 
-fn error(out: &mut BytesMut, context: &ReplyContext, failure: Failure) {
+fn error(out: &mut Vec<u8>, context: &ReplyContext, failure: Failure) {
     let (code, message) = match failure {
         Failure::Io(message) => (errno::EIO, message),
         Failure::Invalid(message) => (errno::EINVAL, message),
@@ -151,13 +149,13 @@ fn map(frames: &mut Frames, context: &ReplyContext, mut runs: Vec<Run>) {
     frames.data(out.freeze());
 }
 
-fn simple_header(out: &mut BytesMut, context: &ReplyContext, error: u32) {
+fn simple_header(out: &mut Vec<u8>, context: &ReplyContext, error: u32) {
     out.put_u32(magic::SIMPLE_REPLY);
     out.put_u32(error);
     out.put_u64(context.header.cookie);
 }
 
-fn chunk_header(out: &mut BytesMut, context: &ReplyContext, kind: u16, last: bool, len: u64) {
+fn chunk_header(out: &mut Vec<u8>, context: &ReplyContext, kind: u16, last: bool, len: u64) {
     out.put_u32(magic::STRUCTURED_REPLY);
     out.put_u16(if last { chunk::DONE } else { 0 });
     out.put_u16(kind);

@@ -2,35 +2,37 @@
 //! reference.
 
 use std::collections::VecDeque;
-use std::io::IoSlice;
+use std::io::{self, IoSlice};
 
-use bytes::{Buf, Bytes, BytesMut};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::time::Instant;
+use bytes::{Buf, Bytes};
 
-use super::slow_buffer::BufferShare;
-use crate::ConnectionError;
+use super::stream::Stream;
 
 /// The most buffers in one vectored write.
-const SLICES: usize = 128;
+const SLICES: usize = 64;
 
 static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
 
 #[derive(Default)]
 pub(super) struct Frames {
-    pieces: VecDeque<Bytes>,
-    /// Header bytes that follow everything in `pieces`.
-    tail: BytesMut,
+    headers: Vec<u8>,
+    /// How much of `headers` has been written.
+    written: usize,
+    /// Each with the place in `headers` before which it goes.
+    payloads: VecDeque<(usize, Bytes)>,
 }
 
 impl Frames {
-    pub(super) fn header(&mut self) -> &mut BytesMut {
-        &mut self.tail
+    pub(super) fn is_empty(&self) -> bool {
+        self.written == self.headers.len() && self.payloads.is_empty()
+    }
+
+    pub(super) fn header(&mut self) -> &mut Vec<u8> {
+        &mut self.headers
     }
 
     pub(super) fn data(&mut self, data: Bytes) {
-        self.freeze_tail();
-        self.pieces.push_back(data);
+        self.payloads.push_back((self.headers.len(), data));
     }
 
     pub(super) fn zeros(&mut self, mut len: usize) {
@@ -41,47 +43,55 @@ impl Frames {
         }
     }
 
-    /// Appends `other` without its first `skipped` bytes.
-    pub(super) fn append(&mut self, mut other: Frames, skipped: usize) {
-        other.freeze_tail();
-        other.advance(skipped);
-        other.pieces.into_iter().for_each(|piece| self.data(piece));
+    /// Appends what `encode` does, without the first `skipped` bytes of its first header.
+    pub(super) fn skipping(&mut self, skipped: usize, encode: impl FnOnce(&mut Frames)) {
+        let (start, first) = (self.headers.len(), self.payloads.len());
+        encode(self);
+        self.headers.drain(start..start + skipped);
+        self.payloads.range_mut(first..).for_each(|(place, _)| *place -= skipped);
     }
 
-    pub(super) async fn write_to(
-        &mut self,
-        out: &mut (impl AsyncWrite + Unpin),
-        share: &BufferShare,
-        began: Instant,
-    ) -> Result<(), ConnectionError> {
-        self.freeze_tail();
-        while !self.pieces.is_empty() {
-            let mut slices = [IoSlice::new(&[]); SLICES];
-            for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
-                *slice = IoSlice::new(piece);
-            }
-            let slices = &slices[..self.pieces.len().min(SLICES)];
-            match share.wait_for_client(began, out.write_vectored(slices)).await?? {
-                0 => return Err(ConnectionError::Gone),
+    /// Writes as much as there is room for, and returns whether that was all.
+    pub(super) fn write_to(&mut self, stream: &mut Stream) -> io::Result<bool> {
+        while !self.is_empty() {
+            match self.write_some(stream)? {
+                0 => return Ok(false),
                 written => self.advance(written),
             }
         }
-        Ok(share.wait_for_client(began, out.flush()).await??)
+        self.headers.clear();
+        self.written = 0;
+        stream.flush()
     }
 
-    fn freeze_tail(&mut self) {
-        if !self.tail.is_empty() {
-            self.pieces.push_back(self.tail.split().freeze());
+    fn write_some(&self, stream: &mut Stream) -> io::Result<usize> {
+        let mut at = self.written;
+        if self.payloads.is_empty() {
+            return stream.write(&[IoSlice::new(&self.headers[at..])]);
         }
+        let payloads = self.payloads.iter().map(|(place, data)| (*place, &data[..]));
+        let parts = payloads.chain([(self.headers.len(), &[][..])]).flat_map(|(place, data)| {
+            [&self.headers[std::mem::replace(&mut at, place)..place], data]
+        });
+        let (mut slices, mut count) = ([IoSlice::new(&[]); SLICES], 0);
+        for part in parts.filter(|part| !part.is_empty()).take(SLICES) {
+            slices[count] = IoSlice::new(part);
+            count += 1;
+        }
+        stream.write(&slices[..count])
     }
 
-    fn advance(&mut self, mut written: usize) {
-        while let Some(piece) = self.pieces.front_mut() {
-            if piece.len() > written {
-                return piece.advance(written);
+    fn advance(&mut self, mut len: usize) {
+        while let Some((place, data)) = self.payloads.front_mut()
+            && let Some(of_data) = len.checked_sub(*place - self.written)
+        {
+            self.written = *place;
+            if of_data < data.len() {
+                return data.advance(of_data);
             }
-            written -= piece.len();
-            self.pieces.pop_front();
+            len = of_data - data.len();
+            self.payloads.pop_front();
         }
+        self.written += len;
     }
 }

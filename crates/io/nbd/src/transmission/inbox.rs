@@ -1,283 +1,346 @@
-//! Reads many requests with one system call, and hands out large payloads without copying them.
+//! The bytes that a connection has read and not yet used.
+//!
+//! They are read into the table's buffer, and usually all used in the same turn. Only what is left
+//! then is copied out, so a connection that does not wait holds no memory.
+//!
+//! A request's deadline runs from its arrival, but a socket does not say how long bytes have been
+//! in it. So a connection that waits reads ahead, and timestamps what it gets. All connections share
+//! one budget for that. Once a connection has exhausted its part, later requests are timestamped late
+//! and seem younger than they are.
 
-use std::future::{pending, poll_fn};
+use std::collections::VecDeque;
 use std::io;
-use std::pin::pin;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
-use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::Instant;
 
-use super::read_ahead::{ReadAhead, ReadAheadEnd};
+use super::stream::Stream;
+use super::turn::Turn;
 use crate::ConnectionError;
 use crate::wire::{RequestHeader, command};
 
-/// Payloads share an allocation of this many bytes, which lives as long as any of them.
-const SLAB: usize = 128 << 10;
+/// The longest read. A write of 64 KiB fits with its header.
+pub(super) const READ_MAX: usize = 68 << 10;
 
-/// The size of a connection's first allocation. Later ones grow up to [`SLAB`] with the size of
-/// its reads, so connections with short queues use little memory.
-const FIRST_SLAB: usize = 8 << 10;
+/// The longest while the budget is used up, since what is left of it must be kept all the same.
+const READ_MAX_IN_NEED: usize = 8 << 10;
 
-/// Shorter payloads are copied out, so that none keeps more than four times its size alive.
-const SHARED_MIN: usize = SLAB / 4;
+/// So much of a payload is read straight into place, in steps of at most the second size.
+const IN_PLACE_MIN: usize = 16 << 10;
+const IN_PLACE_MAX: usize = 256 << 10;
 
-/// A connection that has sent no request for this long gives its buffer back.
-const IDLE: Duration = Duration::from_secs(1);
+/// The bytes charged to the budget for each piece, in addition to its data.
+const OVERHEAD: usize = 128;
 
-/// A client is slow if a payload has not arrived after this long.
-const PAYLOAD_TIME: Duration = Duration::from_secs(1);
-
-/// It is also slow if fewer than this many bytes have arrived after a quarter of that time, so that
-/// a line of slow clients delays the others less.
-const PAYLOAD_START: usize = 32 << 10;
-
-/// After reading this many bytes, a connection yields to the thread's other tasks.
-const YIELD_AFTER_BYTES: usize = 256 << 10;
+/// What a request counts for in a connection's turn, beside its payload.
+const HEADER_COST: usize = 2 << 10;
 
 /// The most bytes read from a closed socket in search of `NBD_CMD_DISC`. This is more than the
 /// kernel buffers for a socket.
-const UNREAD_BYTES_MAX: u64 = 64 << 20;
+const UNREAD_BYTES_MAX: usize = 64 << 20;
 
 /// Read-ahead starts only once a backlog has lasted this long, because it costs a copy.
 const READ_AHEAD_DELAY: Duration = Duration::from_millis(100);
 
-/// A connection's receive buffer.
-pub(super) struct Inbox<'a, R> {
-    reader: ReadAhead<'a, R>,
-    /// When a header last arrived while the server was waiting for one, so that there was no
-    /// backlog.
-    caught_up: Instant,
-    /// Whether the read-ahead budget has run out since `caught_up`.
-    exhausted: bool,
-    /// Since when the latest request's wait has been spent reading ahead, and the longest earlier
-    /// stretch of that. Nothing but the client holds its payload up at such times.
-    reading_ahead_since: Option<Instant>,
-    read_ahead_for: Duration,
-    buffer: BytesMut,
-    /// The size of the buffer's allocation, and the longest read into it.
-    slab: usize,
-    longest_read: usize,
-    read_since_yield: usize,
+/// The stream is `pieces`, then `window`, then the socket.
+pub(super) struct Inbox {
+    /// Each with the time at which it was read. The first `used` bytes of the first have been used.
+    pieces: VecDeque<(Instant, Vec<u8>)>,
+    used: usize,
+    in_pieces: usize,
+    /// A part of the table's buffer. It is empty between turns.
+    window: Range<usize>,
+    /// How the stream has ended. It is reported after the last piece.
+    end: Option<io::Error>,
+    /// When the bytes that were last used were read.
+    arrived: Instant,
+    header: [u8; RequestHeader::SIZE],
+    header_len: usize,
+    budget: Arc<AtomicIsize>,
+    borrowed: usize,
+    backlog: Backlog,
 }
 
-impl<'a, R: AsyncRead + Unpin> Inbox<'a, R> {
-    pub(super) fn new(reader: ReadAhead<'a, R>) -> Self {
-        let (caught_up, buffer) = (reader.arrived(), BytesMut::new());
+struct Backlog {
+    /// When a header last arrived while the server was waiting for one. It is `None` while it waits.
+    since: Option<Instant>,
+    /// Whether the read-ahead budget has run out since then.
+    has_run_out: bool,
+    /// Since when the latest request's wait has been spent reading ahead, and the longest earlier
+    /// stretch of that. Nothing but the client holds its payload up at such times.
+    stretch_since: Option<Instant>,
+    longest_stretch: Duration,
+}
+
+impl Backlog {
+    fn end_stretch(&mut self, now: Instant) {
+        let stretch = self.stretch_since.take().map(|since| now - since);
+        self.longest_stretch = self.longest_stretch.max(stretch.unwrap_or_default());
+    }
+}
+
+impl Inbox {
+    pub(super) fn new(budget: Arc<AtomicIsize>) -> Inbox {
+        let (since, has_run_out, stretch_since, longest_stretch) = Default::default();
         Inbox {
-            reader,
-            caught_up,
-            exhausted: false,
-            reading_ahead_since: None,
-            read_ahead_for: Duration::ZERO,
-            buffer,
-            slab: 0,
-            longest_read: 0,
-            read_since_yield: 0,
+            pieces: VecDeque::new(),
+            used: 0,
+            in_pieces: 0,
+            window: 0..0,
+            end: None,
+            arrived: Instant::now(),
+            header: [0; _],
+            header_len: 0,
+            budget,
+            borrowed: 0,
+            backlog: Backlog { since, has_run_out, stretch_since, longest_stretch },
         }
     }
 
-    /// Returns the next header and the time at which it was first read from the socket. The buffer
-    /// is refilled only when needed, so a header in it came with the latest read.
-    pub(super) async fn header(&mut self) -> Result<(RequestHeader, Instant), ConnectionError> {
-        let header = self.peek_header().await?;
-        self.buffer.advance(RequestHeader::SIZE);
-        (self.reading_ahead_since, self.read_ahead_for) = (None, Duration::ZERO);
-        Ok((header, self.reader.arrived()))
+    pub(super) fn held(&self) -> usize {
+        self.in_pieces + self.window.len()
     }
 
-    pub(super) async fn peek_header(&mut self) -> Result<RequestHeader, ConnectionError> {
-        if self.buffer.len() < RequestHeader::SIZE {
-            self.yield_if_due().await;
-            let mut waits = 0;
+    pub(super) fn is_empty(&self) -> bool {
+        self.held() + self.header_len == 0
+    }
+
+    /// Returns the next header, and the time at which it was read from the socket.
+    pub(super) fn header(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+    ) -> Poll<Result<(RequestHeader, Instant), ConnectionError>> {
+        while self.header_len < RequestHeader::SIZE {
+            if self.fill(turn, stream)?.is_pending() {
+                self.backlog.since.take_if(|_| !turn.is_used_up());
+                return Poll::Pending;
+            }
+            let (mut header, at) = (self.header, self.header_len);
+            let copy = |part: &[u8]| header[at..at + part.len()].copy_from_slice(part);
+            self.header_len += self.take(turn, RequestHeader::SIZE - at, copy);
+            self.header = header;
+        }
+        self.header_len = 0;
+        turn.note_handled(HEADER_COST);
+        self.backlog = Backlog {
+            since: self.backlog.since.or(Some(self.arrived)),
+            has_run_out: self.backlog.has_run_out && self.backlog.since.is_some(),
+            stretch_since: None,
+            longest_stretch: Duration::ZERO,
+        };
+        Poll::Ready(RequestHeader::decode(&self.header).map(|header| (header, self.arrived)))
+    }
+
+    /// Fills `payload` up to `len` bytes.
+    pub(super) fn payload(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+        payload: &mut Vec<u8>,
+        len: usize,
+    ) -> Poll<io::Result<()>> {
+        // A lone write that has had to wait is not copied again.
+        if payload.is_empty()
+            && self.used == 0
+            && let Some((_, piece)) = self.pieces.pop_front_if(|(_, piece)| piece.len() == len)
+        {
+            (*payload, self.in_pieces) = (piece, self.in_pieces - len);
+        }
+        payload.reserve_exact(len - payload.len());
+        while let lacking @ 1.. = len - payload.len() {
+            if lacking >= IN_PLACE_MIN
+                && self.held() == 0
+                && self.end.is_none()
+                && stream.is_readable()
+                && !turn.is_used_up()
+                && let Some(read) = stream.append(payload, lacking.min(IN_PLACE_MAX))
             {
-                let mut filled = pin!(self.fill_header());
-                poll_fn(|cx| {
-                    let poll = filled.as_mut().poll(cx);
-                    waits += usize::from(poll.is_pending());
-                    poll
-                })
-                .await?;
-            }
-            if waits > 0 {
-                (self.caught_up, self.exhausted) = (self.reader.arrived(), false);
+                turn.note_handled(read?);
+                turn.now = Instant::now();
+            } else {
+                ready!(self.fill(turn, stream))?;
+                self.take(turn, lacking, |part| payload.extend_from_slice(part));
             }
         }
-        RequestHeader::decode(self.buffer.first_chunk().expect("it has been filled"))
+        Poll::Ready(Ok(()))
     }
 
-    /// Reads ahead whenever `wanted` returns true. The caller runs this while a request waits, and
-    /// drops it afterwards.
-    pub(super) async fn read_ahead_while(&mut self, wanted: impl Fn() -> bool) -> ! {
-        if self.caught_up.elapsed() < READ_AHEAD_DELAY {
-            sleep_until(self.caught_up + READ_AHEAD_DELAY).await;
+    /// Skips the payload of a refused write, and counts down what is `left` of it.
+    pub(super) fn discard(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+        left: &mut usize,
+    ) -> Poll<io::Result<()>> {
+        while *left > 0 {
+            ready!(self.fill(turn, stream))?;
+            *left -= self.take(turn, *left, |_| {});
         }
-        loop {
-            if wanted() {
-                self.reading_ahead_since.get_or_insert_with(Instant::now);
-                match self.reader.read_ahead().await {
-                    ReadAheadEnd::Exhausted => self.exhausted = true,
-                    ReadAheadEnd::Ended => pending().await,
-                }
+        Poll::Ready(Ok(()))
+    }
+
+    /// It is ready when at least a byte is held, and the turn has room for it.
+    fn fill(&mut self, turn: &mut Turn<'_>, stream: &mut Stream) -> Poll<io::Result<()>> {
+        while self.held() == 0 && !turn.is_used_up() {
+            self.end.take().map_or(Ok(()), Err)?;
+            if !stream.is_readable() {
+                stream.socket.note_starved();
+                return Poll::Pending;
             }
-            self.end_stretch();
-            sleep(READ_AHEAD_DELAY).await;
+            let is_in_need = self.budget.load(Relaxed) < READ_MAX as isize;
+            self.read(turn, stream, if is_in_need { READ_MAX_IN_NEED } else { READ_MAX });
+        }
+        if turn.is_used_up() { Poll::Pending } else { Poll::Ready(Ok(())) }
+    }
+
+    fn read(&mut self, turn: &mut Turn<'_>, stream: &mut Stream, most: usize) {
+        self.keep_window(turn);
+        match stream.read(turn.buffer, most) {
+            Ok(len) => self.window = 0..len,
+            Err(end) => self.end = Some(end),
+        }
+        // TLS may take any number of bytes and give none.
+        turn.note_handled(HEADER_COST);
+        turn.now = Instant::now();
+    }
+
+    /// Passes on the next bytes that lie together, up to `most`, and returns their number.
+    fn take(&mut self, turn: &mut Turn<'_>, most: usize, sink: impl FnOnce(&[u8])) -> usize {
+        let (arrived, bytes) = match self.pieces.front() {
+            Some((arrived, piece)) => (*arrived, &piece[self.used..]),
+            None => (turn.now, &turn.buffer[self.window.clone()]),
+        };
+        let len = bytes.len().min(most);
+        sink(&bytes[..len]);
+        self.arrived = arrived;
+        turn.note_handled(len);
+        if self.pieces.is_empty() {
+            self.window.start += len;
+        } else {
+            (self.used, self.in_pieces) = (self.used + len, self.in_pieces - len);
+            if self.pieces.pop_front_if(|(_, piece)| piece.len() == self.used).is_some() {
+                self.used = 0;
+            }
+        }
+        len
+    }
+
+    fn keep_window(&mut self, turn: &Turn<'_>) {
+        if !self.window.is_empty() {
+            self.in_pieces += self.window.len();
+            self.pieces.push_back((turn.now, turn.buffer[std::mem::take(&mut self.window)].into()));
         }
     }
 
-    fn end_stretch(&mut self) {
-        let stretch = self.reading_ahead_since.take().map(|since| since.elapsed());
-        self.read_ahead_for = self.read_ahead_for.max(stretch.unwrap_or_default());
+    /// Takes what is left out of the table's buffer, and brings the budget up to date.
+    pub(super) fn settle(&mut self, turn: &Turn<'_>) {
+        self.keep_window(turn);
+        let borrowed = self.in_pieces + self.pieces.len() * OVERHEAD;
+        if borrowed != self.borrowed {
+            self.budget.fetch_add(self.borrowed as isize - borrowed as isize, Relaxed);
+            self.borrowed = borrowed;
+            if borrowed == 0 {
+                self.pieces.shrink_to(4);
+            }
+        }
+    }
+
+    /// Reads ahead for a request that waits, if it `is_wanted`. A connection may take more only while
+    /// it holds less than remains in the budget, which leaves some for other connections.
+    pub(super) fn read_ahead(&mut self, turn: &mut Turn<'_>, stream: &mut Stream, is_wanted: bool) {
+        let since = self.backlog.since.expect("a request waits");
+        if !is_wanted || !turn.has_reached(since + READ_AHEAD_DELAY) {
+            return self.backlog.end_stretch(turn.now);
+        }
+        self.backlog.stretch_since.get_or_insert(turn.now);
+        while stream.is_readable() && self.end.is_none() && !turn.is_used_up() {
+            self.settle(turn);
+            if (self.borrowed + READ_MAX + OVERHEAD) as isize > self.budget.load(Relaxed) {
+                self.backlog.has_run_out = true;
+                turn.again_at(turn.now + READ_AHEAD_DELAY);
+                return self.backlog.end_stretch(turn.now);
+            }
+            self.read(turn, stream, READ_MAX);
+            turn.note_handled(self.window.len());
+        }
     }
 
     /// Whether the read-ahead budget ran out during this backlog, in which case later requests may
     /// be older than their timestamps say.
     pub(super) fn read_ahead_ran_out(&self) -> bool {
-        self.exhausted
+        self.backlog.has_run_out
     }
 
-    async fn fill_header(&mut self) -> io::Result<()> {
-        if self.slab > FIRST_SLAB {
-            if let Ok(filled) = timeout(IDLE, self.fill(RequestHeader::SIZE)).await {
-                return filled;
-            }
-            (self.buffer, self.slab, self.longest_read) = (BytesMut::from(&self.buffer[..]), 0, 0);
-        }
-        self.fill(RequestHeader::SIZE).await
-    }
-
-    /// Waits for the next `len` bytes. Returns false if the client is slow to send them. One that
-    /// has shown this while its request waited gets no more time, or a line of them would add up.
-    pub(super) async fn arrives_promptly(&mut self, len: usize) -> io::Result<bool> {
-        self.end_stretch();
-        let arrived = self.buffer.len() + self.reader.held();
-        if self.read_ahead_for >= PAYLOAD_TIME && arrived < len
-            || self.read_ahead_for >= PAYLOAD_TIME / 4 && arrived < len.min(PAYLOAD_START)
-        {
-            return Ok(false);
-        }
-        for (wanted, time) in
-            [(len.min(PAYLOAD_START), PAYLOAD_TIME / 4), (len, PAYLOAD_TIME * 3 / 4)]
-        {
-            if !self.holds(wanted) {
-                self.make_room(len);
-                let Ok(filled) = timeout(time, self.fill(wanted)).await else { return Ok(false) };
-                filled?;
-            }
-        }
-        Ok(true)
-    }
-
-    /// Whether the next `len` bytes can be read without waiting for the client.
-    pub(super) async fn has_arrived(&mut self, len: usize) -> io::Result<bool> {
-        Ok(timeout(Duration::from_millis(1), self.fill(len)).await.ok().transpose()?.is_some())
-    }
-
-    /// Records that every request before those in the buffer has been submitted or refused.
-    pub(super) fn note_taken(&self) {
-        self.reader.note_taken_but(self.buffer.len());
-    }
-
-    pub(super) fn holds(&self, len: usize) -> bool {
-        self.buffer.len() >= len
-    }
-
-    /// Reads a further quarter of a payload of `len` bytes, or the rest of it.
-    pub(super) async fn read_quarter_of(&mut self, len: usize) -> io::Result<()> {
-        self.fill(len.min(self.buffer.len() + len.div_ceil(4))).await
-    }
-
-    pub(super) async fn payload(&mut self, len: usize) -> io::Result<Bytes> {
-        self.fill(len).await?;
-        let payload = self.buffer.split_to(len);
-        Ok(if len < SHARED_MIN { Bytes::copy_from_slice(&payload) } else { payload.freeze() })
-    }
-
-    /// Skips the payload of a refused write, however long it is.
-    pub(super) async fn discard(&mut self, mut len: usize) -> io::Result<()> {
-        while len > 0 {
-            self.fill(1).await?;
-            let skipped = len.min(self.buffer.len());
-            self.buffer.advance(skipped);
-            len -= skipped;
-        }
-        Ok(())
+    /// The longest time for which the client was free to send the payload of the request that waited.
+    pub(super) fn read_ahead_for(&mut self, now: Instant) -> Duration {
+        self.backlog.end_stretch(now);
+        self.backlog.longest_stretch
     }
 
     /// Reads everything that a closed client left in its socket, and succeeds if that includes
-    /// `NBD_CMD_DISC`. No request is consumed. The first header starts `at` bytes into the buffer.
-    pub(super) async fn find_disconnect(&mut self, mut at: usize) -> Result<(), ConnectionError> {
-        let most = UNREAD_BYTES_MAX + self.reader.borrowed() as u64;
-        let mut unread = (&mut self.reader).take(most);
-        while let Ok(1..) = unread.read_buf(&mut self.buffer).await {}
-        while let Some(bytes) = self.buffer.get(at..).and_then(<[u8]>::first_chunk) {
-            let header = RequestHeader::decode(bytes)?;
+    /// `NBD_CMD_DISC`. No request is consumed. The first header starts after `skipped` bytes.
+    pub(super) fn find_disconnect(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+        mut skipped: usize,
+    ) -> Result<(), ConnectionError> {
+        let most = self.held() + UNREAD_BYTES_MAX;
+        // The count stops a client whose bytes TLS turns into none.
+        for _ in 0..UNREAD_BYTES_MAX / READ_MAX_IN_NEED {
+            if self.end.is_some() || self.held() >= most {
+                break;
+            }
+            self.read(turn, stream, READ_MAX);
+        }
+        self.keep_window(turn);
+        let mut bytes = self.pieces.iter().flat_map(|(_, piece)| piece).skip(self.used);
+        loop {
+            let header: Vec<u8> =
+                bytes.by_ref().skip(skipped).take(RequestHeader::SIZE).copied().collect();
+            let header = RequestHeader::decode(header.first_chunk().ok_or(ConnectionError::Gone)?)?;
             if header.command == command::DISCONNECT {
                 return Ok(());
             }
-            at += RequestHeader::SIZE + header.payload();
-        }
-        Err(ConnectionError::Gone)
-    }
-
-    fn make_room(&mut self, len: usize) {
-        if self.buffer.capacity() < len {
-            // `reserve` is avoided because it would keep a large payload's allocation for ever.
-            let longest_read = std::mem::take(&mut self.longest_read);
-            self.slab = len.max((2 * longest_read).next_power_of_two().clamp(FIRST_SLAB, SLAB));
-            let mut fresh = BytesMut::with_capacity(self.slab);
-            fresh.extend_from_slice(&self.buffer);
-            self.buffer = fresh;
+            skipped = header.payload();
         }
     }
+}
 
-    async fn fill(&mut self, len: usize) -> io::Result<()> {
-        self.make_room(len);
-        while self.buffer.len() < len {
-            self.yield_if_due().await;
-            match self.reader.read_buf(&mut (&mut self.buffer).limit(YIELD_AFTER_BYTES)).await? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read => {
-                    self.read_since_yield += read;
-                    self.longest_read = self.longest_read.max(read);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    async fn yield_if_due(&mut self) {
-        if self.read_since_yield >= YIELD_AFTER_BYTES {
-            self.read_since_yield = 0;
-            tokio::task::yield_now().await;
-        }
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        self.budget.fetch_add(self.borrowed as isize, Relaxed);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::rc::Rc;
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
 
-    use tokio::io::AsyncWriteExt;
-
+    use super::super::Transport;
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn the_buffer_is_large_only_while_much_arrives_at_once() {
-        let (mut client, socket) = tokio::io::duplex(1 << 20);
-        let mut inbox = Inbox::new(ReadAhead::new(socket, None, Rc::default()));
-        for _ in 0..100 {
-            client.write_all(&[0; 4096]).await.unwrap();
-            inbox.payload(4096).await.unwrap();
-            assert!(inbox.buffer.capacity() <= 2 * FIRST_SLAB);
+    #[test]
+    fn memory_is_held_only_for_bytes_that_wait() {
+        let (mut client, socket) = UnixStream::pair().unwrap();
+        let mut stream = Stream::new(Transport::Unix(socket.into()), None);
+        let (budget, mut buffer) = (Arc::new(AtomicIsize::new(1 << 20)), vec![0; READ_MAX]);
+        let mut inbox = Inbox::new(budget.clone());
+        client.write_all(&[[1; 4096], [2; 4096]].concat()).unwrap();
+        for (fill, held) in [(1, 4096 + OVERHEAD), (2, 0)] {
+            let (mut turn, mut payload) = (Turn::new(&mut buffer), Vec::new());
+            assert!(inbox.payload(&mut turn, &mut stream, &mut payload, 4096).is_ready());
+            inbox.settle(&turn);
+            buffer.fill(0);
+            assert_eq!((payload, inbox.pieces.is_empty()), (vec![fill; 4096], held == 0));
+            assert_eq!(budget.load(Relaxed), (1 << 20) - held as isize);
         }
-        client.write_all(&[0; 65 * 4096]).await.unwrap();
-        for _ in 0..65 {
-            inbox.payload(4096).await.unwrap();
-        }
-        assert!(inbox.buffer.capacity() > 2 * FIRST_SLAB);
-        assert!(timeout(2 * IDLE, inbox.header()).await.is_err());
-        assert!(inbox.buffer.capacity() <= FIRST_SLAB);
     }
 }

@@ -1,23 +1,19 @@
 //! Queues and writes a connection's replies, and counts its requests in flight.
 
-use std::cell::RefCell;
-use std::rc::{Rc, Weak};
 use std::time::Duration;
-use std::{fmt, mem};
+use std::{io, mem};
 
-use bytes::BufMut;
-use tokio::io::AsyncWrite;
-use tokio::sync::{Mutex, Notify};
 use tokio::time::Instant;
 
-use super::encode;
 use super::frames::Frames;
 use super::request::ReplyContext;
 use super::sightings::Sightings;
-use super::slow_buffer::{BufferShare, SlowClientBuffer};
-use crate::client_socket::ClientSocket;
+use super::slow_buffer::{BufferShare, Transfer};
+use super::stream::Stream;
+use super::turn::Turn;
+use super::{Budgets, encode};
 use crate::wire::command;
-use crate::{Answer, ConnectionError, Failure, Limits};
+use crate::{Answer, ConnectionError, Failure};
 
 /// No further request is admitted while answered requests of more than this many bytes wait to be
 /// written.
@@ -27,87 +23,34 @@ const UNSENT_BYTES_MAX: u64 = 4 << 20;
 /// not count towards its requests' deadlines.
 const SLOW_CLIENT_AFTER: Duration = Duration::from_secs(1);
 
-/// The handle through which the backend answers one request. Dropping it answers with `EIO`, so the
-/// reply to a write must be kept for as long as that write might still be applied.
-pub struct Reply {
-    outbox: Rc<Outbox>,
-    /// `None` once the reply has been sent.
-    context: Option<ReplyContext>,
-}
-
-impl Reply {
-    /// How long the request has waited for the server, including the known part of its time in the
-    /// socket.
-    pub fn waited(&self) -> Duration {
-        self.context.map_or(Duration::ZERO, |context| context.since.elapsed())
-    }
-
-    /// Never blocks, and never calls the backend. Replies sent before the connection's task next
-    /// runs share one write. If the connection has ended it does nothing.
-    ///
-    /// # Panics
-    /// If the answer is not what the [`Command`](crate::Command) calls for.
-    pub fn send(mut self, result: Result<Answer, Failure>) {
-        self.finish(result);
-    }
-
-    fn finish(&mut self, result: Result<Answer, Failure>) {
-        if let Some(context) = self.context.take() {
-            self.outbox.post(&context, result);
-        }
-    }
-}
-
-impl Drop for Reply {
-    fn drop(&mut self) {
-        self.finish(Err(Failure::Io("the server gave up on the request")));
-    }
-}
-
-impl fmt::Debug for Reply {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Reply").field(&self.context).finish()
-    }
-}
-
 /// One connection's queue of replies.
 pub(super) struct Outbox {
     pub(super) share: BufferShare,
     pub(super) sightings: Sightings,
-    /// Held while the client is checked for lack of a recent sighting, so that one byte serves all.
-    /// It has the time at which such a check last failed.
-    pub(super) checking: Mutex<Option<Instant>>,
-    /// It leads nowhere if the stream is not a socket.
-    socket: Weak<ClientSocket>,
     /// Whether the client takes structured replies.
     structured: bool,
-    limits: Limits,
-    state: RefCell<State>,
-    posted: Notify,
-    delivered: Notify,
-}
-
-#[derive(Default)]
-struct State {
-    frames: Frames,
-    /// The requests that `frames` answers.
-    posted: Load,
-    /// The number of data bytes in `frames`.
-    buffered: u64,
+    limit: Load,
     /// Every request whose reply has not been written to the socket. Counting these applies
     /// backpressure to a client that does not read its replies.
     in_flight: Load,
-    /// The data bytes of the requests in `in_flight` that have been answered.
-    unsent_bytes: u64,
     unanswered: usize,
+    /// The replies for which the socket had no room, and those that follow them.
+    blocked: Option<Box<(Batch, Transfer)>>,
+    posted: Batch,
     has_last_write_failed: bool,
     /// How many bytes of the next reply have been queued ahead of it.
     sent_ahead: usize,
-    /// Whether a batch of replies is being written, and so may be waiting for room in the socket.
-    send_blocked: bool,
     /// When the last write that took longer than [`SLOW_CLIENT_AFTER`] ended.
     slow_until: Option<Instant>,
-    closed: bool,
+}
+
+#[derive(Default)]
+struct Batch {
+    frames: Frames,
+    /// The requests that it answers.
+    load: Load,
+    /// The number of data bytes that it holds.
+    buffered: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -130,170 +73,142 @@ impl Load {
 
 impl Outbox {
     pub(super) fn new(
-        socket: Weak<ClientSocket>,
         structured: bool,
-        limits: Limits,
-        slow_buffer: Rc<SlowClientBuffer>,
-    ) -> Rc<Outbox> {
-        let (posted, delivered) = (Notify::new(), Notify::new());
-        let (share, state) = (BufferShare::new(slow_buffer), RefCell::default());
-        let (sightings, checking) = (Sightings::new(), Mutex::default());
-        Rc::new(Outbox {
-            share,
-            sightings,
-            checking,
-            socket,
+        greeted: Instant,
+        Budgets { limits, slow_buffer, .. }: &Budgets,
+    ) -> Outbox {
+        Outbox {
+            share: BufferShare::new(slow_buffer.clone()),
+            sightings: Sightings::new(greeted),
             structured,
-            limits,
-            state,
-            posted,
-            delivered,
-        })
-    }
-
-    pub(super) fn socket(&self) -> Option<Rc<ClientSocket>> {
-        self.socket.upgrade()
+            limit: Load { requests: limits.requests, bytes: limits.bytes },
+            in_flight: Load::default(),
+            unanswered: 0,
+            blocked: None,
+            posted: Batch::default(),
+            has_last_write_failed: false,
+            sent_ahead: 0,
+            slow_until: None,
+        }
     }
 
     /// Sees to it that the client is sent at least one more byte. Returns false if that has to wait
     /// for a reply, because all that is known of the next one has been sent.
-    pub(super) fn send_something(&self) -> bool {
-        let mut state = self.state.borrow_mut();
-        if state.posted.requests == 0 {
-            let start = encode::common_start(self.structured);
-            let Some(byte) = start.get(state.sent_ahead) else { return false };
-            state.frames.header().put_u8(*byte);
-            state.sent_ahead += 1;
-            self.posted.notify_one();
+    pub(super) fn send_something(&mut self, stream: &mut Stream) -> io::Result<bool> {
+        if self.posted.load.requests == 0 {
+            let Some(byte) = encode::common_start(self.structured).nth(self.sent_ahead) else {
+                return Ok(false);
+            };
+            self.posted.frames.header().push(byte);
+            self.sent_ahead += 1;
         }
-        true
+        self.deliver(stream).map(|()| true)
     }
 
-    pub(super) async fn room_for(&self, data_bytes: u64) {
-        let Limits { requests, bytes, .. } = self.limits;
-        self.until(|State { in_flight, unsent_bytes, .. }| {
-            let fits = in_flight.requests < requests && in_flight.bytes + data_bytes <= bytes;
-            in_flight.requests == 0 || fits && *unsent_bytes <= UNSENT_BYTES_MAX
-        })
-        .await;
+    pub(super) fn has_room_for(&self, data_bytes: u64) -> bool {
+        let Load { requests, bytes } = self.in_flight;
+        let unsent = self.posted.load.bytes + self.blocked.as_ref().map_or(0, |it| it.0.load.bytes);
+        let fits = requests < self.limit.requests && bytes + data_bytes <= self.limit.bytes;
+        requests == 0 || fits && unsent <= UNSENT_BYTES_MAX
+    }
+
+    /// The limits on requests in flight do not apply to an error.
+    pub(super) fn has_room_for_error(&self) -> bool {
+        !self.is_send_blocked() && self.posted.load.requests < self.limit.requests
     }
 
     pub(super) fn is_send_blocked(&self) -> bool {
-        self.state.borrow().send_blocked
+        self.blocked.is_some()
     }
 
-    /// Waits until an error reply can be queued. The limits on requests in flight do not apply.
-    pub(super) async fn room_for_error_reply(&self) {
-        self.until(|state| !state.send_blocked && state.posted.requests < self.limits.requests)
-            .await;
+    pub(super) fn has_unsent(&self) -> bool {
+        self.is_send_blocked() || !self.posted.frames.is_empty()
     }
 
     /// The start of a request's wait, leaving out the time for which the client itself was slow.
     pub(super) fn waiting_since(&self, arrived: Instant) -> Instant {
-        self.state.borrow().slow_until.map_or(arrived, |slow_until| slow_until.max(arrived))
+        self.slow_until.map_or(arrived, |slow_until| slow_until.max(arrived))
     }
 
-    /// Waits until the reply that has been begun is complete, if a submitted request can complete it.
-    pub(super) async fn begun_reply_ended(&self) {
-        self.until(|state| state.sent_ahead == 0 || state.unanswered == 0).await;
+    pub(super) fn admit(&mut self, context: &ReplyContext) {
+        self.in_flight.add(context);
+        self.unanswered += 1;
     }
 
-    pub(super) async fn drained(&self) {
-        self.until(|state| state.in_flight.requests == 0).await;
-    }
-
-    async fn until(&self, holds: impl Fn(&State) -> bool) {
-        while !holds(&self.state.borrow()) {
-            self.delivered.notified().await;
-        }
-    }
-
-    pub(super) fn admit(self: &Rc<Self>, context: ReplyContext) -> Reply {
-        let mut state = self.state.borrow_mut();
-        state.in_flight.add(&context);
-        state.unanswered += 1;
-        Reply { outbox: self.clone(), context: Some(context) }
-    }
-
-    fn post(&self, context: &ReplyContext, result: Result<Answer, Failure>) {
-        let mut state = self.state.borrow_mut();
-        if state.closed {
-            return;
-        }
-        let data = result.as_ref().map_or(0, |answer| encode::data_len(context, answer));
+    pub(super) fn post(&mut self, context: &ReplyContext, result: Result<Answer, Failure>) {
         if [command::WRITE, command::WRITE_ZEROES, command::TRIM].contains(&context.header.command)
         {
-            state.has_last_write_failed = result.is_err();
+            self.has_last_write_failed = result.is_err();
         }
-        state.buffered += data;
-        self.share.add(data);
-        match mem::take(&mut state.sent_ahead) {
-            0 => encode::reply(&mut state.frames, context, result),
-            sent => encode::rest_of_reply(&mut state.frames, context, result, sent),
+        let Batch { frames, load, buffered } = &mut self.posted;
+        *buffered += result.as_ref().map_or(0, |answer| encode::data_len(context, answer));
+        match mem::take(&mut self.sent_ahead) {
+            0 => encode::reply(frames, context, result),
+            sent => encode::rest_of_reply(frames, context, result, sent),
         }
-        state.unanswered -= 1;
-        state.unsent_bytes += context.data_bytes;
-        state.posted.add(context);
-        if state.posted.requests == 1 {
-            self.posted.notify_one();
-        }
+        load.add(context);
+        self.unanswered -= 1;
+        self.count_unread();
     }
 
-    /// Writes replies as they are posted. Returns when the socket fails, or when the client has
-    /// to be disconnected.
-    pub(super) async fn deliver(&self, mut out: impl AsyncWrite + Unpin) -> ConnectionError {
-        let mut frames = Frames::default();
-        loop {
-            self.posted.notified().await;
-            mem::swap(&mut frames, &mut self.state.borrow_mut().frames);
-            let batch = mem::take(&mut self.state.borrow_mut().posted);
-            let buffered = mem::take(&mut self.state.borrow_mut().buffered);
-            self.state.borrow_mut().send_blocked = true;
-            let began = Instant::now();
-            self.socket().inspect(|socket| self.sightings.note_sending(began, socket.sent()));
-            if let Err(error) = frames.write_to(&mut out, &self.share, began).await {
-                return error;
+    /// Writes as many replies as the socket takes.
+    pub(super) fn deliver(&mut self, stream: &mut Stream) -> io::Result<()> {
+        let now = Instant::now();
+        if let Some((batch, transfer)) = self.blocked.as_deref_mut() {
+            let before = stream.progress();
+            if !stream.is_writable() || !batch.frames.write_to(stream)? {
+                if stream.progress() > before {
+                    transfer.note_progress(now);
+                }
+                return Ok(());
             }
-            self.share.remove(buffered);
-            let mut state = self.state.borrow_mut();
-            state.send_blocked = false;
-            if began.elapsed() > SLOW_CLIENT_AFTER {
-                state.slow_until = Some(Instant::now());
+            if now - transfer.began > SLOW_CLIENT_AFTER {
+                self.slow_until = Some(now);
             }
-            state.in_flight.remove(batch);
-            state.unsent_bytes -= batch.bytes;
-            self.delivered.notify_waiters();
+            self.in_flight.remove(batch.load);
+            self.blocked = None;
         }
+        if !self.posted.frames.is_empty() {
+            if stream.socket.is_tcp() {
+                self.sightings.note_sending(now, stream.socket.sent());
+            }
+            if self.posted.frames.write_to(stream)? {
+                self.in_flight.remove(mem::take(&mut self.posted.load));
+                self.posted.buffered = 0;
+            } else {
+                self.blocked = Some(Box::new((mem::take(&mut self.posted), Transfer::new(now))));
+            }
+        }
+        self.count_unread();
+        Ok(())
     }
 
+    /// Replies count as a slow client's only once its socket is full.
+    fn count_unread(&mut self) {
+        let unread = self.blocked.as_ref().map_or(0, |it| it.0.buffered + self.posted.buffered);
+        self.share.set_replies(unread);
+    }
+
+    /// Fails if the client takes its replies too slowly.
+    pub(super) fn watch(&self, turn: &mut Turn<'_>) -> Result<(), ConnectionError> {
+        self.blocked.as_ref().map_or(Ok(()), |blocked| self.share.watch(turn, blocked.1))
+    }
+
+    /// How many checks have used up a byte of the next reply. There are six or seven such bytes, and
+    /// after those a check succeeds only if a reply is sent meanwhile.
     pub(super) fn sent_ahead(&self) -> usize {
-        self.state.borrow().sent_ahead
+        self.sent_ahead
     }
 
-    pub(super) fn is_drained(&self) -> bool {
-        self.state.borrow().in_flight.requests == 0
+    pub(super) fn in_flight(&self) -> usize {
+        self.in_flight.requests
     }
 
     pub(super) fn has_last_write_failed(&self) -> bool {
-        self.state.borrow().has_last_write_failed
+        self.has_last_write_failed
     }
 
     pub(super) fn has_unanswered(&self) -> bool {
-        self.state.borrow().unanswered > 0
-    }
-
-    pub(super) fn has_unsent_replies(&self) -> bool {
-        let state = self.state.borrow();
-        state.in_flight.requests > state.unanswered
-    }
-
-    pub(super) fn has_ended(&self) -> bool {
-        self.state.borrow().closed
-    }
-
-    /// Discards the queued replies.
-    pub(super) fn close(&self) {
-        self.share.clear();
-        self.state.replace(State { closed: true, ..State::default() });
+        self.unanswered > 0
     }
 }

@@ -6,15 +6,18 @@
 //! connection if it is closed. NBD has no message for that purpose, but all replies begin with the
 //! same few bytes, so the server sends one byte of its next reply early.
 
-use std::rc::Rc;
+use std::io;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
-use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
+use super::client_socket::ClientSocket;
 use super::outbox::Outbox;
-use super::sightings::RECENT;
-use crate::client_socket::ClientSocket;
+use super::sightings::{RECENT, Sightings};
+use super::stream::Stream;
+use super::turn::Turn;
+use crate::Proof;
 
 /// How long a client's machine may take to acknowledge a byte. TCP sends it four times by then.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,22 +27,22 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// unless its machine has been silent for this long meanwhile. No delayed acknowledgement takes so long.
 const CUT_MIN: Duration = Duration::from_millis(250);
 
-/// For how long a check looks at the socket without a pause. A timer takes a millisecond or two.
-const BUSY_POLL: Duration = Duration::from_micros(300);
-
-/// The longest pause between two looks at the socket.
-const PAUSE_MAX: Duration = Duration::from_millis(10);
+/// The kernel reports no acknowledgement, so a check looks for it, after pauses that double between these.
+const PAUSE_MIN: Duration = Duration::from_micros(100);
+const PAUSE_MAX: Duration = Duration::from_millis(20);
 
 /// What arrives this soon after a check has begun may have been sent before it.
 const TRANSIT_MAX: Duration = Duration::from_millis(50);
 
 /// Looks for proof that a client's socket has been open since a check began.
-struct Check {
+pub(super) struct Check {
     began: Instant,
-    /// How many bytes had been sent then.
+    /// How many bytes had been sent then, and whether more are on their way.
     sent: u64,
+    is_asked: bool,
+    next_look: Option<Instant>,
     /// How many were acknowledged at the last look, and how often that number has grown.
-    acknowledged: u64,
+    acknowledged: Option<u64>,
     advances: u32,
     /// When the client's machine had last been heard at that look, and its longest silence so far.
     heard: Instant,
@@ -47,144 +50,205 @@ struct Check {
 }
 
 impl Check {
-    fn begin(socket: &ClientSocket) -> Check {
-        let (sent, acknowledged) = (socket.sent(), socket.acknowledged());
-        let (began, longest_silence) = (Instant::now(), Duration::ZERO);
-        Check { began, sent, acknowledged, advances: 0, heard: began, longest_silence }
+    pub(super) fn begin(turn: &Turn<'_>, stream: &Stream) -> Check {
+        let (began, sent) = (turn.now, stream.socket.sent());
+        let (is_asked, next_look, acknowledged, advances, longest_silence) = Default::default();
+        let heard = began;
+        Check { began, sent, is_asked, next_look, acknowledged, advances, heard, longest_silence }
+    }
+
+    /// Sends the client something, awaits proof that it is there, and returns the longest silence of
+    /// its machine meanwhile. After [`PROBE_TIMEOUT`] it returns `None` if it `may_give_up`.
+    pub(super) fn poll(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+        outbox: &mut Outbox,
+        may_give_up: bool,
+    ) -> Poll<io::Result<Option<Duration>>> {
+        if stream.is_closed() || !stream.socket.is_tcp() {
+            return Poll::Ready(Ok((!stream.is_closed()).then_some(Duration::ZERO)));
+        }
+        if self.next_look.is_some_and(|time| !turn.has_reached(time)) {
+            return Poll::Pending;
+        }
+        let mut has_passed = self.next_look.is_some() && self.has_passed(&stream.socket);
+        if !has_passed && !self.is_asked {
+            self.is_asked = outbox.send_something(stream)?;
+            // A machine that is near may have answered already.
+            has_passed = self.has_passed(&stream.socket);
+        }
+        if has_passed {
+            outbox.sightings.note_seen(self.began);
+            return Poll::Ready(Ok(Some(self.longest_silence)));
+        }
+        let waited = turn.now - self.began;
+        if waited > PROBE_TIMEOUT && may_give_up {
+            return Poll::Ready(Ok(None));
+        }
+        turn.again_at(*self.next_look.insert(turn.now + waited.clamp(PAUSE_MIN, PAUSE_MAX)));
+        Poll::Pending
     }
 
     /// The last two kinds of proof are for a client that has many replies still to take. A closed
     /// socket may acknowledge once more what it took before, but it takes nothing further. And a
     /// socket that is closed with replies unread is reset at once.
     fn has_passed(&mut self, socket: &ClientSocket) -> bool {
-        let (acknowledged, late) =
-            (socket.acknowledged(), self.began.elapsed().saturating_sub(TRANSIT_MAX));
-        self.advances += u32::from(acknowledged > self.acknowledged && !late.is_zero());
-        self.acknowledged = acknowledged;
-        let silence = self.heard.elapsed();
+        let (acknowledged, now) = (socket.acknowledged(), Instant::now());
+        let (late, silence) = ((now - self.began).saturating_sub(TRANSIT_MAX), now - self.heard);
+        let before = self.acknowledged.replace(acknowledged).unwrap_or(acknowledged);
+        self.advances += u32::from(acknowledged > before && !late.is_zero());
         self.longest_silence = self.longest_silence.max(silence);
-        self.heard += silence.saturating_sub(socket.peer().silence);
-        acknowledged > self.sent
-            || self.advances >= 2
-            || !late.is_zero() && socket.has_reported_no_room(late)
+        if acknowledged > self.sent || self.advances >= 2 {
+            return true;
+        }
+        if now - self.began < PAUSE_MAX {
+            return false;
+        }
+        let peer = socket.peer();
+        self.heard += silence.saturating_sub(peer.silence);
+        peer.is_window_closed && peer.silence < late
     }
 }
 
-/// A handle with which to check that a connection's client is still there.
-#[derive(Clone)]
-pub struct ClientProbe(pub(super) Rc<Outbox>);
+/// Whether the client needs no check. A machine that reports a closed window has replies unread,
+/// so it would have reset the connection instead if the socket were closed.
+pub(super) fn was_seen_lately(turn: &Turn<'_>, stream: &Stream, sightings: &mut Sightings) -> bool {
+    let socket = &stream.socket;
+    if !socket.is_tcp() || sightings.is_recent(turn.now) {
+        return true;
+    }
+    let acknowledged = socket.acknowledged();
+    sightings.note_acknowledged(acknowledged);
+    sightings.is_recent(turn.now)
+        || acknowledged < socket.sent() && socket.has_reported_no_room(RECENT)
+}
 
-impl ClientProbe {
-    /// Whether the client's socket is shown to be open at some moment after this call. Call it only
-    /// while a request waits for its reply, because the client may get the start of that reply.
-    pub async fn is_present(&self) -> bool {
-        self.check(|_| true).await.is_some()
+/// The checks of one connection's client.
+#[derive(Default)]
+pub(super) struct Probe {
+    /// Those that the backend has asked for, by its numbers.
+    questions: Vec<(u64, Question)>,
+    /// All that lack a recent sighting share it, so that one byte serves them.
+    search: Option<Box<Search>>,
+    /// When the last shared check that failed began, and how many have failed.
+    failure_began: Option<Instant>,
+    failures: u64,
+}
+
+enum Question {
+    Fresh(Option<Check>),
+    /// With the number of failures before it was asked.
+    Recent(u64),
+}
+
+/// A row of checks, which ends with one that is answered promptly.
+struct Search {
+    check: Check,
+    is_first: bool,
+    /// Whether anything has waited for it in this turn.
+    is_wanted: bool,
+}
+
+impl Probe {
+    pub(super) fn ask(&mut self, number: u64, proof: Proof) {
+        let question = match proof {
+            Proof::Fresh => Question::Fresh(None),
+            Proof::Recent => Question::Recent(self.failures),
+        };
+        self.questions.push((number, question));
+    }
+
+    pub(super) fn forget(&mut self, number: u64) {
+        self.questions.retain(|(other, _)| *other != number);
+    }
+
+    /// Gives the backend the answers that are due, each with the checks used since the last reply.
+    /// This ends the connection's turn.
+    pub(super) fn answer(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+        outbox: &mut Outbox,
+        mut tell: impl FnMut(u64, bool, usize),
+    ) -> io::Result<()> {
+        let mut index = 0;
+        while let Some((_, question)) = self.questions.get_mut(index) {
+            let answer = match question {
+                Question::Fresh(check) => {
+                    let check = check.get_or_insert_with(|| Check::begin(turn, stream));
+                    check.poll(turn, stream, outbox, true)?.map(|silence| silence.is_some())
+                }
+                // A newer connection would otherwise wait for each write's check to fail in turn.
+                Question::Recent(failures) if *failures < self.failures => Poll::Ready(false),
+                Question::Recent(_) => self.see(turn, stream, outbox)?,
+            };
+            match answer {
+                Poll::Ready(is_there) => {
+                    tell(self.questions.remove(index).0, is_there, outbox.sent_ahead());
+                }
+                Poll::Pending => index += 1,
+            }
+        }
+        self.search.take_if(|search| !std::mem::take(&mut search.is_wanted));
+        Ok(())
+    }
+
+    /// Like [`Probe::see`], but only a check that began `since` that time can fail it.
+    pub(super) fn see_writer(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+        outbox: &mut Outbox,
+        since: Instant,
+    ) -> Poll<io::Result<bool>> {
+        while self.failure_began < Some(since) && !stream.is_closed() {
+            if ready!(self.see(turn, stream, outbox))? {
+                return Poll::Ready(Ok(true));
+            }
+        }
+        Poll::Ready(Ok(false))
     }
 
     /// Whether the client's socket has been open within the last moments. If its machine is silent
-    /// this waits, unless a newer connection to the export may be waiting for this one. Call it only
-    /// while a request waits for its reply.
-    pub async fn is_still_there(&self) -> bool {
-        self.wait_until_seen(Some(Instant::now())).await
-    }
-
-    /// It also fails if another caller's check has failed since this one was `asked` for.
-    async fn wait_until_seen(&self, asked: Option<Instant>) -> bool {
-        let mut given_up_at = self.0.checking.lock().await;
-        let is_followed =
-            |socket: &ClientSocket| socket.has_newer_connection_since(self.0.sightings.last());
+    /// this waits, unless a newer connection to the export may be waiting for this one.
+    fn see(
+        &mut self,
+        turn: &mut Turn<'_>,
+        stream: &mut Stream,
+        outbox: &mut Outbox,
+    ) -> Poll<io::Result<bool>> {
         let mut is_first = true;
-        while !self.was_seen_lately() {
-            let began = Instant::now();
-            // The newer connection would otherwise wait for each write's check to fail in turn.
-            if given_up_at.zip(asked).is_some_and(|(at, asked)| at > asked) {
-                return false;
-            }
-            let Some(silence) = self.check(is_followed).await else {
-                *given_up_at = Some(Instant::now());
-                return false;
+        loop {
+            let mut search = match self.search.take() {
+                Some(search) => search,
+                None if was_seen_lately(turn, stream, &mut outbox.sightings) => {
+                    return Poll::Ready(Ok(!stream.is_closed()));
+                }
+                None => Box::new(Search {
+                    check: Check::begin(turn, stream),
+                    is_first,
+                    is_wanted: true,
+                }),
             };
-            let (delay, limit) = match std::mem::take(&mut is_first) {
-                true => (began.elapsed(), RECENT),
+            let is_followed = stream.socket.has_newer_connection_since(outbox.sightings.last());
+            let Poll::Ready(silence) = search.check.poll(turn, stream, outbox, is_followed)? else {
+                self.search.insert(search).is_wanted = true;
+                return Poll::Pending;
+            };
+            let Some(silence) = silence else {
+                (self.failure_began, self.failures) = (Some(search.check.began), self.failures + 1);
+                return Poll::Ready(Ok(false));
+            };
+            turn.now = Instant::now();
+            let (delay, limit) = match search.is_first {
+                true => (turn.now - search.check.began, RECENT),
                 false => (silence, CUT_MIN),
             };
-            let round_trip = self.tcp_socket().map(|socket| socket.peer().shortest_round_trip);
-            if delay < limit + round_trip.unwrap_or_default() {
-                self.0.sightings.note_seen(Instant::now());
+            if delay < limit || delay < limit + stream.socket.peer().shortest_round_trip {
+                outbox.sightings.note_seen(turn.now);
             }
+            is_first = false;
         }
-        !self.is_gone()
-    }
-
-    /// The same for a write that has not been submitted. It leaves the next reply's bytes to those that have.
-    pub(super) async fn is_still_there_for_new_write(&self) -> bool {
-        self.0.begun_reply_ended().await;
-        // A failure closes the connection, so it takes a check of its own.
-        self.wait_until_seen(None).await
-    }
-
-    /// Whether the client needs no check. A machine that reports a closed window has replies unread,
-    /// so it would have reset the connection instead if the socket were closed.
-    pub fn was_seen_lately(&self) -> bool {
-        let sightings = &self.0.sightings;
-        let Some(socket) = self.tcp_socket().filter(|_| !sightings.is_recent()) else {
-            return true;
-        };
-        sightings.note_acknowledged(socket.acknowledged());
-        sightings.is_recent() || socket.has_reported_no_room(RECENT)
-    }
-
-    /// Sends the client something, waits for proof that it is there, and returns the longest silence
-    /// of its machine meanwhile. After [`PROBE_TIMEOUT`] it fails as soon as it `may_give_up`.
-    async fn check(&self, may_give_up: impl Fn(&ClientSocket) -> bool) -> Option<Duration> {
-        let Some(mut check) = self.tcp_socket().map(|socket| Check::begin(&socket)) else {
-            return (!self.is_gone()).then_some(Duration::ZERO);
-        };
-        let mut is_asked = false;
-        while let Some(socket) = self.0.socket().filter(|_| !self.is_gone()) {
-            let waited = check.began.elapsed();
-            if check.has_passed(&socket) {
-                self.0.sightings.note_seen(check.began);
-                return Some(check.longest_silence);
-            }
-            if waited > PROBE_TIMEOUT && may_give_up(&socket) {
-                break;
-            }
-            drop(socket);
-            is_asked = is_asked || self.0.send_something();
-            match waited < BUSY_POLL {
-                true => yield_now().await,
-                false => sleep(waited.min(PAUSE_MAX)).await,
-            }
-        }
-        None
-    }
-
-    /// Whether the client has read every reply so far, and has no reason to send a write again. Only a
-    /// Unix socket can show that.
-    pub fn has_read_all_replies(&self) -> bool {
-        self.0.socket().is_some_and(|it| it.is_local() && !it.has_unacknowledged())
-            && !(self.is_gone() || self.0.has_unsent_replies() || self.0.has_last_write_failed())
-    }
-
-    /// How many checks have used up a byte of the next reply. There are six or seven such bytes, and
-    /// after those a check succeeds only if a reply is sent meanwhile.
-    pub fn checks_since_reply(&self) -> usize {
-        self.0.sent_ahead()
-    }
-
-    /// Waits until the client is known to have closed its socket. This sends nothing.
-    pub(super) async fn gone(&self) {
-        while !self.is_gone() {
-            sleep(PAUSE_MAX).await;
-        }
-    }
-
-    fn tcp_socket(&self) -> Option<Rc<ClientSocket>> {
-        self.0.socket().filter(|socket| !socket.is_local())
-    }
-
-    fn is_gone(&self) -> bool {
-        self.0.has_ended() || self.0.socket().is_some_and(|socket| socket.is_closed())
     }
 }

@@ -1,131 +1,291 @@
-//! The loop that reads a connection's requests and passes them to the backend, one at a time.
+//! Takes a connection's requests to the backend, one at a time.
+//!
+//! Each passes a row of [`Gate`]s, usually all at once. While it waits at one, the connection watches
+//! for a hang-up, reads ahead, and fails the request when the backend says that it is overdue.
+//!
+//! A close may be stuck behind a write that the network has held up, so a write is taken only from a
+//! client that has just been seen, unless the backend fences late writes.
 
-use std::rc::Rc;
+use std::task::{Poll, ready};
+use std::time::Duration;
 
-use tokio::io::AsyncRead;
+use tokio::time::Instant;
 
-use super::inbox::Inbox;
-use super::outbox::Outbox;
-use super::read_ahead::{ReadAhead, ReadAheadBudget};
+use super::Ticket;
+use super::client_socket::PriorConnection;
+use super::connection::Connection;
+use super::payload::Arrival;
+use super::probe::was_seen_lately;
 use super::request::{Action, Request};
-use super::request_reader::{PendingRequest, RequestReader, Stop};
-use super::shed::{fail, shed_backlog};
-use super::slow_buffer::SlowClientBuffer;
-use crate::client_socket::{ClientSocket, PriorConnection};
-use crate::handshake::Session;
+use super::turn::Turn;
 use crate::wire::command;
-use crate::{Answer, Backend, ConnectionError};
+use crate::{Answer, Backend, Command, ConnectionError, OVERDUE_MIN, RequestInfo};
 
-/// A connection's socket, and the budgets that it shares with other connections.
-pub(crate) struct Client<'a> {
-    /// None if the stream is not a socket.
-    pub(crate) socket: Option<&'a Rc<ClientSocket>>,
-    /// The earlier connections to the export, which the first write must wait for.
-    pub(crate) prior_connections: Vec<PriorConnection>,
-    pub(crate) slow_buffer: Rc<SlowClientBuffer>,
-    pub(crate) read_ahead_budget: ReadAheadBudget,
+/// How often the backend is asked whether a request is overdue, once it may be.
+const DEADLINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a connection does next.
+pub(super) enum Step {
+    Header,
+    Take(Pending),
+    /// Refuses a request, after skipping so many bytes of its payload.
+    Skip(Request, usize),
+    /// `NBD_CMD_DISC` has been read.
+    Finish,
 }
 
-pub(super) struct Receiver<'a, R, B: Backend> {
-    requests: RequestReader<'a, R>,
-    backend: &'a B,
-    session: Session<B::Volume>,
-    prior_connections: Vec<PriorConnection>,
-    has_received: bool,
-    is_between_requests: bool,
+/// A request whose header has been read, but which has not been submitted yet.
+pub(super) struct Pending {
+    pub(super) request: Request,
+    /// As much as has been read. The rest precedes the next header.
+    pub(super) payload: Vec<u8>,
+    pub(super) gate: Gate,
+    /// Whether the backend has been told of it, and has queued or admitted it.
+    pub(super) is_announced: bool,
+    /// When it first found the slow-client buffer full.
+    full_since: Option<Instant>,
 }
 
-impl<'a, R: AsyncRead + Unpin, B: Backend> Receiver<'a, R, B> {
-    pub(super) fn new(
-        reader: R,
-        backend: &'a B,
-        session: Session<B::Volume>,
-        Client { socket, prior_connections, read_ahead_budget, .. }: Client<'a>,
-        outbox: &'a Rc<Outbox>,
-    ) -> Self {
-        let socket = socket.map(|socket| &**socket);
-        let inbox = Inbox::new(ReadAhead::new(reader, socket, read_ahead_budget));
-        let requests = RequestReader::new(inbox, outbox, socket, !session.fences_late_writes);
-        Receiver {
-            requests,
-            backend,
-            session,
-            prior_connections,
-            has_received: false,
-            is_between_requests: true,
-        }
-    }
+/// What a request waits for, in order.
+#[derive(Clone, Copy)]
+pub(super) enum Gate {
+    /// Room under the connection's limits.
+    Room,
+    PriorConnections,
+    /// A sighting of the client, since that time if its checks have begun.
+    Sighting(Option<Instant>),
+    Admission,
+    /// Room in the slow-client buffer. The request gives its admission up meanwhile.
+    SlowBuffer,
+    Payload(Arrival),
+    Open,
+}
 
-    pub(super) fn volume(&self) -> &B::Volume {
-        &self.session.volume
+impl Step {
+    pub(super) fn depends_on_replies(&self) -> bool {
+        !matches!(self, Step::Header | Step::Take(Pending { gate: Gate::Admission, .. }))
     }
+}
 
-    /// Whether the client has sent any request, including `NBD_CMD_DISC`. One that has not may have
-    /// timed out in the handshake, and be about to try again.
-    pub(super) fn has_received(&self) -> bool {
-        self.has_received
+impl Pending {
+    pub(super) fn unread(&self) -> usize {
+        self.request.context.header.payload() - self.payload.len()
     }
+}
 
-    /// Whether every request that the client has begun to send has had its reply.
-    pub(super) fn is_idle(&self) -> bool {
-        self.is_between_requests
-            && !self.requests.inbox.holds(1)
-            && self.requests.outbox.is_drained()
-    }
-
-    /// Returns `Ok` once the client has sent `NBD_CMD_DISC` and every earlier request has finished.
-    pub(super) async fn run(&mut self) -> Result<(), ConnectionError> {
-        let (outbox, negotiated) = (self.requests.outbox, self.session.negotiated);
+impl<V> Connection<V> {
+    /// It is ready when the connection has ended.
+    pub(super) fn receive(
+        &mut self,
+        turn: &mut Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+    ) -> Poll<Result<(), ConnectionError>> {
         loop {
-            self.is_between_requests = true;
-            let (header, arrived) = self.requests.inbox.header().await?;
-            self.is_between_requests = false;
-            self.has_received = true;
-            if header.command == command::DISCONNECT {
-                return self.requests.finish().await;
-            }
-            let request = Request::check(&header, arrived, negotiated);
-            match self.take(request).await {
-                Ok(()) => {}
-                Err(Stop::Overdue { unread }) => {
-                    let answer = |request| fail(self.backend, outbox, request);
-                    shed_backlog(&mut self.requests.inbox, negotiated, request, unread, answer)
-                        .await?;
+            match &mut self.step {
+                Step::Header => self.step = ready!(self.begin(turn, backend))?,
+                Step::Finish => return self.finish(turn),
+                Step::Skip(request, left) => {
+                    let (request, skipped) =
+                        (*request, self.inbox.discard(turn, &mut self.stream, left));
+                    if skipped?.is_pending() {
+                        self.hold_errors(turn, backend, false);
+                        return Poll::Pending;
+                    }
+                    self.refuse(turn, backend, request);
+                    self.step = self.next_request();
                 }
-                Err(Stop::Closed(error)) => return Err(error),
+                step => {
+                    // A connection that fails here is not idle.
+                    let Step::Take(mut pending) = std::mem::replace(step, Step::Finish) else {
+                        unreachable!("the other steps have been matched")
+                    };
+                    let Poll::Ready(next) = self.take(turn, backend, &mut pending)? else {
+                        self.step = Step::Take(pending);
+                        return Poll::Pending;
+                    };
+                    self.step = next;
+                }
             }
-            self.requests.inbox.note_taken();
         }
     }
 
-    async fn take(&mut self, request: Request) -> Result<(), Stop> {
-        let (Request { action, context }, info) = (request, request.info());
-        let (outbox, unread) = (self.requests.outbox, context.header.payload());
-        let pending =
-            PendingRequest { backend: self.backend, volume: &self.session.volume, info, unread };
-        self.requests.wait_for(pending, outbox.room_for(context.data_bytes)).await?;
-        let answer = match action {
-            // A flush covers only acknowledged writes, and those are durable already.
-            Ok(Action::Flush) => Ok(Answer::Written),
-            Ok(action) => {
-                if info.writes && !self.prior_connections.is_empty() {
-                    let taken = PriorConnection::wait_for_all(&mut self.prior_connections);
-                    self.requests.wait_for(pending, taken).await?;
-                }
-                return self.requests.submit(pending, action, context).await;
-            }
-            Err(failure) => {
-                self.requests.inbox.discard(unread).await?;
-                Err(failure)
-            }
+    fn begin(
+        &mut self,
+        turn: &mut Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+    ) -> Poll<Result<Step, ConnectionError>> {
+        let Poll::Ready((header, arrived)) = self.inbox.header(turn, &mut self.stream)? else {
+            self.hold_errors(turn, backend, true);
+            return Poll::Pending;
         };
-        outbox.admit(context).send(answer);
-        Ok(())
+        self.has_received = true;
+        if header.command == command::DISCONNECT {
+            self.stop_shedding(backend);
+            return Poll::Ready(Ok(Step::Finish));
+        }
+        let request = Request::check(&header, arrived, self.session.negotiated);
+        let (payload, is_announced, full_since) = Default::default();
+        Poll::Ready(Ok(match self.shedding {
+            Some(_) => Step::Skip(request, header.payload()),
+            None => {
+                Step::Take(Pending { request, payload, gate: Gate::Room, is_announced, full_since })
+            }
+        }))
     }
-}
 
-impl<R, B: Backend> Drop for Receiver<'_, R, B> {
-    fn drop(&mut self) {
-        self.requests.outbox.close();
+    fn next_request(&self) -> Step {
+        self.stream.socket.note_taken_but(self.inbox.held());
+        Step::Header
+    }
+
+    fn take(
+        &mut self,
+        turn: &mut Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        pending: &mut Pending,
+    ) -> Poll<Result<Step, ConnectionError>> {
+        ready!(self.may_go_on(turn, Some(pending.unread())))?;
+        loop {
+            pending.gate = match pending.gate {
+                Gate::Open => return Poll::Ready(Ok(self.submit(backend, pending))),
+                Gate::Payload(arrival) => {
+                    ready!(self.await_payload(turn, backend, pending, arrival))?
+                }
+                _ => match self.pass(turn, backend, pending)? {
+                    Poll::Ready(gate) => gate,
+                    Poll::Pending => return self.wait(turn, backend, pending).map(Ok),
+                },
+            };
+        }
+    }
+
+    /// Returns the next gate, if the request can pass the one at which it stands.
+    fn pass(
+        &mut self,
+        turn: &mut Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        pending: &mut Pending,
+    ) -> Poll<Result<Gate, ConnectionError>> {
+        let Request { action, context } = &pending.request;
+        let (bytes, writes) = (context.data_bytes, action.is_ok_and(Action::writes));
+        Poll::Ready(Ok(match &mut pending.gate {
+            Gate::Room if !self.outbox.has_room_for(bytes) => return Poll::Pending,
+            Gate::Room if writes => Gate::PriorConnections,
+            Gate::Room if matches!(action, Ok(Action::Flush) | Err(_)) => Gate::Open,
+            Gate::Room => Gate::Admission,
+            Gate::PriorConnections => {
+                ready!(PriorConnection::poll_all(turn, &mut self.prior_connections));
+                self.way_to_admission(turn, writes)
+            }
+            Gate::Sighting(since) => {
+                let is_there = ready!(self.see_writer(turn, since))?;
+                is_there.then_some(Gate::Admission).ok_or(ConnectionError::Gone)?
+            }
+            Gate::Admission => {
+                if !std::mem::replace(&mut pending.is_announced, true) {
+                    backend.announce(&self.volume, self.info(pending), self.outbox.sent_ahead());
+                }
+                if !backend.is_admitted(&self.volume) {
+                    return Poll::Pending;
+                }
+                if !pending.payload.is_empty() {
+                    Gate::Open
+                } else if self.outbox.share.has_room(bytes) {
+                    self.way_to_payload(turn, pending)?
+                } else {
+                    self.withdraw(backend, pending);
+                    Gate::SlowBuffer
+                }
+            }
+            Gate::SlowBuffer => {
+                let since = *pending.full_since.get_or_insert(turn.now);
+                ready!(self.outbox.share.poll_room(turn, bytes, since));
+                self.way_to_admission(turn, writes)
+            }
+            Gate::Payload(_) | Gate::Open => unreachable!("a request is not overdue at those"),
+        }))
+    }
+
+    pub(super) fn checks_writers(&self) -> bool {
+        !self.session.fences_late_writes && self.stream.socket.is_tcp()
+    }
+
+    pub(super) fn way_to_admission(&mut self, turn: &Turn<'_>, writes: bool) -> Gate {
+        let must_be_seen = writes
+            && self.checks_writers()
+            && !was_seen_lately(turn, &self.stream, &mut self.outbox.sightings);
+        if must_be_seen { Gate::Sighting(None) } else { Gate::Admission }
+    }
+
+    /// Whether the client of a new write is there. It leaves the next reply's bytes to the writes that
+    /// have been submitted. A failure closes the connection, so it takes a check of its own.
+    pub(super) fn see_writer(
+        &mut self,
+        turn: &mut Turn<'_>,
+        since: &mut Option<Instant>,
+    ) -> Poll<std::io::Result<bool>> {
+        if since.is_none() && self.outbox.sent_ahead() > 0 && self.outbox.has_unanswered() {
+            return Poll::Pending;
+        }
+        let since = *since.get_or_insert(turn.now);
+        self.probe.see_writer(turn, &mut self.stream, &mut self.outbox, since)
+    }
+
+    pub(super) fn withdraw(&self, backend: &mut impl Backend<Volume = V>, pending: &mut Pending) {
+        if std::mem::take(&mut pending.is_announced) {
+            backend.withdraw(&self.volume);
+        }
+    }
+
+    fn info(&self, Pending { request, .. }: &Pending) -> RequestInfo {
+        RequestInfo { since: self.outbox.waiting_since(request.context.since), ..request.info() }
+    }
+
+    /// It is ready if the request is overdue.
+    fn wait(
+        &mut self,
+        turn: &mut Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        pending: &mut Pending,
+    ) -> Poll<Step> {
+        // A client that does not read its replies causes its own delay, so its requests need no
+        // timestamps.
+        self.inbox.read_ahead(turn, &mut self.stream, !self.outbox.is_send_blocked());
+        let info = self.info(pending);
+        if turn.has_reached(info.since + OVERDUE_MIN) {
+            if self.outbox.has_room_for_error() && backend.is_overdue(&self.volume, info) {
+                self.withdraw(backend, pending);
+                self.outbox.share.set_payload(0);
+                return Poll::Ready(self.shed(turn, pending));
+            }
+            turn.again_at(turn.now + DEADLINE_POLL_INTERVAL);
+        }
+        Poll::Pending
+    }
+
+    fn submit(&mut self, backend: &mut impl Backend<Volume = V>, pending: &mut Pending) -> Step {
+        let Request { action, mut context } = pending.request;
+        let (offset, len) = (context.header.offset, u64::from(context.header.len));
+        let command = match action {
+            Err(_) => return Step::Skip(pending.request, pending.unread()),
+            Ok(Action::Read) => Some(Command::Read { offset, len }),
+            Ok(Action::Write) => {
+                Some(Command::Write { offset, data: std::mem::take(&mut pending.payload).into() })
+            }
+            Ok(Action::Zero) => Some(Command::Zero { offset, len }),
+            Ok(Action::Map) => Some(Command::Map { offset, len }),
+            Ok(Action::Flush) => None,
+        };
+        context.since = self.outbox.waiting_since(context.since);
+        self.outbox.share.set_payload(0);
+        self.outbox.admit(&context);
+        match command {
+            Some(command) => {
+                backend.submit(&self.volume, command, Ticket { key: self.key, context })
+            }
+            // A flush covers only acknowledged writes, and those are durable already.
+            None => self.outbox.post(&context, Ok(Answer::Written)),
+        }
+        self.next_request()
     }
 }

@@ -5,19 +5,15 @@
 //! the backlog has been read. Otherwise a client that sends a new request for each reply would keep
 //! the backlog from ever ending.
 
-use std::pin::pin;
-use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::io::AsyncRead;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
-use super::inbox::Inbox;
-use super::outbox::Outbox;
+use super::connection::Connection;
+use super::receiver::{Pending, Step};
 use super::request::{Action, ReplyContext, Request};
-use crate::handshake::Negotiated;
-use crate::wire::command;
-use crate::{Answer, Backend, ConnectionError, Failure};
+use super::turn::Turn;
+use crate::{Answer, Backend, Failure};
 
 /// A client that sends no request for this long has no queue left. A shorter pause may only mean
 /// that it is copying its next payload, or waiting for a CPU.
@@ -27,56 +23,70 @@ const QUIET: Duration = Duration::from_millis(500);
 const HOLD: Duration = Duration::from_secs(1);
 const SHED_MAX: usize = 32_768;
 
-/// Fails `first` and, if the read-ahead budget ran out, the backlog behind it. `unread` bytes of
-/// the payload of `first` are still in the stream.
-pub(super) async fn shed_backlog(
-    inbox: &mut Inbox<'_, impl AsyncRead + Unpin>,
-    negotiated: Negotiated,
-    first: Request,
-    unread: usize,
-    answer: impl Fn(Request),
-) -> Result<(), ConnectionError> {
-    if !inbox.read_ahead_ran_out() {
-        inbox.discard(unread).await?;
-        answer(first);
-        return Ok(());
-    }
-    let end = Instant::now() + HOLD;
-    let (mut to_fail, mut next) = (Vec::new(), Some((first, unread)));
-    while let Some((request, unread)) = next.take() {
-        {
-            let mut discarded = pin!(inbox.discard(unread));
-            if let Ok(in_time) = timeout_at(end, &mut discarded).await {
-                in_time?;
-            } else {
-                to_fail.drain(..).for_each(&answer);
-                discarded.await?;
-            }
-        }
-        to_fail.push(request);
-        let began = Instant::now();
-        if began < end
-            && to_fail.len() < SHED_MAX
-            && let Ok(header) = timeout_at(end.min(began + QUIET), inbox.peek_header()).await
-            && header?.command != command::DISCONNECT
-        {
-            let (header, arrived) = inbox.header().await?;
-            next = Some((Request::check(&header, arrived, negotiated), header.payload()));
-        }
-    }
-    to_fail.into_iter().for_each(&answer);
-    Ok(())
+/// A backlog that is being failed.
+pub(super) struct Shedding {
+    held: Vec<Request>,
+    end: Instant,
+    /// When the last of them had been read.
+    last: Instant,
 }
 
-/// Answers a shed request with `EIO`. A flush still succeeds, because it needs no work, and an
-/// invalid request gets its own error.
-pub(super) fn fail(backend: &impl Backend, outbox: &Rc<Outbox>, request: Request) {
-    outbox.admit(ReplyContext { data_bytes: 0, ..request.context }).send(match request.action {
-        Ok(Action::Flush) => Ok(Answer::Written),
-        Ok(_) => {
-            backend.refused(request.info());
-            Err(Failure::Io("the request waited too long for admission"))
+impl<V> Connection<V> {
+    /// Begins to fail an overdue request and, if the read-ahead budget ran out, the backlog behind it.
+    pub(super) fn shed(&mut self, turn: &Turn<'_>, first: &Pending) -> Step {
+        let shedding = Shedding { held: Vec::new(), end: turn.now + HOLD, last: turn.now };
+        self.shedding = self.inbox.read_ahead_ran_out().then(|| Box::new(shedding));
+        Step::Skip(first.request, first.unread())
+    }
+
+    /// Fails a request whose payload has been skipped, now or with the rest of the backlog.
+    pub(super) fn refuse(
+        &mut self,
+        turn: &Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        request: Request,
+    ) {
+        let Some(shedding) = &mut self.shedding else { return self.fail(backend, request) };
+        shedding.held.push(request);
+        shedding.last = turn.now;
+        if turn.now >= shedding.end || shedding.held.len() >= SHED_MAX {
+            self.stop_shedding(backend);
         }
-        Err(failure) => Err(failure),
-    });
+    }
+
+    /// Holds the errors back for no longer than they may be, while the client is awaited.
+    pub(super) fn hold_errors(
+        &mut self,
+        turn: &mut Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        is_between_requests: bool,
+    ) {
+        if let Some(&Shedding { end, last, .. }) = self.shedding.as_deref()
+            && turn.has_reached(if is_between_requests { end.min(last + QUIET) } else { end })
+        {
+            self.stop_shedding(backend);
+        }
+    }
+
+    pub(super) fn stop_shedding(&mut self, backend: &mut impl Backend<Volume = V>) {
+        for request in self.shedding.take().into_iter().flat_map(|shedding| shedding.held) {
+            self.fail(backend, request);
+        }
+    }
+
+    /// Answers with `EIO`. A flush still succeeds, because it needs no work, and an invalid request
+    /// gets its own error.
+    fn fail(&mut self, backend: &mut impl Backend<Volume = V>, request: Request) {
+        let context = ReplyContext { data_bytes: 0, ..request.context };
+        let result = match request.action {
+            Ok(Action::Flush) => Ok(Answer::Written),
+            Ok(_) => {
+                backend.refused(request.info());
+                Err(Failure::Io("the request waited too long for admission"))
+            }
+            Err(failure) => Err(failure),
+        };
+        self.outbox.admit(&context);
+        self.outbox.post(&context, result);
+    }
 }

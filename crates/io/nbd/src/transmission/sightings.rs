@@ -3,7 +3,6 @@
 //! A machine acknowledges a reply only while the socket is open. So a busy client shows all the time
 //! that it is there, and needs no probe.
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -17,32 +16,32 @@ pub(super) const RECENT: Duration = Duration::from_millis(100);
 const MARKS: usize = 4;
 
 pub(super) struct Sightings {
-    last: Cell<Instant>,
+    last: Instant,
     /// Moments at which replies were sent, each with the bytes that had been sent before.
-    marks: RefCell<VecDeque<(Instant, u64)>>,
+    marks: VecDeque<(Instant, u64)>,
 }
 
 impl Sightings {
     /// The end of the handshake is the first, since the client sends no request before it has that.
-    pub(super) fn new() -> Sightings {
-        Sightings { last: Cell::new(Instant::now()), marks: RefCell::default() }
+    pub(super) fn new(greeted: Instant) -> Sightings {
+        Sightings { last: greeted, marks: VecDeque::new() }
     }
 
     pub(super) fn last(&self) -> Instant {
-        self.last.get()
+        self.last
     }
 
-    pub(super) fn is_recent(&self) -> bool {
-        self.last().elapsed() < RECENT
+    pub(super) fn is_recent(&self, now: Instant) -> bool {
+        now - self.last < RECENT
     }
 
-    pub(super) fn note_seen(&self, at: Instant) {
-        self.last.update(|last| last.max(at));
+    pub(super) fn note_seen(&mut self, at: Instant) {
+        self.last = self.last.max(at);
     }
 
     /// Notes that replies are about to follow the bytes that have been `sent` so far.
-    pub(super) fn note_sending(&self, now: Instant, sent: u64) {
-        let mut marks = self.marks.borrow_mut();
+    pub(super) fn note_sending(&mut self, now: Instant, sent: u64) {
+        let marks = &mut self.marks;
         if marks.back().is_none_or(|(at, _)| now - *at >= RECENT / MARKS as u32) {
             if marks.len() == MARKS {
                 marks.pop_front();
@@ -51,8 +50,8 @@ impl Sightings {
         }
     }
 
-    pub(super) fn note_acknowledged(&self, bytes: u64) {
-        while let Some((at, _)) = self.marks.borrow_mut().pop_front_if(|(_, sent)| *sent < bytes) {
+    pub(super) fn note_acknowledged(&mut self, bytes: u64) {
+        while let Some((at, _)) = self.marks.pop_front_if(|(_, sent)| *sent < bytes) {
             self.note_seen(at);
         }
     }

@@ -7,8 +7,9 @@ use bytes::{Buf, BufMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::{JoinHandle, LocalSet};
 use twinsite_nbd::memory::Memory;
+use twinsite_nbd::rig::{Backend, serve_connection};
 use twinsite_nbd::wire::{RequestHeader, allocation, chunk, command, magic, option, option_reply};
-use twinsite_nbd::{Backend, Budgets, ConnectionError, Limits, serve_connection};
+use twinsite_nbd::{Budgets, ConnectionError, Limits};
 
 pub(crate) const SIZE: u64 = 1 << 40;
 

@@ -8,11 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use twinsite_nbd::rig::{Backend, Reply};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::{RequestHeader, command_flag, errno};
 use twinsite_nbd::{
-    Answer, Backend, Caller, Chunk, Command, ConnectionError, Export, Failure, Limits, Refusal,
-    Reply, RequestInfo, Run,
+    Answer, Caller, Chunk, Command, ConnectionError, Export, Failure, Limits, Refusal, RequestInfo,
+    Run,
 };
 
 use crate::client::*;
@@ -350,4 +351,26 @@ fn slow_payloads_do_not_add_up_while_nothing_can_be_read_ahead() {
     for step in [1, 16 << 10] {
         write_behind_slow_payloads(Limits { read_ahead_bytes: 0, ..Limits::default() }, step);
     }
+}
+
+#[test]
+fn a_client_that_reads_slowly_but_steadily_gives_way_to_another() {
+    use tokio::io::AsyncReadExt;
+    run(async {
+        let limits = Limits { slow_client_bytes: 1 << 20, ..Limits::default() };
+        let (holder, budgets) = (Rc::new(Holder::default()), twinsite_nbd::Budgets::from(limits));
+        let mut slow = Client::raw(holder.clone(), budgets.clone(), 1024).open(false).await;
+        let mut other = Client::raw(holder.clone(), budgets, 1024).open(false).await;
+        slow.send(header(READ, 0, 1 << 20), 0).await;
+        settle().await;
+        holder.latest().send(Ok(Answer::Read(vec![Chunk::Data(vec![1; 1 << 20].into())])));
+        settle().await;
+        other.send(header(READ, 0, 1 << 20), 0).await;
+        assert_eq!(holder.count().await, 0);
+        for _ in 0..8 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            _ = slow.stream.read_exact(&mut [0; 1024]).await;
+        }
+        assert_eq!(holder.count().await, 1, "a slow reader keeps another client's request waiting");
+    });
 }

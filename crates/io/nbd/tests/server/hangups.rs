@@ -8,11 +8,11 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::{LocalSet, spawn_local};
+use twinsite_nbd::rig::{Backend, ClientProbe, Reply, serve};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::{chunk, magic};
 use twinsite_nbd::{
-    Answer, Backend, Caller, Chunk, ClientProbe, Command, Export, Limits, Listener, Refusal, Reply,
-    RequestInfo, serve,
+    Answer, Caller, Chunk, Command, Export, Limits, Listener, Refusal, RequestInfo,
 };
 
 use crate::client::{SIZE, header, settle};

@@ -8,11 +8,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
+use twinsite_nbd::rig::{Backend, Reply};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::errno;
-use twinsite_nbd::{
-    Answer, Backend, Caller, Chunk, Command, Export, Limits, Refusal, Reply, RequestInfo,
-};
+use twinsite_nbd::{Answer, Caller, Chunk, Command, Export, Limits, Refusal, RequestInfo};
 
 use crate::client::*;
 

@@ -7,10 +7,10 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{LocalSet, spawn_local};
+use twinsite_nbd::rig::{Backend, Reply, serve};
 use twinsite_nbd::wire::{command, option, option_reply};
 use twinsite_nbd::{
-    Backend, Caller, Command, ConnectionError, Export, Limits, Listener, Refusal, Reply,
-    RequestInfo, serve,
+    Caller, Command, ConnectionError, Export, Limits, Listener, Refusal, RequestInfo,
 };
 
 use crate::client::*;

@@ -101,7 +101,9 @@ async fn serve(
     saved::keep(&settings.dir, saved::CUTS, cuts.subscribe());
     let gateway = Gateway::new(settings.id, settings.site, rand::random(), clock::now(), saved);
     let busy_poll = process::busy_poll(settings.poll);
-    let backend = Rc::new(NbdBackend::new(gateway, cuts, volumes, acl, monitor, busy_poll));
+    let budgets = Limits::default().into();
+    let backend =
+        Rc::new(NbdBackend::new(gateway, cuts, volumes, acl, monitor, busy_poll, budgets));
     started.get_or_init(|| backend.clone());
     backend.keep_points(points_file);
     backend.follow_groups_of(&points);
@@ -112,7 +114,7 @@ async fn serve(
     spawn_local(backend.clone().follow_directory());
     spawn_local(backend.clone().follow_removals(revoked));
     spawn_local(backend.clone().keep_connected(settings.site));
-    spawn_local(twinsite_nbd::serve(listener, Some(tls), backend.clone(), Limits::default()));
+    spawn_local(twinsite_nbd::accept(listener, Some(tls), backend.clone(), Limits::default()));
     // systemd then starts the guests.
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot tell systemd that the gateway is up");

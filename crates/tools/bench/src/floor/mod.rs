@@ -7,23 +7,30 @@ pub(crate) mod relay;
 mod ring;
 mod worker;
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::Path;
+use std::rc::Rc;
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use anyhow::Context;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::LocalSet;
+use twinsite_nbd::{Caller, Client, Export, Exports, Limits, Refusal, accept};
 
 use self::ring::Ring;
 use crate::args::FloorArgs;
 
 const THREADS_MAX: usize = 4;
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Every name is an export of this size.
+const EXPORT_SIZE: u64 = 1 << 60;
+
+/// One floor takes the connections of all the gateways.
+const CONNECTIONS_MAX: usize = 1 << 20;
 
 /// A floor server, which serves until it is dropped.
 pub struct FloorServer {
@@ -59,10 +66,16 @@ impl FloorServer {
         let workers = (0..threads).map(|index| server.start_worker(dir, index));
         let workers = (workers.collect::<std::io::Result<Vec<_>>>())
             .with_context(|| format!("the floor cannot write in {}", dir.display()))?;
+        let limits = Limits {
+            connections: CONNECTIONS_MAX,
+            host_connections: CONNECTIONS_MAX,
+            ..Limits::default()
+        };
         server.threads.push(std::thread::spawn(move || {
-            acceptor.block_on(async {
+            let dealer = Rc::new(Dealer { workers, dealt: Cell::new(0) });
+            LocalSet::new().block_on(&acceptor, async {
                 tokio::select! {
-                    () = distribute(listener, &workers) => {}
+                    _ = accept(listener.into(), None, dealer, limits) => {}
                     _ = stopped => {}
                 }
             });
@@ -77,9 +90,10 @@ impl FloorServer {
     fn start_worker(&mut self, dir: &Path, index: usize) -> std::io::Result<Worker> {
         std::fs::create_dir_all(dir)?;
         let ring = Ring::create(&dir.join(format!("floor-{index}.ring")))?;
-        let (worker, connections) = mpsc::channel(64);
+        let (worker, connections) = mpsc::unbounded_channel();
         let runtime = runtime()?;
-        let run = move || LocalSet::new().block_on(&runtime, worker::run(ring, connections));
+        let run =
+            move || runtime.block_on(worker::run(ring, Limits::default().into(), connections));
         self.threads.push(std::thread::Builder::new().name(format!("floor-{index}")).spawn(run)?);
         Ok(worker)
     }
@@ -94,18 +108,29 @@ impl Drop for FloorServer {
     }
 }
 
-type Worker = mpsc::Sender<std::net::TcpStream>;
+/// The limit on connections bounds the channel.
+type Worker = mpsc::UnboundedSender<Client>;
 
-/// Hands connections to the workers in turn.
-async fn distribute(listener: TcpListener, workers: &[Worker]) {
-    for worker in workers.iter().cycle() {
-        match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => worker.send(stream).await.expect("a worker outlives its channel"),
-            Err(error) => {
-                tracing::warn!(%error, "the floor cannot accept a connection");
-                tokio::time::sleep(ACCEPT_PAUSE).await;
-            }
-        }
+/// Hands connections to the workers in turn. Nothing is read back, so their order does not matter.
+struct Dealer {
+    workers: Vec<Worker>,
+    dealt: Cell<usize>,
+}
+
+impl Exports for Dealer {
+    type Volume = ();
+
+    fn list(&self, _: Option<&str>) -> Vec<String> {
+        vec!["floor".to_owned()]
+    }
+
+    async fn find(&self, _: &str, _: Caller<'_>) -> Result<Export<()>, Refusal> {
+        Ok(Export { fences_late_writes: true, ..Export::new(EXPORT_SIZE, ()) })
+    }
+
+    fn hand_over(&self, (): (), client: Client) {
+        let worker = &self.workers[self.dealt.replace(self.dealt.get() + 1) % self.workers.len()];
+        worker.send(client).expect("a worker outlives its channel");
     }
 }
 

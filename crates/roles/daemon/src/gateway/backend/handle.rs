@@ -7,12 +7,12 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::pin::Pin;
 use std::rc::Rc;
 
-use tokio::sync::{Notify, oneshot};
-use tokio::task::{JoinHandle, spawn_local};
-use twinsite_nbd::ClientProbe;
+use tokio::sync::oneshot;
+use tokio::task::spawn_local;
+use twinsite_nbd::Key;
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{
-    Accepted, CheckId, ConnectionId, Handshake, HostEvent, Identity, Proof, VolumeAddress,
+    Accepted, ConnectionId, Handshake, HostEvent, Identity, VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
 use twinsite_protocol::types::outcome::Failure;
@@ -47,9 +47,7 @@ pub(super) struct Connection {
     recorder: Option<Recorder>,
     greeting: Cell<Option<oneshot::Sender<Result<Accepted, Failure>>>>,
     /// It is set when the handshake is complete.
-    pub(super) client: OnceCell<ClientProbe>,
-    pub(super) admitted: Notify,
-    checks: RefCell<HashMap<CheckId, JoinHandle<()>>>,
+    pub(super) key: OnceCell<Key>,
     /// Whether its client has closed it after having had every reply.
     pub(super) was_answered: Cell<bool>,
     has_been_fenced: Cell<bool>,
@@ -61,9 +59,6 @@ pub(in crate::gateway) struct ExportHandle {
     all: Connections,
     volumes: Volumes,
 }
-
-/// An announced request's place or admission. Dropping it gives that up, unless it has been used.
-pub(in crate::gateway) struct Permit(pub(super) Option<Rc<Connection>>);
 
 /// Clients on the gateway's own machine get none, so that they are one client by whatever socket.
 fn name_of_address(address: IpAddr) -> Option<String> {
@@ -101,16 +96,14 @@ impl NbdBackend {
         let is_listed = || self.bar(target, &self.volumes.current()).map_or(Ok(()), Err);
         is_listed()?;
         let (id, (greeting, greeted)) = (ConnectionId(self.new_number()), oneshot::channel());
-        let (client, admitted, checks, was_answered, has_been_fenced) = Default::default();
+        let (key, was_answered, has_been_fenced) = Default::default();
         let connection = Rc::new(Connection {
             id,
             target: target.clone(),
             machine: self.machine.clone(),
             recorder,
             greeting: Cell::new(Some(greeting)),
-            client,
-            admitted,
-            checks,
+            key,
             was_answered,
             has_been_fenced,
         });
@@ -136,10 +129,6 @@ impl Connection {
         self.machine.tell_of_host(clock::now(), self.id, event);
     }
 
-    pub(super) fn client(&self) -> &ClientProbe {
-        self.client.get().expect("the handshake is complete")
-    }
-
     pub(super) fn greet(&self, greeting: Result<Accepted, Failure>) {
         let _ = self.greeting.take().expect("a handshake is answered once").send(greeting);
     }
@@ -153,26 +142,6 @@ impl Connection {
             });
             this.tell(HostEvent::Recorded(saved.is_ok()));
         });
-    }
-
-    pub(super) fn start_check(self: &Rc<Self>, check: CheckId, proof: Proof) {
-        let this = self.clone();
-        let task = spawn_local(async move {
-            let is_there = match proof {
-                Proof::Fresh => this.client().is_present().await,
-                Proof::Recent => this.client().is_still_there().await,
-            };
-            let checks = this.client().checks_since_reply();
-            this.checks.borrow_mut().remove(&check);
-            this.tell(HostEvent::Seen { check, is_there, checks });
-        });
-        self.checks.borrow_mut().insert(check, task);
-    }
-
-    pub(super) fn drop_check(&self, check: CheckId) {
-        if let Some(task) = self.checks.borrow_mut().remove(&check) {
-            task.abort();
-        }
     }
 
     /// Most clients show only the error's number, so the first refusal goes into the gateway's log.
@@ -192,15 +161,6 @@ impl Drop for ExportHandle {
         let connection = &self.connection;
         self.all.borrow_mut().remove(&connection.id);
         self.volumes.open().remove(&connection.id);
-        connection.checks.take().into_values().for_each(|task| task.abort());
         connection.tell(HostEvent::Gone { answered: connection.was_answered.get() });
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        if let Some(connection) = &self.0 {
-            connection.tell(HostEvent::Withdrawn);
-        }
     }
 }

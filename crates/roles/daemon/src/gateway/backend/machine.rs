@@ -5,7 +5,7 @@
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
-use std::task::Waker;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use twinsite_net::clock;
@@ -49,9 +49,11 @@ impl SharedMachine {
         }
     }
 
-    /// The next input wakes `event_loop`.
-    pub(super) fn wake_on_input(&self, event_loop: &Waker) {
-        self.event_loop.set(Some(event_loop.clone()));
+    /// Runs a step of the event loop that gives inputs. The next input after those wakes the loop.
+    pub(super) fn take_inputs(&self, cx: &mut Context<'_>, step: impl FnOnce(&mut Context<'_>)) {
+        self.event_loop.take();
+        step(cx);
+        self.event_loop.set(Some(cx.waker().clone()));
     }
 }
 

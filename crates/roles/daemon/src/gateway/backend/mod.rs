@@ -1,13 +1,14 @@
 //! Connects the NBD server to the [`Gateway`] state machine, and decides nothing itself.
 //!
-//! [`NbdBackend`] is both the server's [`Backend`] and the state machine's [`Environment`]. As the
-//! first, it turns what a connection does into a [`HostEvent`]. As the second, it carries out each
+//! [`NbdBackend`] is both the server's [`Exports`] and the state machine's [`Environment`]. As the
+//! first, it answers handshakes. As the second, it polls the connections and carries out each
 //! [`HostEffect`]. Both run on one thread, so there are no locks.
 
 mod handle;
 mod handshake;
 mod listings;
 mod machine;
+mod requests;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{HashMap, HashSet};
@@ -20,26 +21,24 @@ use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use twinsite_busy_poll::BusyPoll;
-use twinsite_nbd::{
-    self as nbd, Backend, Caller, ClientProbe, Export, Refusal, Reply, RequestInfo,
-};
-use twinsite_net::{Environment, Network, clock};
+use twinsite_nbd::{Budgets, Caller, Client, Export, Exports, Refusal};
+use twinsite_net::{Environment, Network};
 use twinsite_protocol::gateway::{
-    Cuts, Demand, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent, PointChanges, Tag,
+    Cuts, Gateway, GatewayInput, GatewayOutput, HostEffect, PointChanges,
 };
 use twinsite_protocol::types::ids::GroupId;
-use twinsite_protocol::types::outcome::{Failure, Outcome};
+use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 
-use self::handle::{Connection, Connections, ExportHandle, Permit};
+use self::handle::{Connection, Connections, ExportHandle};
 use self::listings::KnownPlacements;
 use self::machine::SharedMachine;
+use self::requests::Hosts;
 use super::directory::Volumes;
 use super::listen::ExportAcl;
 use super::points::PointsFile;
 use super::records::Records;
-use super::translate;
 use crate::monitor::Monitor;
 
 /// Busy polling stops at this many running requests, because queueing then dominates their latency.
@@ -69,30 +68,14 @@ pub(super) struct NbdBackend {
     /// The groups that an earlier run has written to. They are followed whether or not hosts use
     /// them, and the cached directory may lack them.
     inherited_groups: RefCell<HashSet<GroupId>>,
-    /// The state machine's admission bounds their number.
-    running: RefCell<HashMap<Tag, Running>>,
+    hosts: RefCell<Hosts>,
     /// The last id of a connection or tag of a request.
     last_number: Cell<u64>,
     monitor: RefCell<Monitor>,
     busy_poll: RefCell<BusyPoll>,
-    /// Whether a request has been submitted since the last turn of the event loop.
-    has_new_request: Cell<bool>,
     cuts: watch::Sender<Cuts>,
     /// The last changes that the state machine has asked to have saved. It asks for one save at a time.
     point_changes: watch::Sender<PointChanges>,
-}
-
-/// A request that has been submitted to the state machine. Only the state machine knows when a
-/// write can no longer be applied, so the entry is removed only when it answers.
-struct Running {
-    reply: Reply,
-    arrived: Instant,
-    writes: bool,
-    data_bytes: u64,
-}
-
-fn demand(now: Instant, RequestInfo { bytes, writes, is_glance, since }: RequestInfo) -> Demand {
-    Demand { bytes, writes, is_glance, since: now.before(since.elapsed()) }
 }
 
 impl NbdBackend {
@@ -103,6 +86,7 @@ impl NbdBackend {
         acl: ExportAcl,
         monitor: Monitor,
         busy_poll: BusyPoll,
+        budgets: Budgets,
     ) -> NbdBackend {
         NbdBackend {
             machine: Rc::new(SharedMachine::new(gateway)),
@@ -112,11 +96,10 @@ impl NbdBackend {
             connections: Connections::default(),
             placements: RefCell::default(),
             inherited_groups: RefCell::default(),
-            running: RefCell::default(),
+            hosts: Hosts::new(budgets).into(),
             last_number: Cell::new(0),
             monitor: monitor.into(),
             busy_poll: busy_poll.into(),
-            has_new_request: Cell::new(false),
             cuts,
             point_changes: watch::Sender::default(),
         }
@@ -152,7 +135,7 @@ impl NbdBackend {
         }
         sleep(STOP_DELAY).await;
         for (id, connection) in self.connections.borrow().iter() {
-            if connection.client.get().is_some_and(ClientProbe::has_read_all_replies) {
+            if self.has_read_all_replies(connection) {
                 self.machine.tell(GatewayInput::Host(*id, HostEvent::Settled));
             }
         }
@@ -161,21 +144,10 @@ impl NbdBackend {
             sleep(STOP_POLL_INTERVAL).await;
         }
     }
-
-    fn answer(&self, tag: Tag, result: Result<Outcome, Failure>, is_unserved: bool) {
-        let running = self.running.borrow_mut().remove(&tag).expect("a request is answered once");
-        let (answer, mut monitor) = (translate::answer(result), self.monitor.borrow_mut());
-        monitor.vitals.unserved += u64::from(is_unserved);
-        let bytes = answer.is_ok().then_some(running.data_bytes);
-        monitor.answered(running.writes, running.arrived, bytes);
-        running.reply.send(answer);
-        self.busy_poll.borrow_mut().worked();
-    }
 }
 
-impl Backend for NbdBackend {
+impl Exports for NbdBackend {
     type Volume = ExportHandle;
-    type Permit = Permit;
 
     fn list(&self, host: Option<&str>) -> Vec<String> {
         let directory = self.volumes.current();
@@ -204,45 +176,8 @@ impl Backend for NbdBackend {
         self.claim_export(name, caller, is_handover).await
     }
 
-    fn connected(&self, handle: &ExportHandle, client: ClientProbe) {
-        handle.connection.client.get_or_init(|| client);
-    }
-
-    fn closed(&self, handle: &ExportHandle) {
-        handle.connection.was_answered.set(true);
-    }
-
-    async fn permit(&self, handle: &ExportHandle, info: RequestInfo) -> Permit {
-        let (connection, now) = (&handle.connection, clock::now());
-        let (demand, checks) = (demand(now, info), connection.client().checks_since_reply());
-        self.machine.tell_of_host(now, connection.id, HostEvent::Announced { demand, checks });
-        let permit = Permit(Some(connection.clone()));
-        while !self.machine.get().is_admitted(connection.id) {
-            connection.admitted.notified().await;
-        }
-        permit
-    }
-
-    fn is_overdue(&self, handle: &ExportHandle, info: RequestInfo) -> bool {
-        let now = clock::now();
-        self.machine.get().is_overdue(now, handle.connection.id, demand(now, info))
-    }
-
-    fn refused(&self, info: RequestInfo) {
-        let arrived = clock::now().before(info.since.elapsed());
-        self.monitor.borrow_mut().answered(info.writes, arrived, None);
-        self.monitor.borrow_mut().vitals.unserved += 1;
-    }
-
-    fn submit(&self, _: &ExportHandle, command: nbd::Command, reply: Reply, mut permit: Permit) {
-        let connection = permit.0.take().expect("a permit is used once");
-        let (tag, now, waited) = (Tag(self.new_number()), clock::now(), reply.waited());
-        let (writes, data_bytes) = translate::work(&command);
-        let running = Running { reply, arrived: now.before(waited), writes, data_bytes };
-        self.running.borrow_mut().insert(tag, running);
-        self.has_new_request.set(true);
-        let sent = HostEvent::Sent(tag, translate::request(command), waited);
-        self.machine.tell_of_host(now, connection.id, sent);
+    fn hand_over(&self, handle: ExportHandle, client: Client) {
+        self.serve(handle, client);
     }
 }
 
@@ -255,7 +190,7 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
         cx: &mut Context<'_>,
         _: &mut Vec<GatewayInput>,
     ) -> Result<(), Infallible> {
-        machine.wake_on_input(cx.waker());
+        machine.take_inputs(cx, |cx| self.poll_hosts(cx));
         Ok(())
     }
 
@@ -265,9 +200,6 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
         machine: &&'a SharedMachine,
         network: &mut Network<Message>,
     ) {
-        if self.has_new_request.take() {
-            self.busy_poll.borrow_mut().worked();
-        }
         self.monitor.borrow_mut().begin_turn(now, machine, network);
     }
 
@@ -288,20 +220,16 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
                 it.greet(greeting);
             }),
             HostEffect::Record(record) => if_open(&|it| it.record(record)),
-            HostEffect::Admitted => if_open(&|it| it.admitted.notify_waiters()),
-            HostEffect::Check(check, proof) => if_open(&|it| it.start_check(check, proof)),
-            HostEffect::DropCheck(check) => if_open(&|it| it.drop_check(check)),
-            HostEffect::Done { tag, result, is_unserved } => {
-                if let Err(failure) = result {
-                    if_open(&|it| it.note_failure(failure));
-                }
-                self.answer(tag, result, is_unserved);
-            }
+            effect => self.affect_request(id, effect),
         }
     }
 
+    fn end_turn(&mut self) {
+        self.flush_hosts();
+    }
+
     fn should_busy_poll(&mut self) -> bool {
-        self.running.borrow().len() < BUSY_POLL_DEPTH_MAX
+        self.hosts.borrow().running.len() < BUSY_POLL_DEPTH_MAX
             && self.busy_poll.borrow_mut().should_poll()
     }
 }

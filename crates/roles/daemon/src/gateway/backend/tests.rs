@@ -1,15 +1,17 @@
 //! Tests the backend and its state machine between a scripted NBD client and a scripted node.
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 use twinsite_api::sync::Directory;
+use twinsite_nbd::{Limits, accept};
+use twinsite_net::clock;
 use twinsite_protocol::gateway::{CheckId, Proof, Saved};
 use twinsite_protocol::types::config::LogPoint;
 use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::layout::Placement;
-use twinsite_protocol::types::outcome::Description;
+use twinsite_protocol::types::outcome::{Description, Outcome};
 use twinsite_protocol::types::position::RequestId;
 use twinsite_protocol::wire::message::{self, GroupMessage, Preference, Request, Route};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -21,19 +23,16 @@ const READ: u16 = 0;
 const WRITE: u16 = 1;
 const EIO: u32 = 5;
 
-struct Client<S = DuplexStream> {
+struct Client<S = TcpStream> {
     stream: S,
     size: u64,
 }
 
 impl Client {
     async fn connect(backend: &Rc<NbdBackend>) -> Option<Client> {
-        let (stream, server) = tokio::io::duplex(1 << 16);
-        let backend = backend.clone();
-        spawn_local(async move {
-            let (reader, writer) = tokio::io::split(server);
-            nbd::serve_connection(reader, writer, &*backend, nbd::Limits::default()).await
-        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        spawn_local(accept(listener.into(), None, backend.clone(), Limits::default()));
         Client::greet(stream).await
     }
 }
@@ -95,6 +94,7 @@ async fn run(backend: Rc<NbdBackend>, requests: mpsc::UnboundedSender<(RequestId
             &backend,
             GroupMessage::Route(Route::Open(Preference::Leader), None, Some(ShardIndex(0))),
         );
+        backend.poll_hosts(&mut Context::from_waker(std::task::Waker::noop()));
         machine.poll(clock::now(), &mut effects);
         for effect in effects.drain(..) {
             match effect {
@@ -119,6 +119,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
             ExportAcl { gateway: "gateway".into(), serve_unattached: true },
             Monitor::default(),
             BusyPoll::new(false),
+            Limits::default().into(),
         ));
         let (sender, requests) = mpsc::unbounded_channel();
         spawn_local(backend.clone().follow_directory());
@@ -246,32 +247,31 @@ async fn a_clean_stop_waits_for_the_writes_under_way() {
 async fn a_check_that_has_been_dropped_uses_no_byte_of_the_next_reply() {
     for proof in [Proof::Recent, Proof::Fresh] {
         with_scene(async |mut scene| {
-            let (backend, limits) = (scene.backend.clone(), nbd::Limits::default());
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            spawn_local(nbd::serve(listener.into(), None, backend.clone(), limits));
-            let (client, ()) = tokio::join!(Client::greet(stream), scene.answer(described(4096)));
-            let mut client = client.unwrap();
+            let backend = scene.backend.clone();
+            let mut client = scene.connect(described(4096)).await.unwrap();
             client.send(READ).await;
             let (request, _) = scene.next_request().await;
             let connection = backend.connections.borrow().values().next().unwrap().clone();
-            while connection.client().checks_since_reply() < 7 {
-                connection.client().is_present().await;
+            let ask = |effect| (&*backend).output(GatewayOutput::Host(connection.id, effect));
+            let key = *connection.key.get().unwrap();
+            let checks_since_reply = || backend.hosts.borrow_mut().table.checks_since_reply(key);
+            while checks_since_reply() < 7 {
+                ask(HostEffect::Check(CheckId(1), Proof::Fresh));
+                sleep(Duration::from_millis(10)).await;
             }
             sleep(Duration::from_millis(150)).await;
             // The filter drops all that arrives, so the host is late to acknowledge the reply.
             let filter = [socket2::SockFilter::new(0x06, 0, 0, 0)];
             socket2::SockRef::from(&client.stream).attach_filter(&filter).unwrap();
-            let ask = |effect| (&*backend).output(GatewayOutput::Host(connection.id, effect));
             ask(HostEffect::Check(CheckId(0), proof));
             sleep(Duration::from_millis(100)).await;
             ask(HostEffect::DropCheck(CheckId(0)));
             scene.reply(request, Err(Failure::Unavailable));
-            while !backend.running.borrow().is_empty() {
+            while !backend.hosts.borrow().running.is_empty() {
                 sleep(Duration::from_millis(1)).await;
             }
             sleep(Duration::from_millis(100)).await;
-            let used = connection.client().checks_since_reply();
+            let used = checks_since_reply();
             assert_eq!(used, 0, "a byte was sent with no request waiting");
         })
         .await;

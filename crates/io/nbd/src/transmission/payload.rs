@@ -1,0 +1,165 @@
+//! Reads the payload of an admitted write.
+//!
+//! If the client is slow, the write gives its admission up so that other connections can proceed, and
+//! asks for it again once the payload is complete.
+
+use std::io;
+use std::task::Poll;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::connection::Connection;
+use super::receiver::{Gate, Pending};
+use super::sightings::RECENT;
+use super::slow_buffer::Transfer;
+use super::turn::Turn;
+use crate::{Backend, ConnectionError};
+
+/// A client is slow if a payload has not arrived after this long.
+const PAYLOAD_TIME: Duration = Duration::from_secs(1);
+
+/// It is also slow if fewer than this many bytes have arrived after a quarter of that time, so that
+/// a line of slow clients delays the others less.
+const PAYLOAD_START: usize = 32 << 10;
+
+/// How long a hurried client has.
+const HURRIED_TIME: Duration = Duration::from_millis(1);
+
+/// Time spent receiving a payload beyond this is the client's delay, and does not count towards the
+/// request's deadline.
+const PAYLOAD_GRACE: Duration = Duration::from_millis(500);
+
+/// A payload that was not all there when its write was admitted.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    began: Instant,
+    /// Without reading ahead, only an admission shows a client's speed. A line of slow clients would
+    /// add up, so after one of them the others keep theirs only for what has arrived.
+    is_hurried: bool,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Start {
+        until: Instant,
+    },
+    Rest {
+        until: Instant,
+    },
+    /// The network may have held up the payload's end, so the client is checked. The write keeps its
+    /// admission meanwhile, so it cannot wait long.
+    Sighting {
+        until: Instant,
+        since: Option<Instant>,
+    },
+    /// The admission has been given up. Each quarter of the payload counts as progress.
+    Slow {
+        transfer: Transfer,
+        counted: usize,
+    },
+}
+
+impl<V> Connection<V> {
+    pub(super) fn way_to_payload(
+        &mut self,
+        turn: &mut Turn<'_>,
+        pending: &mut Pending,
+    ) -> io::Result<Gate> {
+        let (len, held, began) = (pending.unread(), self.inbox.held(), turn.now);
+        if held >= len && self.read_payload(turn, pending)? {
+            return Ok(Gate::Open);
+        }
+        let is_hurried = self.inbox.read_ahead_ran_out() && self.outbox.share.was_held_up(began);
+        // One that has been slow while its request waited gets no more time, or they would add up.
+        let free_for = self.inbox.read_ahead_for(began);
+        let has_been_slow = free_for >= PAYLOAD_TIME && held < len
+            || free_for >= PAYLOAD_TIME / 4 && held < len.min(PAYLOAD_START);
+        let phase = match (is_hurried, has_been_slow) {
+            (true, _) => Phase::Rest { until: began + HURRIED_TIME },
+            (_, true) => Phase::Rest { until: began },
+            _ => Phase::Start { until: began + PAYLOAD_TIME / 4 },
+        };
+        Ok(Gate::Payload(Arrival { began, is_hurried, phase }))
+    }
+
+    /// Returns whether it is whole.
+    fn read_payload(&mut self, turn: &mut Turn<'_>, pending: &mut Pending) -> io::Result<bool> {
+        let len = pending.request.context.header.payload();
+        Ok(self.inbox.payload(turn, &mut self.stream, &mut pending.payload, len)?.is_ready())
+    }
+
+    pub(super) fn await_payload(
+        &mut self,
+        turn: &mut Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        pending: &mut Pending,
+        Arrival { began, is_hurried, mut phase }: Arrival,
+    ) -> Poll<Result<Gate, ConnectionError>> {
+        let is_whole = self.read_payload(turn, pending)?;
+        let (read, taken) = (pending.payload.len(), turn.now - began);
+        let len = read + pending.unread();
+        let open = |pending: &mut Pending| {
+            pending.request.context.since += taken.saturating_sub(PAYLOAD_GRACE);
+            Poll::Ready(Ok(Gate::Open))
+        };
+        loop {
+            phase = match &mut phase {
+                Phase::Start { .. } | Phase::Rest { .. } if is_whole => {
+                    if !self.checks_writers() || taken < RECENT {
+                        return open(pending);
+                    }
+                    Phase::Sighting { until: turn.now + RECENT, since: None }
+                }
+                Phase::Start { .. } if read >= PAYLOAD_START => {
+                    Phase::Rest { until: turn.now + PAYLOAD_TIME * 3 / 4 }
+                }
+                Phase::Start { until } | Phase::Rest { until } => {
+                    if !turn.has_reached(*until) {
+                        break;
+                    }
+                    if !is_hurried {
+                        self.outbox.share.note_hold_up(turn.now);
+                    }
+                    self.make_way(turn, backend, pending, began)
+                }
+                Phase::Sighting { until, since } => match self.see_writer(turn, since)? {
+                    Poll::Ready(true) => return open(pending),
+                    Poll::Pending if !turn.has_reached(*until) => break,
+                    _ => self.make_way(turn, backend, pending, began),
+                },
+                Phase::Slow { .. } if is_whole => {
+                    if !is_hurried || taken > PAYLOAD_GRACE {
+                        pending.request.context.since = turn.now;
+                    }
+                    return Poll::Ready(Ok(self.way_to_admission(turn, true)));
+                }
+                Phase::Slow { transfer, counted } => {
+                    if read >= *counted + len.div_ceil(4) {
+                        transfer.note_progress(turn.now);
+                        *counted = read;
+                    }
+                    self.outbox.share.watch(turn, *transfer)?;
+                    break;
+                }
+            };
+        }
+        pending.gate = Gate::Payload(Arrival { began, is_hurried, phase });
+        Poll::Pending
+    }
+
+    fn make_way(
+        &mut self,
+        turn: &Turn<'_>,
+        backend: &mut impl Backend<Volume = V>,
+        pending: &mut Pending,
+        began: Instant,
+    ) -> Phase {
+        self.withdraw(backend, pending);
+        self.outbox.share.set_payload(pending.request.context.data_bytes);
+        let mut transfer = Transfer::new(began);
+        transfer.note_progress(turn.now);
+        Phase::Slow { transfer, counted: pending.payload.len() }
+    }
+}
