@@ -188,8 +188,22 @@ impl<V> Table<V> {
         }
     }
 
-    pub(crate) fn checks_since_reply(&mut self, key: Key) -> usize {
+    /// How many checks have used up a byte of the connection's next reply.
+    pub fn checks_since_reply(&mut self, key: Key) -> usize {
         find(&mut self.places, key).map_or(0, |entry| entry.connection.outbox.sent_ahead())
+    }
+
+    /// Whether the client has read every reply so far, and has no reason to send a write again. Only a
+    /// Unix socket can show that.
+    pub fn has_read_all_replies(&mut self, key: Key) -> bool {
+        find(&mut self.places, key).is_some_and(|entry| {
+            let Connection { outbox, stream, .. } = &entry.connection;
+            !(stream.socket.is_tcp()
+                || stream.socket.has_unacknowledged()
+                || stream.is_closed()
+                || outbox.has_unsent()
+                || outbox.has_last_write_failed())
+        })
     }
 
     /// Writes a bounded batch of replies, and returns whether more are waiting.

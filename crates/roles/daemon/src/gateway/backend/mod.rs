@@ -48,6 +48,9 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// may throw away those that it has not read.
 const STOP_DELAY: Duration = Duration::from_millis(100);
 
+/// How long it at last waits for the logs to hear which hosts have taken them.
+const STOP_CALLS_WAIT: Duration = Duration::from_secs(1);
+
 /// For so long after a save that was not waited for, the disk is reported as stalled.
 const DISK_SUSPECT_FOR: Duration = Duration::from_secs(60);
 
@@ -138,6 +141,15 @@ impl NbdBackend {
             sleep(STOP_POLL_INTERVAL).await;
         }
         sleep(STOP_DELAY).await;
+        for (id, connection) in self.connections.borrow().iter() {
+            if self.has_read_all_replies(connection) {
+                self.machine.tell(GatewayInput::Host(*id, HostEvent::Settled));
+            }
+        }
+        let end = clock::now() + STOP_CALLS_WAIT;
+        while self.machine.get().has_calls_under_way() && clock::now() < end {
+            sleep(STOP_POLL_INTERVAL).await;
+        }
     }
 }
 

@@ -63,6 +63,11 @@ impl NbdBackend {
         self.hosts.borrow_mut().table.flush();
     }
 
+    pub(super) fn has_read_all_replies(&self, connection: &Connection) -> bool {
+        let table = &mut self.hosts.borrow_mut().table;
+        connection.key.get().is_some_and(|key| table.has_read_all_replies(*key))
+    }
+
     /// Carries out an effect that concerns a request.
     pub(super) fn affect_request(&self, id: ConnectionId, effect: HostEffect) {
         let Hosts { table, running } = &mut *self.hosts.borrow_mut();
