@@ -206,7 +206,7 @@ fn a_write_is_in_doubt_after_a_stop_only_if_its_host_may_have_missed_a_reply() {
             fixture.tell(id, HostEvent::Settled);
         }
         fixture.tell(id, HostEvent::Gone { answered: false });
-        fixture.hosts = Hosts::new(1);
+        fixture.hosts = Hosts::new(1, Default::default());
         let (other, identity) = (fixture.connect(NEW_PROCESS), fixture.process_of(id));
         assert_eq!(fixture.write(other), DONE);
         let id = fixture.connect(identity);
