@@ -21,7 +21,9 @@ use tokio::time::sleep;
 use twinsite_busy_poll::BusyPoll;
 use twinsite_nbd::Budgets;
 use twinsite_net::{Environment, Network, clock};
-use twinsite_protocol::gateway::{Cuts, Gateway, GatewayInput, GatewayOutput, HostEffect};
+use twinsite_protocol::gateway::{
+    Cuts, Gateway, GatewayInput, GatewayOutput, HostEffect, HostEvent,
+};
 use twinsite_protocol::types::ids::{GroupId, Lane};
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::time::Instant;
