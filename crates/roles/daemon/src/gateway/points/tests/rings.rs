@@ -196,11 +196,17 @@ async fn real_rings_outlive_a_crash_and_go_once_the_table_has_their_points() {
                 fs::remove_file(&rings_in(dir)[0]).unwrap();
             }
             assert!(lane.save(&points(0..100, 2), Duration::ZERO).await);
+            // The first run's threads go on, so the second has a copy of the folder.
+            let copy = tempfile::tempdir().unwrap();
+            for file in dir.read_dir().unwrap().map(Result::unwrap) {
+                fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+            }
+            let dir = copy.path();
             let in_table = || decode(fs::read(dir.join(FILE)).unwrap()).1;
             assert_eq!(in_table() == points(0..100, 2), is_deleted);
             let (file, found, rings) = PointsFile::open(dir).unwrap();
             file.absorb(rings).await;
-            assert_eq!([found, in_table()], [(); 2].map(|()| points(0..100, 2)));
+            assert!(found == points(0..100, 2) && in_table() == found);
             assert!(rings_in(dir).is_empty());
         };
         lane.run(move || create_ring(&path), test).await;
