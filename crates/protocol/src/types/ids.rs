@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::util::tables::SmallVec;
+
 /// Declares an integer that cannot be mistaken for another.
 macro_rules! newtype {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -13,11 +15,11 @@ macro_rules! newtype {
 }
 pub(crate) use newtype;
 
-newtype! {
-    /// One lane of a storage node, which is a state machine of its own. The low 32 bits are the node's
-    /// number, and the [`Lane`] lies above them. The name outlives the node's disk.
-    NodeId(u64)
-}
+/// One lane of a storage node, which is a state machine of its own. The low 32 bits are the node's
+/// number, and the [`Lane`] lies above them. The name outlives the node's disk.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
 newtype! {
     /// One of a process's lanes, counted from zero.
     Lane(u8)
@@ -73,6 +75,37 @@ impl NodeId {
 
     pub const fn shares_disk_with(self, other: NodeId) -> bool {
         self.number() == other.number()
+    }
+}
+
+/// How many disks these copies lie on. The lanes of one disk fail and go back together, so a rule that
+/// needs several copies counts this.
+pub(crate) fn count_disks(copies: impl Iterator<Item = NodeId>) -> usize {
+    let mut disks = SmallVec::<u32, 8>::new();
+    for copy in copies {
+        if !disks.contains(&copy.number()) {
+            disks.push(copy.number());
+        }
+    }
+    disks.len()
+}
+
+/// By the node first, so that every shard breaks a tie between two disks in the same way.
+impl Ord for NodeId {
+    fn cmp(&self, other: &NodeId) -> std::cmp::Ordering {
+        self.0.rotate_left(u32::BITS).cmp(&other.0.rotate_left(u32::BITS))
+    }
+}
+
+impl PartialOrd for NodeId {
+    fn partial_cmp(&self, other: &NodeId) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl std::fmt::Debug for NodeId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "NodeId({self})")
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use twinsite_audit::cores::Cores;
-use twinsite_sim::{Family, Options, Summary};
+use twinsite_sim::{Family, Lanes, Options, Summary};
 
 const SEEDS: u64 = 3000;
 
@@ -19,6 +19,28 @@ fn sweep(seeds: Range<u64>, options: Options, failures_max: u64) -> Summary {
 
 fn only(family: Family) -> Options {
     Options { family, ..Options::default() }
+}
+
+const LANES: Lanes = Lanes { most: 8, whole_nodes: false };
+
+#[test]
+fn every_promise_holds_on_nodes_with_lanes() {
+    let summary = sweep(0..SEEDS / 3, Options { lanes: LANES, ..Options::default() }, 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
+    for state in ["fault OneLane", "fault BadFile", "rule promotion", "rule rearranged"] {
+        assert!(summary.reach.seeds(state) > 0, "no seed reached {state}\n{}", summary.reach);
+    }
+}
+
+#[test]
+fn a_group_on_lanes_does_all_that_is_demanded_of_one_without() {
+    use Family::*;
+    for family in
+        [Availability, Counterexamples, Rollbacks, BadFiles, Slowness, StoppedClocks, Blips]
+    {
+        let summary = sweep(0..SEEDS / 20, Options { lanes: LANES, ..only(family) }, 20);
+        assert_eq!(summary.failed(), 0, "{family:?}: {summary}");
+    }
 }
 
 #[test]
@@ -200,7 +222,7 @@ fn every_deliberate_bug_is_caught() {
     const SEEDS_MAX: u64 = 20_000;
 
     let is_caught = |bug: &Mutant| {
-        let sound = only(match bug {
+        let family = match bug {
             Mutant::SealInDoubt | Mutant::DropRepairs => Family::Decay,
             Mutant::PredictableSalt | Mutant::LinearChecksum | Mutant::SkipRescrub => {
                 Family::BadFiles
@@ -236,7 +258,12 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::IgnoreJournalEnd => Family::Rollbacks,
             Mutant::StayDeposed => Family::Availability,
             _ => Family::Mixed,
-        });
+        };
+        let lanes = match bug {
+            Mutant::RemoveLaneAlone | Mutant::AdmitLaneAlone | Mutant::TrustLaneAlone => LANES,
+            _ => Lanes::default(),
+        };
+        let sound = Options { lanes, ..only(family) };
         let summary = sweep(0..SEEDS_MAX, Options { bug: Some(*bug), ..sound }, 1);
         println!("{bug:?}: {summary}");
         // It counts only if the same seed passes without the bug.
