@@ -1,4 +1,5 @@
-// Gives each write and sync of a file the fault that the file FILE.fault names.
+// Gives each write and sync of a file the fault that the file FILE.fault names. The disk has no room
+// for a ring, whose appends would escape the faults.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -12,6 +13,7 @@ static int has(int fd, const char *fault) {
     ssize_t length = readlink(link, path, 4096);
     if (length < 0) return 0;
     strcpy(path + length, ".fault");
+    if (strstr(path, "/acknowledged-ring-")) return !strcmp(fault, "full");
     FILE *file = fopen(path, "re");
     if (!file) return 0;
     int is_named = fscanf(file, "%31s", named) == 1 && !strcmp(named, fault);

@@ -116,8 +116,9 @@ async fn serve(
     spawn_local(points_file.absorb(old_rings));
     let setup = Setup { settings, settings_file, commons: Commons::default(), services, revoked };
     let (mut lanes, mut failures) = (Vec::new(), JoinSet::new());
-    for ((saved, port), monitor) in parts.into_iter().zip(ports).zip(monitor.split(count.get())) {
+    for (saved, port) in parts.into_iter().zip(ports) {
         let (lane, (inbox, orders)) = (Lane(lanes.len() as u8), Inbox::new());
+        let monitor = monitor.for_lane(lane);
         let (setup, own) = (setup.clone(), Own { lane, saved, port, monitor, orders });
         failures.spawn_local(process::spawn_lane(lane, || lane::run(setup, own))?);
         lanes.push(inbox);
