@@ -120,7 +120,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [verifying-every-read](verifying-every-read.md): checking answers at full speed.
 - [baseline-of-the-main-job](baseline-of-the-main-job.md): 0.3's data path under a large site's traffic.
 - [benchmark-profiles](benchmark-profiles.md): **An attempt that did not ship.** A benchmark with a large site's traffic. Its profiles came back in 0.4.
-- [time-by-stage](time-by-stage.md): **An attempt that did not ship.** A write's time by stage.
+- [time-by-stage](time-by-stage.md): A write's time by stage.
 - [peak-on-separate-machines](peak-on-separate-machines.md): **An attempt that did not ship.** The peak with several threads, one flow control and load balancing.
 - [refused-write-path-work](refused-write-path-work.md): the work on the write path that was left out of 0.3.
 - [performance-results](performance-results.md): speed up to 0.3, and what its fixes cost.

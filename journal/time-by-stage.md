@@ -1,13 +1,13 @@
 # A write's time by stage
 
-*This describes `64be1f4`, [an attempt that did not ship](refused-write-path-work.md).*
+It was first built in `64be1f4`, [an attempt that did not ship](refused-write-path-work.md), and again for 0.4, where the gateway's save is a sixth stage.
 
 **The problem.** The metrics had a request's whole latency and a node's journal syncs. They could not say whether a tail came from a queue, a disk or the link.
 
 **The options.** They were compared by reasoning, and only the last was built.
 - Each process keeps histograms of its own stages. That changes no message, but the network's time is a difference for each write, and cannot be had from two histograms.
 - Tracing, with timestamps from every process. It needs clocks that agree to a few microseconds, and a collector.
-- The replica puts three durations into its reply, and the gateway derives the other two. Each duration is measured on one clock, and the five add up to the write's latency.
+- The replica puts three durations into its reply, and the gateway derives the others. Each duration is measured on one clock, and they add up to the write's latency.
 
 **The cost.** A reply grows by three variable-length integers, which is 3 to 6 bytes below 16 ms each. The state machines use the time of the turn that they are given, and read no clock.
 The replica times every write, because a flag in the request would cost about as much. The gateway reports one request in 17.

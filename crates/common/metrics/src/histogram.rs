@@ -67,6 +67,12 @@ impl Histogram {
         Duration::from_micros(self.sum_micros)
     }
 
+    /// Each bucket's end in seconds, and its count.
+    pub(crate) fn buckets(&self) -> Vec<(f64, u64)> {
+        let ends = (0..BUCKETS - 1).map(|bucket| end_of(bucket) as f64 / 1e6);
+        ends.chain([f64::MAX]).zip(self.counts()).collect()
+    }
+
     /// Each bucket's end in seconds, and its count. Pairs are joined, since each is a series.
     pub(crate) fn coarse_buckets(&self) -> Vec<(f64, u64)> {
         let counts = Vec::from_iter(self.counts());

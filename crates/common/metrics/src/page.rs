@@ -25,7 +25,8 @@ pub struct Family {
 #[derive(Debug)]
 enum Value {
     Number(f64),
-    Durations(Histogram),
+    /// A histogram, with the buckets that are exported.
+    Durations(Histogram, Vec<(f64, u64)>),
 }
 
 type Labels<'a> = &'a [(&'static str, &'a str)];
@@ -48,7 +49,19 @@ impl Page {
         durations: &Histogram,
     ) {
         let family = self.family(name, help, MetricType::Histogram);
-        family.push(labels, Value::Durations(durations.clone()));
+        family.push(labels, Value::Durations(durations.clone(), durations.coarse_buckets()));
+    }
+
+    /// Exports four buckets for each doubling, where [`Page::histogram`] exports two.
+    pub fn fine_histogram(
+        &mut self,
+        name: &'static str,
+        help: &'static str,
+        labels: Labels,
+        durations: &Histogram,
+    ) {
+        let family = self.family(name, help, MetricType::Histogram);
+        family.push(labels, Value::Durations(durations.clone(), durations.buckets()));
     }
 
     /// In the text format of OpenMetrics.
@@ -84,10 +97,10 @@ impl Family {
                 encoder.encode_counter::<NoLabelSet, _, f64>(count, None)
             }
             (Value::Number(level), _) => encoder.encode_gauge(level),
-            (Value::Durations(it), _) => encoder.encode_histogram::<NoLabelSet>(
+            (Value::Durations(it, buckets), _) => encoder.encode_histogram::<NoLabelSet>(
                 it.sum().as_secs_f64(),
                 it.count(),
-                &it.coarse_buckets(),
+                buckets,
                 None,
             ),
         }

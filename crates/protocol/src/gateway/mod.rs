@@ -26,6 +26,7 @@ pub use self::router::{
 use crate::machine::Rejection;
 use crate::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
 use crate::types::layout::Placement;
+use crate::types::stages::WriteTimes;
 use crate::types::store::ImageId;
 use crate::types::time::Instant;
 use crate::util::rng::Rng;
@@ -90,6 +91,8 @@ pub enum GatewayInput {
 #[derive(Debug)]
 pub enum GatewayOutput {
     Host(ConnectionId, HostEffect),
+    /// See [`RouterOutput::Timed`].
+    Timed(Box<WriteTimes>),
     /// Save these in place of the last. Nothing waits for that.
     SaveCuts(Cuts),
     /// Save these changes. Writes wait for [`GatewayInput::PointsSaved`], so that must come well within
@@ -161,6 +164,9 @@ impl Gateway {
                 }
                 Effect::Local(RouterOutput::SavePoints(changes)) => {
                     effects.push(Effect::Local(GatewayOutput::SavePoints(changes)));
+                }
+                Effect::Local(RouterOutput::Timed(times)) => {
+                    effects.push(Effect::Local(GatewayOutput::Timed(times)));
                 }
                 Effect::Local(RouterOutput::Done(tag, result, peer_wait)) => {
                     self.hosts.finish(now, tag, result, peer_wait);

@@ -13,6 +13,7 @@ pub mod position;
 pub mod resync;
 pub mod scrub;
 pub(crate) mod slab;
+pub mod stages;
 pub mod status;
 pub mod store;
 pub mod summed;

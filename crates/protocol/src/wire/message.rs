@@ -4,7 +4,6 @@
 //! sent whenever that state changes and on every new connection, so nothing needs a retry timer.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,6 +24,7 @@ use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Index, Position, RequestId, View};
 use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::LostSectors;
+use crate::types::stages::NodeTimes;
 use crate::types::status::Exposure;
 use crate::types::store::{Digests, LostSum};
 use crate::types::time::Instant;
@@ -83,9 +83,7 @@ pub enum GroupMessage {
     /// The shard is that of the node's copy, if it has one.
     Route(Route, Option<Absence>, Option<ShardIndex>),
     Request(RequestId, Request),
-    /// The duration is the request's **peer wait**: how long it waited at the node for a lease check
-    /// or a recorder. Fewer requests in flight would not shorten it, so it is no sign of a queue.
-    Reply(RequestId, Reply, Duration),
+    Reply(RequestId, Reply, NodeTimes),
 
     // Between a node and a witness. The key proves that the node has been given a placement.
     Report(GroupKey, Box<Report>),

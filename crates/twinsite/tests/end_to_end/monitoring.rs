@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
+use crate::harness::nbd::WRITE;
 use crate::harness::web::{Server, agent, get};
 use crate::harness::{Expect, Lab, Load, MIB, SMALL_JOURNAL, command, eventually};
 
@@ -171,6 +173,54 @@ fn a_node_whose_disk_has_hung_is_alive_but_not_ready() {
     assert_eq!(lab.ask("b-node-0", "/healthz").0, 200);
     lab.control("disk-fault b-node-0 none").succeeds();
     eventually("the node is ready again", || lab.ask("b-node-0", "/readyz").0 == 200);
+}
+
+/// Site a has the sequencer and site b does not, so both paths of a write are timed.
+#[test]
+fn a_slow_disk_shows_as_journal_at_its_own_site_and_as_peer_at_the_other() {
+    /// The fault's duration, and the part of it that the right stage must show.
+    const HANG: Duration = Duration::from_millis(600);
+    const SHOWN_SECONDS: f64 = 0.25;
+    let lab = Lab::with_volume("8MiB");
+    lab.admin("volume set v --access shared").succeeds();
+    let mut connections = ["a", "b"].map(|site| lab.connect(site, "v"));
+    connections.iter_mut().for_each(|it| it.write(0, &[1; 512]).unwrap());
+    let metric = |site: &str, suffix: &str, stage: &str| {
+        let series =
+            format!(r#"twinsite_write_stage_seconds_{suffix}{{site="{site}",stage="{stage}"}}"#);
+        lab.metric(&format!("{site}-gateway-0"), &series).unwrap()
+    };
+    let counts = || ["a", "b"].map(|site| metric(site, "count", "total"));
+    for (slow, other) in [("a", "b"), ("b", "a")] {
+        let series = [(slow, "journal"), (other, "peer"), (slow, "peer"), (other, "journal")];
+        let sums = || series.map(|(site, stage)| metric(site, "sum", stage));
+        // A node may notice the fault only after the writes, so it is staged until it shows.
+        eventually(&format!("the slow disk at site {slow} shows in the right stages"), || {
+            let (counted, before) = (counts(), sums());
+            lab.control(&format!("disk-fault {slow}-node-0 hang")).succeeds();
+            std::thread::sleep(HANG / 4);
+            // A gateway times one of any 17 consecutive requests. The sites share no block, since a
+            // write that is overtaken is sent again, and has then spent its time in the gateway's queue.
+            for (connection, at) in connections.iter_mut().zip([MIB, 2 * MIB]) {
+                (0..17).for_each(|n| connection.send(WRITE, at + n * 512, 512, &[2; 512]).unwrap());
+            }
+            std::thread::sleep(HANG * 3 / 4);
+            lab.control(&format!("disk-fault {slow}-node-0 none")).succeeds();
+            for connection in &mut connections {
+                (0..17).for_each(|_| assert_eq!(connection.reply().unwrap().1, 0));
+            }
+            eventually("both gateways have timed a write", || counts() == counted.map(|n| n + 1.0));
+            let grew = sums().into_iter().zip(before).map(|(sum, was)| sum - was > SHOWN_SECONDS);
+            grew.eq([true, true, false, false])
+        });
+    }
+
+    let flags = "bench --rate 500 --volumes 2 --warm-up 0s --duration 2s --no-floor --json";
+    let report: Value = serde_json::from_str(&lab.admin(flags).succeeds()).unwrap();
+    let stages = report["write_stages"]["stages"].as_array().unwrap();
+    let means = Vec::from_iter(stages.iter().map(|it| it["mean_us"].as_f64().unwrap()));
+    let (sum, total) = (means[..6].iter().sum::<f64>(), means[6]);
+    assert!(total > 0.0 && (sum / total - 1.0).abs() < 0.05, "{stages:?}");
 }
 
 #[test]

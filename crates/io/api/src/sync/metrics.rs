@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_metrics::Histogram;
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::stages::WRITE_STAGES;
 use twinsite_protocol::types::time::Instant;
 
 /// One sample of a process's metrics. Counts start when the process does, and those that do not
@@ -24,6 +25,9 @@ pub struct ProcessMetrics {
     /// `writes`.
     pub reads: Requests,
     pub writes: Requests,
+    /// The time of a sample of those writes in each of the [`WRITE_STAGES`]. The manager is not told.
+    #[serde(skip)]
+    pub write_stages: [Histogram; WRITE_STAGES.len()],
     /// Of the requests that failed, those that no copy served in time.
     pub unserved: u64,
     /// Whether the process has long been dialling a node whose site it does not know, which

@@ -14,6 +14,7 @@ use crate::types::config::{LogPoint, Timeline};
 use crate::types::ids::{GroupId, NodeId, Peer, ShardIndex};
 use crate::types::layout::Placement;
 use crate::types::position::RequestId;
+use crate::types::stages::NodeTimes;
 use crate::types::time::Instant;
 use crate::wire::message::GroupMessage;
 
@@ -31,7 +32,9 @@ pub(super) struct Commit {
     pub(super) arrived: Instant,
     /// The end of the node's lease as it was then. A later heartbeat says nothing about this commit.
     pub(super) leased_until: Instant,
-    pub(super) peer_wait: Duration,
+    /// From the last sending of the part until then.
+    pub(super) took: Duration,
+    pub(super) times: NodeTimes,
 }
 
 #[derive(Default)]

@@ -11,6 +11,7 @@ use crate::types::extent::{Content, Extent, Piece};
 use crate::types::fence::WriterStamp;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::RequestId;
+use crate::types::stages::WriteTimes;
 use crate::types::time::Instant;
 use crate::types::validate::{PART_MAX, SPAN_MAX};
 use crate::util::tables::Map;
@@ -163,6 +164,10 @@ impl Jobs {
 
     pub(super) fn note_peer_wait(&mut self, tag: Tag, wait: Duration) {
         self.open.entry(tag).and_modify(|job| job.peer_wait = job.peer_wait.max(wait));
+    }
+
+    pub(super) fn report_times(&mut self, times: WriteTimes) {
+        self.answers.push(RouterOutput::Timed(Box::new(times)));
     }
 
     /// A write fails if a promotion falls between its parts, since that may have given up the first.

@@ -46,6 +46,7 @@ use crate::types::fence::{FenceChange, FencingToken, WriterStamp};
 use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, ShardIndex, Site};
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
+use crate::types::stages::WriteTimes;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::{Validity, require};
 use crate::util::ready_queue::ReadyQueue;
@@ -129,7 +130,7 @@ pub enum RouterInput {
 /// What the router tells the driver.
 #[derive(Debug)]
 pub enum RouterOutput {
-    /// The duration is the longest [peer wait](GroupMessage::Reply) of the request's parts, together
+    /// The duration is the longest [peer wait](crate::types::stages::NodeTimes) of the request's parts, together
     /// with the wait for the gateway's own disk.
     Done(Tag, Result<Outcome, Failure>, Duration),
     /// The log has refused a part of this write because the volume has this stamp. The write waits
@@ -141,6 +142,8 @@ pub enum RouterOutput {
     CheckHost(Tag),
     /// The log has refused a part of this write because its grant lacks the seat. It waits as for a check.
     TakeSeat(Tag),
+    /// The stages of one of a sample of the writes.
+    Timed(Box<WriteTimes>),
     /// Save these in place of the last, for [`Saved::cuts`]. Nothing waits for that.
     SaveCuts(Cuts),
     /// Save these changes, for [`Saved::points`]. Writes wait for the answer, which is
@@ -263,7 +266,7 @@ impl Router {
                     shard.recall_reads(now, &mut self.context, |_| true);
                 }
             }
-            GroupMessage::Reply(request, reply, peer_wait) => {
+            GroupMessage::Reply(request, reply, times) => {
                 let is_leased = self.context.connections.holds_lease(now, Peer::Node(node));
                 // A promotion may have given the write up. None becomes active within a lease of the
                 // survivor's end, but a reply can wait for longer in the socket of a paused gateway.
@@ -275,7 +278,7 @@ impl Router {
                     reply => reply,
                 };
                 let is_of_write = matches!(reply, Reply::Committed(_));
-                let reply = (reply, peer_wait);
+                let reply = (reply, times);
                 let (context, jobs) = (&mut self.context, &mut self.jobs);
                 commit = shard.handle_reply(now, context, jobs, node, request, reply);
                 if !is_of_write {

@@ -22,6 +22,7 @@ use crate::types::ids::{
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::{Fingerprint, Index, Origin, RequestId};
+use crate::types::stages::NodeTimes;
 use crate::types::summed::{Summed, Sums};
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
 use crate::types::validate::PART_MAX;
@@ -65,6 +66,9 @@ const RECALL_ALL_AFTER: Duration = Duration::from_secs(5);
 /// How many ids a gateway skips when it finds that it has used some that it does not remember. That
 /// is as many as a year of the heaviest load takes.
 const IDS_SKIPPED: u64 = 1 << 44;
+
+/// One request in so many is timed by stage. A prime does not fall in step with a host's pattern.
+const TIMED_ONE_IN: u64 = 17;
 
 /// The state that all of a gateway's shards share.
 pub(super) struct Context {
@@ -654,7 +658,7 @@ impl Shard {
         jobs: &mut Jobs,
         from: NodeId,
         id: RequestId,
-        (reply, peer_wait): (Reply, Duration),
+        (reply, times): (Reply, NodeTimes),
     ) -> Option<Commit> {
         let has_better_target =
             |shard: &Shard| shard.target(&context.connections).is_some_and(|node| node != from);
@@ -686,7 +690,7 @@ impl Shard {
         }
         let (_, sent) = pending.in_flight.take_if(|(to, _)| *to == from)?;
         let took = now.since(sent);
-        let peer_wait = peer_wait.min(took);
+        let peer_wait = times.peer_wait.min(took);
         context.window(from, pending.class()).complete(pending.cost(), took - peer_wait);
         jobs.note_peer_wait(pending.part.tag, peer_wait);
         match reply {
@@ -703,7 +707,8 @@ impl Shard {
                     timeline: point.timeline,
                     arrived: now,
                     leased_until: context.connections.leased_until(Peer::Node(from)),
-                    peer_wait,
+                    took,
+                    times: NodeTimes { peer_wait, ..times },
                 });
             }
             // The log refuses every duplicate of this write too, so there is no need to wait for
@@ -786,7 +791,14 @@ impl Shard {
         } else if now >= commit.leased_until {
             self.requeue(id);
         } else {
-            jobs.note_peer_wait(pending.part.tag, commit.peer_wait + now.since(commit.arrived));
+            let save = now.since(commit.arrived);
+            jobs.note_peer_wait(pending.part.tag, commit.times.peer_wait + save);
+            if id.0.is_multiple_of(TIMED_ONE_IN)
+                && matches!(pending.part.command, Command::Write(..))
+            {
+                let queued = commit.arrived.since(pending.arrived).saturating_sub(commit.took);
+                jobs.report_times(commit.times.of_write(queued, commit.took, save));
+            }
             jobs.commit_part(pending.part.tag, commit.timeline);
             self.pending.remove(&id);
         }

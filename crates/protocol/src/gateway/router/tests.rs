@@ -185,7 +185,11 @@ impl Fixture {
                     content: Content::Zero(512),
                 }])),
             };
-            self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply, Duration::ZERO));
+            self.nodes[node].send(
+                GATEWAY,
+                GROUP,
+                GroupMessage::Reply(id, reply, Default::default()),
+            );
         }
     }
 
@@ -579,7 +583,7 @@ fn a_write_that_was_overtaken_while_it_was_held_up_is_sent_again_only_if_its_hos
             fixture.write(1, 512);
             fixture.run(IN_SYNC, held_up);
             let Some(Request::Write { write, .. }) = fixture.unanswered.take() else { panic!() };
-            let reply = GroupMessage::Reply(write.origin.id, reply.clone(), Duration::ZERO);
+            let reply = GroupMessage::Reply(write.origin.id, reply.clone(), Default::default());
             fixture.nodes[0].send(GATEWAY, GROUP, reply);
             fixture.run(IN_SYNC, 200);
             assert_eq!(fixture.host_checks, host_checks);

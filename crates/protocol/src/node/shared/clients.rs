@@ -1,10 +1,11 @@
 //! The gateways that are connected, and the groups that they watch.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::types::ids::{GatewayId, GroupId, Site};
 use crate::types::position::RequestId;
+use crate::types::stages::NodeTimes;
+use crate::types::time::Instant;
 use crate::util::tables::{Map, SmallVec};
 use crate::wire::message::{Absence, Route};
 
@@ -23,8 +24,16 @@ pub(in crate::node) struct Caller {
     connection: u64,
     pub(super) id: RequestId,
     pub(in crate::node) site: Site,
-    /// How long the request has waited for a lease check or a recorder.
-    pub(in crate::node) peer_wait: Duration,
+    pub(in crate::node) times: NodeTimes,
+    stage_began: Instant,
+}
+
+impl Caller {
+    /// Begins the request's next stage, and returns the microseconds that the last one took.
+    pub(in crate::node) fn next_stage(&mut self, now: Instant) -> u32 {
+        let began = std::mem::replace(&mut self.stage_began, now);
+        now.since(began).as_micros().try_into().unwrap_or(u32::MAX)
+    }
 }
 
 /// The gateways that are connected to this node.
@@ -81,7 +90,14 @@ impl Clients {
 
     pub(in crate::node) fn caller(&self, gateway: GatewayId, id: RequestId) -> Option<Caller> {
         let (connection, site) = *self.connected.get(&gateway)?;
-        Some(Caller { gateway, connection, id, site, peer_wait: Duration::ZERO })
+        Some(Caller {
+            gateway,
+            connection,
+            id,
+            site,
+            times: NodeTimes::default(),
+            stage_began: Instant(0),
+        })
     }
 
     pub(super) fn is_current(&self, caller: Caller) -> bool {

@@ -220,7 +220,7 @@ impl Cx<'_> {
 
     pub(super) fn reply(&mut self, caller: Caller, reply: Reply) {
         if self.shared.clients.is_current(caller) {
-            let message = GroupMessage::Reply(caller.id, reply, caller.peer_wait);
+            let message = GroupMessage::Reply(caller.id, reply, caller.times);
             self.shared.connections.send(Peer::Gateway(caller.gateway), self.group, message);
         }
     }

@@ -190,7 +190,7 @@ impl OpenView {
         }
         if self.sequencer == cx.shared.id {
             let index = self.number(cx, entry, None);
-            return self.service.await_commit(index, admitted);
+            return self.service.await_commit(cx.now, index, admitted);
         }
         self.forward(cx, Author::Gateway(admitted), entry, expires, mark);
     }
@@ -277,7 +277,7 @@ impl OpenView {
                 match self.forwarded.pop_front().ok_or(OutOfStep)? {
                     (Author::Gateway(admitted), entry) => {
                         self.append(cx, entry, None);
-                        self.service.await_commit(index, admitted);
+                        self.service.await_commit(cx.now, index, admitted);
                     }
                     (Author::Member(node), entry) => _ = self.append(cx, entry, Some(node)),
                 }
@@ -327,7 +327,9 @@ impl OpenView {
         let synced = |lsn| cx.is_synced(lsn) || mutants::active(Mutant::AckBeforeSync);
         let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
         let newly_durable = durable.last().map(|(_, index)| index);
-        self.durable = newly_durable.or(self.durable);
+        if let Some(durable) = newly_durable {
+            self.service.note_synced(cx.now, self.durable.replace(durable), durable);
+        }
         let ours = self.durable?;
 
         let theirs = || self.others.iter().map(|node| peers.get(*node)?.reached_in(self.id));

@@ -140,8 +140,17 @@ impl Service {
         Service { inherited, ..Service::default() }
     }
 
-    pub(super) fn await_commit(&mut self, index: Index, admitted: Admitted) {
+    pub(super) fn await_commit(&mut self, now: Instant, index: Index, mut admitted: Admitted) {
+        admitted.caller.times.peer_micros = admitted.caller.next_stage(now);
         self.numbered.push_back((index, admitted));
+    }
+
+    /// Times the writes `after` an index and up to `durable`, which have just become durable here.
+    pub(super) fn note_synced(&mut self, now: Instant, after: Option<Index>, durable: Index) {
+        let first = self.numbered.partition_point(|(index, _)| Some(*index) <= after);
+        for (_, it) in self.numbered.range_mut(first..).take_while(|(index, _)| *index <= durable) {
+            it.caller.times.journal_micros = it.caller.next_stage(now);
+        }
     }
 
     pub(super) fn note_verdicts(&mut self, verdicts: &[(Index, Verdict)]) {
@@ -265,7 +274,10 @@ impl Service {
             self.numbered.pop_front_if(|(index, _)| *index <= committed)
         {
             self.released -= 1;
-            done.caller.peer_wait += cx.now.since(done.durable_at.expect("it has been released"));
+            let waited = done.caller.next_stage(cx.now);
+            done.caller.times.peer_micros = done.caller.times.peer_micros.saturating_add(waited);
+            done.caller.times.peer_wait +=
+                cx.now.since(done.durable_at.expect("it has been released"));
             cx.shared.writes.unrecorded -= done.cost;
             self.uncommitted[done.class] -= done.cost;
             let reply = match done.verdict {
@@ -298,7 +310,8 @@ impl Service {
 
 impl OpenView {
     /// Queues a gateway's request, or rejects it if it is malformed or the queues are full.
-    pub(in crate::node) fn accept(&mut self, cx: &mut Cx, caller: Caller, request: Request) {
+    pub(in crate::node) fn accept(&mut self, cx: &mut Cx, mut caller: Caller, request: Request) {
+        caller.next_stage(cx.now);
         self.service.drop_given_up(cx);
         let Service { unchecked, new_writes, new_reads, parked, .. } = &mut self.service;
         let writes: usize = new_writes.iter().map(FairQueue::len).sum();
@@ -340,7 +353,7 @@ impl OpenView {
 
     pub(in crate::node) fn pass_check(&mut self, cx: &mut Cx) {
         if let Some((_, arrived, mut caller, request)) = self.service.unchecked.pop_front() {
-            caller.peer_wait += cx.now.since(arrived);
+            caller.times.peer_wait += cx.now.since(arrived);
             self.enqueue(cx, caller, request, true);
         }
     }
@@ -506,7 +519,7 @@ impl OpenView {
                     Class::Small => cx.shared.writes.small.take(cost),
                     Class::Bulk => cx.shared.writes.bulk.take(cx.now, cost),
                 }
-                let admitted = Admitted {
+                let mut admitted = Admitted {
                     caller,
                     volume,
                     cost,
@@ -516,6 +529,7 @@ impl OpenView {
                     verdict: Ok(None),
                     is_reservation: matches!(entry, Entry::Reserve(_)),
                 };
+                admitted.caller.times.queue_micros = admitted.caller.next_stage(cx.now);
                 self.submit(cx, admitted, entry, expires, mark.map(|_| cx.durable.log.end().index));
             }
         }

@@ -16,6 +16,7 @@ use twinsite_net::Network;
 use twinsite_protocol::Machine;
 use twinsite_protocol::node::Record;
 use twinsite_protocol::types::ids::{Lsn, NodeId, Peer, Site};
+use twinsite_protocol::types::stages::WriteTimes;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
 use twinsite_settings::NodeEntry;
@@ -100,6 +101,10 @@ impl Monitor {
         while let Some((_, turn)) = self.unsynced.pop_front_if(|(last, _)| *last <= lsn) {
             self.vitals.syncs.record(self.now.since(turn));
         }
+    }
+
+    pub(crate) fn timed(&mut self, times: &WriteTimes) {
+        self.vitals.write_stages.iter_mut().zip(times).for_each(|(it, took)| it.record(*took));
     }
 
     /// Records a finished request. `bytes` is `None` if it failed.

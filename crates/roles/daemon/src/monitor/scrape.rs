@@ -7,6 +7,7 @@ use twinsite_api::sync::{MetricsCell, ProcessMetrics};
 use twinsite_metrics::{Health, MetricsSource, Page};
 use twinsite_net::clock;
 use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::stages::WRITE_STAGES;
 
 /// An event loop that has published nothing for this long is reported as stuck. Its peers will have
 /// timed out long before.
@@ -88,5 +89,15 @@ fn requests(page: &mut Page, vitals: &ProcessMetrics) {
             .set(&labels, requests.errors as f64);
         page.counter("request_bytes", "Data that hosts have read or written.")
             .set(&labels, requests.bytes as f64);
+    }
+    for (stage, durations) in WRITE_STAGES.into_iter().zip(&vitals.write_stages) {
+        let help =
+            "Where the time of a sample of the writes went. The other stages add up to total.";
+        page.fine_histogram(
+            "write_stage_seconds",
+            help,
+            &[("site", &site), ("stage", stage)],
+            durations,
+        );
     }
 }

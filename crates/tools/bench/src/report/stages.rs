@@ -9,7 +9,8 @@ use crate::engine::{self, Durations};
 use crate::measurement::Phase;
 
 /// The stages in the order in which a write passes them. The last is the sum of the others.
-const STAGES: [&str; 6] = ["gateway_queue", "network", "node_queue", "journal", "peer", "total"];
+const STAGES: [&str; 7] =
+    ["gateway_queue", "network", "node_queue", "journal", "peer", "save", "total"];
 
 #[derive(Debug, Serialize)]
 pub(super) struct WriteStages {

@@ -332,6 +332,7 @@ impl World {
                 GatewayOutput::Host(connection, effect) => {
                     self.notices.push_back(Notice::Host { connection, effect, from: cause });
                 }
+                GatewayOutput::Timed(_) => {}
                 GatewayOutput::SaveCuts(cuts) => {
                     self.gateway_folders.entry(id).or_default().cuts = cuts
                 }

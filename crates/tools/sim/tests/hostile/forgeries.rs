@@ -8,6 +8,7 @@ use twinsite_protocol::types::ids::{GatewayId, GroupId, GroupKey, Peer, Site, Vo
 use twinsite_protocol::types::outcome::Outcome;
 use twinsite_protocol::types::position::{Index, RequestId};
 use twinsite_protocol::types::resync::{Attempt, Basis, ChunkId, StagingId};
+use twinsite_protocol::types::stages::NodeTimes;
 use twinsite_protocol::wire::message::{
     GroupMessage, Message, Reply, Request, ResyncMessage, ViewMessage,
 };
@@ -145,7 +146,8 @@ fn a_peer_wait_counts_for_no_more_than_the_request_has_taken() {
     cluster.call(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK, <_>::default())).unwrap();
     let tag = cluster.submit(GATEWAYS[0], OWN, Command::Read(FIRST_BLOCK, <_>::default()));
     cluster.step();
-    let reply = GroupMessage::Reply(RequestId(2), Reply::Retry, std::time::Duration::MAX);
+    let times = NodeTimes { peer_wait: std::time::Duration::MAX, ..NodeTimes::default() };
+    let reply = GroupMessage::Reply(RequestId(2), Reply::Retry, times);
     cluster.forge((THIEF, GATEWAYS[0]), OWN.group, reply);
     cluster.run_for(1000);
     assert!(cluster.take_answer(tag).is_some_and(|answer| answer.is_ok()));

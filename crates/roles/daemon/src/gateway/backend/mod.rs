@@ -206,6 +206,7 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
     fn output(&mut self, output: GatewayOutput) {
         let (id, effect) = match output {
             GatewayOutput::Host(id, effect) => (id, effect),
+            GatewayOutput::Timed(times) => return self.monitor.borrow_mut().timed(&times),
             GatewayOutput::SaveCuts(cuts) => return drop(self.cuts.send_replace(cuts)),
             GatewayOutput::SavePoints(changes) => {
                 return drop(self.point_changes.send_replace(changes));

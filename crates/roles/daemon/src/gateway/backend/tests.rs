@@ -137,7 +137,7 @@ fn described(size: u64) -> Result<Outcome, Failure> {
 impl Scene {
     fn reply(&self, id: RequestId, result: Result<Outcome, Failure>) {
         let reply = result.map_or_else(message::Reply::Failed, message::Reply::Done);
-        say(&self.backend, GroupMessage::Reply(id, reply, Duration::ZERO));
+        say(&self.backend, GroupMessage::Reply(id, reply, Default::default()));
     }
 
     /// Every change of the stamp succeeds meanwhile.
