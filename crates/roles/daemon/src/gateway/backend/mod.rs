@@ -182,6 +182,7 @@ impl<'a> Environment<&'a SharedMachine> for &NbdBackend {
     fn output(&mut self, output: GatewayOutput) {
         let (id, effect) = match output {
             GatewayOutput::Host(id, effect) => (id, effect),
+            GatewayOutput::Timed(times) => return self.monitor.borrow_mut().timed(&times),
             GatewayOutput::SaveCuts(cuts) => {
                 return self.cuts.send_modify(|all| all[usize::from(self.lane.0)] = cuts);
             }
