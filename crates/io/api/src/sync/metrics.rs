@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_metrics::Histogram;
 use twinsite_protocol::types::ids::Site;
+use twinsite_protocol::types::stages::WRITE_STAGES;
 use twinsite_protocol::types::time::Instant;
 
 /// One sample of a process's metrics. Counts start when the process does, and those that do not
@@ -24,14 +25,18 @@ pub struct ProcessMetrics {
     /// `writes`.
     pub reads: Requests,
     pub writes: Requests,
+    /// The time of a sample of those writes in each of the [`WRITE_STAGES`]. The manager is not told.
+    #[serde(skip)]
+    pub write_stages: [Histogram; WRITE_STAGES.len()],
     /// Of the requests that failed, those that no copy served in time.
     pub unserved: u64,
     /// Whether the process has long been dialling a node whose site it does not know, which
     /// therefore counts in neither of `nodes`.
     pub misses_unknown_node: bool,
     /// A node's journal syncs, each timed from handing a batch of records to the journal until it
-    /// is durable.
+    /// is durable. For a gateway, the saves of its points that have had to wait.
     pub syncs: Histogram,
+    /// Whether a node has withdrawn, or a gateway has lately stopped waiting for its disk.
     pub disk_stalled: bool,
     /// The number of arbitrations that a witness has made.
     pub arbitrations: u64,

@@ -82,7 +82,7 @@ fn a_frozen_holder_is_replaced_after_a_wait_and_stays_so() {
     assert_eq!(fixture.deliver(write), DONE);
     assert_eq!(fixture.write(frozen), refused(Fenced::Replaced));
 
-    fixture.hosts = Hosts::new(1);
+    fixture.hosts = Hosts::new(1, Default::default());
     let identity = fixture.process_of(frozen);
     let again = fixture.connect(identity);
     assert_eq!(fixture.write(again), refused(Fenced::Replaced));
@@ -107,7 +107,7 @@ fn only_a_read_beyond_sector_0_lets_the_holder_outrun_a_newcomer_even_across_a_r
         assert_eq!(fixture.request(destination, read_of(sector)), DONE);
         assert_eq!(fixture.write(source), DONE);
         fixture.tell(source, HostEvent::Gone { answered: true });
-        fixture.hosts = Hosts::new(1);
+        fixture.hosts = Hosts::new(1, Default::default());
         let identity = fixture.process_of(destination);
         let destination = fixture.connect(identity);
         assert_eq!(fixture.write(destination), expected);
@@ -206,7 +206,7 @@ fn a_write_is_in_doubt_after_a_stop_only_if_its_host_may_have_missed_a_reply() {
             fixture.tell(id, HostEvent::Settled);
         }
         fixture.tell(id, HostEvent::Gone { answered: false });
-        fixture.hosts = Hosts::new(1);
+        fixture.hosts = Hosts::new(1, Default::default());
         let (other, identity) = (fixture.connect(NEW_PROCESS), fixture.process_of(id));
         assert_eq!(fixture.write(other), DONE);
         let id = fixture.connect(identity);
