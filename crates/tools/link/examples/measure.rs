@@ -18,6 +18,7 @@ fn main() -> io::Result<()> {
         if streams == 1 {
             report("idle link of 1.5 ms", round_trips(via, 3000)?);
             report("the same, one way, to a receiver that never sleeps", one_way(&mut link)?);
+            report("the same, with a packet every 0.15 ms", dense(&mut link)?);
         }
         (0..streams).try_for_each(|_| flood(via))?;
         thread::sleep(Duration::from_millis(500));
@@ -37,12 +38,32 @@ fn route(link: &mut Link, target: SocketAddr) -> io::Result<SocketAddr> {
     link.add_route(&Route { listen, target, from: end(Place::A), to: end(Place::B) })
 }
 
-fn one_way(link: &mut Link) -> io::Result<Vec<Duration>> {
+fn one_way_pair(link: &mut Link) -> io::Result<(TcpStream, TcpStream)> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
-    let mut near = TcpStream::connect(route(link, listener.local_addr()?)?)?;
-    let (mut far, _) = listener.accept()?;
+    let near = TcpStream::connect(route(link, listener.local_addr()?)?)?;
+    let (far, _) = listener.accept()?;
     near.set_nodelay(true)?;
     far.set_nonblocking(true)?;
+    Ok((near, far))
+}
+
+fn dense(link: &mut Link) -> io::Result<Vec<Duration>> {
+    let (mut near, mut far) = one_way_pair(link)?;
+    let (mut sent, mut times) = (Vec::<Instant>::new(), Vec::new());
+    while times.len() < 20_000 {
+        if sent.last().is_none_or(|last| last.elapsed() > Duration::from_micros(150)) {
+            sent.push(Instant::now());
+            near.write_all(&[0])?;
+        }
+        if far.read(&mut [0]).is_ok() {
+            times.push(sent[times.len()].elapsed());
+        }
+    }
+    Ok(times)
+}
+
+fn one_way(link: &mut Link) -> io::Result<Vec<Duration>> {
+    let (mut near, mut far) = one_way_pair(link)?;
     let trip = |_| {
         let start = Instant::now();
         near.write_all(&[0])?;

@@ -10,6 +10,7 @@ use socket2::Socket;
 use twinsite_nbd::wire::{RequestHeader, command, magic};
 
 use super::QUEUE_TIME_MAX;
+use super::poller::Poller;
 use crate::check::{Checker, Fault, OpenRead, OpenWrite, Place};
 use crate::load::{Class, Op};
 
@@ -63,6 +64,7 @@ pub(super) struct Connection {
     waiting: VecDeque<(Op, Instant)>,
     /// The rest of a request of which the socket took only a part.
     outgoing: BytesMut,
+    awaits_room: bool,
     /// The start of a reply that is not yet complete.
     incoming: Vec<u8>,
     pending: FxHashMap<u64, Pending>,
@@ -76,6 +78,7 @@ impl Connection {
             stream,
             waiting: VecDeque::new(),
             outgoing: BytesMut::new(),
+            awaits_room: false,
             incoming: Vec::new(),
             pending: FxHashMap::default(),
             next_cookie: 0,
@@ -86,6 +89,15 @@ impl Connection {
     pub(super) fn submit(&mut self, op: Op, due: Instant, shared: &mut Shared) -> io::Result<()> {
         self.waiting.push_back((op, due));
         self.send_waiting(shared)
+    }
+
+    /// It must follow each attempt to send.
+    pub(super) fn watch_room(&mut self, poller: &Poller, key: u32) -> io::Result<()> {
+        if self.awaits_room == self.outgoing.is_empty() {
+            self.awaits_room = !self.awaits_room;
+            poller.watch_room(&self.stream, key, self.awaits_room)?;
+        }
+        Ok(())
     }
 
     /// Sends as much as the socket takes.

@@ -17,6 +17,9 @@ const TIMER: Token = Token(usize::MAX);
 /// A worker waits for at most this long, so that it notices silent servers and interruptions.
 pub(super) const TICK: Duration = Duration::from_millis(100);
 
+/// A shorter sleep takes more CPU time than it saves, and ends late.
+const SLEEP_MIN: Duration = Duration::from_micros(20);
+
 pub(super) struct Ready {
     pub(super) key: u32,
     pub(super) readable: bool,
@@ -42,9 +45,15 @@ impl Poller {
     pub(super) fn watch(&self, stream: Socket, key: u32) -> io::Result<Socket> {
         stream.set_nonblocking(true)?;
         let source = &mut SourceFd(&stream.as_raw_fd());
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(source, Token(key as usize), interest)?;
+        self.poll.registry().register(source, Token(key as usize), Interest::READABLE)?;
         Ok(stream)
+    }
+
+    /// A Unix socket would report room after every request, so that is asked for only while there is none.
+    pub(super) fn watch_room(&self, stream: &Socket, key: u32, is_wanted: bool) -> io::Result<()> {
+        let room = if is_wanted { Interest::WRITABLE } else { Interest::READABLE };
+        let source = &mut SourceFd(&stream.as_raw_fd());
+        self.poll.registry().reregister(source, Token(key as usize), Interest::READABLE | room)
     }
 
     /// This may return before `until`, with nothing ready.
@@ -71,7 +80,7 @@ impl Poller {
     /// Sets the timer if it is not set for `target` already.
     fn timeout_for(&mut self, target: Instant) -> io::Result<Duration> {
         let now = Instant::now();
-        if target <= now {
+        if target <= now + SLEEP_MIN {
             return Ok(Duration::ZERO);
         }
         if self.armed_for.replace(target) != Some(target) {

@@ -105,7 +105,8 @@ impl<'a> Sockets<'a> {
             let failed = Completion { op, due, ended: Instant::now(), outcome: Outcome::Error };
             return self.shared.completions.push(failed);
         };
-        if let Err(error) = connection.submit(op, due, &mut self.shared) {
+        let result = connection.submit(op, due, &mut self.shared);
+        if let Err(error) = result.and(connection.watch_room(&self.poller, op.place.volume)) {
             self.fail(op.place.volume, &error);
         }
     }
@@ -126,7 +127,8 @@ impl<'a> Sockets<'a> {
         if ready.closed {
             result = result.and(Err(io::Error::other("the server closed the connection")));
         }
-        if let Err(error) = result.and_then(|()| connection.flush(&mut self.shared)) {
+        let result = result.and_then(|()| connection.flush(&mut self.shared));
+        if let Err(error) = result.and(connection.watch_room(&self.poller, ready.key)) {
             self.fail(ready.key, &error);
         }
     }

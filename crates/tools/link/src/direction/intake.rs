@@ -1,6 +1,6 @@
 //! The near end of a direction: senders take turns at the queue, one packet each.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::TcpStream;
 use std::ops::ControlFlow;
@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use rustc_hash::FxHashMap;
 
 use super::alarm::Alarm;
 use super::packet::Packet;
-use super::wire::Wire;
 use super::{Shared, stamp};
 
 /// How long reading may go on without a look for new senders and orders.
@@ -29,27 +29,28 @@ pub(super) enum Order {
 }
 
 pub(super) struct Intake {
+    /// Among those of its direction.
+    number: usize,
     poll: Poll,
     alarm: Alarm,
-    wire: Wire,
     shared: Arc<Shared>,
-    sources: HashMap<Token, Source>,
+    sources: FxHashMap<Token, Source>,
     line: VecDeque<Token>,
     scratch: Box<[u8]>,
 }
 
 impl Intake {
-    pub(super) fn new(poll: Poll, wire: Wire, shared: Arc<Shared>) -> io::Result<Intake> {
+    pub(super) fn new(number: usize, poll: Poll, shared: Arc<Shared>) -> io::Result<Intake> {
         let (alarm, scratch) = (Alarm::new(poll.registry())?, shared.spares.take());
         let (sources, line) = Default::default();
-        Ok(Intake { poll, alarm, wire, shared, sources, line, scratch })
+        Ok(Intake { number, poll, alarm, shared, sources, line, scratch })
     }
 
     pub(super) fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(1024);
         loop {
             let now = Instant::now();
-            let next_turn = self.line.front().map(|_| self.wire.full_until(now).unwrap_or(now));
+            let next_turn = self.line.front().map(|_| self.shared.wire().full_until(now).unwrap_or(now));
             self.alarm.sleep(&mut self.poll, &mut events, next_turn)?;
             for event in &events {
                 self.update(event.token(), |source| source.notice_input(event.is_read_closed()));
@@ -62,7 +63,7 @@ impl Intake {
     }
 
     fn obey(&mut self) -> io::Result<ControlFlow<()>> {
-        while let Some(order) = self.shared.intake.take() {
+        while let Some(order) = self.shared.intakes[self.number].take() {
             match order {
                 Order::Add(token, socket) => {
                     let fd = &mut SourceFd(&socket.as_raw_fd());
@@ -95,7 +96,7 @@ impl Intake {
 
     fn admit(&mut self) {
         let start = Instant::now();
-        while start.elapsed() < READING_SPELL && self.wire.full_until(Instant::now()).is_none() {
+        while start.elapsed() < READING_SPELL && self.shared.wire().full_until(Instant::now()).is_none() {
             let Some(token) = self.line.pop_front() else { return };
             self.give_turn(token);
             self.update(token, |source| source.in_line = false);
@@ -105,8 +106,11 @@ impl Intake {
     fn give_turn(&mut self, flow: Token) {
         let source = self.sources.get_mut(&flow).filter(|source| source.wants_to_send());
         if let Some((count, age)) = source.and_then(|source| source.read(&mut self.scratch)) {
-            let arrival = self.wire.send(count, Instant::now(), age);
+            let now = Instant::now();
             let payload = (count > 0).then(|| self.shared.spares.pack(&mut self.scratch, count));
+            // The lock keeps each outlet's packets in the order of their arrival.
+            let mut wire = self.shared.wire();
+            let arrival = wire.send(count, now, age);
             self.shared.outlet_of(flow).in_flight.post(Packet { flow, arrival, payload });
         }
     }

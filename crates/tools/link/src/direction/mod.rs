@@ -1,9 +1,9 @@
 //! One direction of one link.
 //!
-//! The `intake` thread reads the flows' sources, gives each packet its time of arrival by the rules
-//! of the `wire`, and posts it to the flow's `outlet` thread, which writes it to the flow's sink at
-//! that time. One thread for both could not carry 10 Gb/s, and one outlet for the flows of many
-//! nodes makes them all late.
+//! An `intake` thread reads a flow's source, gives each packet its time of arrival by the rules of the
+//! one `wire`, and posts it to the flow's `outlet` thread, which writes it to the flow's sink at that
+//! time. One thread for both could not carry 10 Gb/s, and one of each for very many flows makes them
+//! all late.
 
 mod alarm;
 mod intake;
@@ -15,7 +15,7 @@ mod wire;
 
 use std::io;
 use std::net::TcpStream;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -35,6 +35,9 @@ const BELL: Token = Token(0);
 const ALARM: Token = Token(1);
 const FIRST_FLOW: Token = Token(2);
 
+/// So many flows share one intake, which then seldom has to be woken.
+const FEW_FLOWS: usize = 256;
+
 /// One direction of one connection.
 ///
 /// The two flows of a connection hold duplicates of its sockets, which close when both are over.
@@ -53,7 +56,9 @@ pub(crate) struct Direction {
 }
 
 struct Shared {
-    intake: Mailbox<intake::Order>,
+    wire: Mutex<Wire>,
+    open_flows: AtomicUsize,
+    intakes: Vec<Mailbox<intake::Order>>,
     outlets: Vec<Post>,
     spares: Spares,
     delivered_bytes: AtomicU64,
@@ -74,6 +79,16 @@ impl Post {
 }
 
 impl Shared {
+    fn wire(&self) -> MutexGuard<'_, Wire> {
+        self.wire.lock().expect("nothing panics with the lock held")
+    }
+
+    /// Counts a new flow, and chooses its intake.
+    fn open_flow(&self, flow: Token) -> usize {
+        let is_among_many = self.open_flows.fetch_add(1, Ordering::Relaxed) >= FEW_FLOWS;
+        if is_among_many { flow.0 % self.intakes.len() } else { 0 }
+    }
+
     fn outlet_of(&self, flow: Token) -> &Post {
         &self.outlets[flow.0 % self.outlets.len()]
     }
@@ -92,17 +107,24 @@ impl Direction {
         bandwidth: Bandwidth,
     ) -> io::Result<Direction> {
         let wire = Wire::new(delay, jitter, bandwidth);
-        let intake_poll = Poll::new()?;
+        let intake_polls: Vec<_> =
+            (0..outlet_count().div_ceil(2)).map(|_| Poll::new()).collect::<Result<_, _>>()?;
+        let mailbox = |it: &Poll| Ok(Mailbox::new(Arc::new(Waker::new(it.registry(), BELL)?)));
         let outlet_polls: Vec<_> =
             (0..outlet_count()).map(|_| Poll::new()).collect::<Result<_, _>>()?;
         let shared = Arc::new(Shared {
-            intake: Mailbox::new(Arc::new(Waker::new(intake_poll.registry(), BELL)?)),
+            open_flows: AtomicUsize::new(0),
+            intakes: intake_polls.iter().map(mailbox).collect::<io::Result<_>>()?,
             outlets: outlet_polls.iter().map(Post::new).collect::<Result<_, _>>()?,
             spares: Spares::new(wire.packet_bytes()),
             delivered_bytes: AtomicU64::new(0),
+            wire: Mutex::new(wire),
         });
-        let intake = Intake::new(intake_poll, wire, shared.clone())?;
-        let mut threads = vec![spawn(format!("{name} in"), || intake.run())?];
+        let mut threads = Vec::new();
+        for (number, poll) in intake_polls.into_iter().enumerate() {
+            let intake = Intake::new(number, poll, shared.clone())?;
+            threads.push(spawn(format!("{name} in"), || intake.run())?);
+        }
         for (number, poll) in outlet_polls.into_iter().enumerate() {
             let outlet = Outlet::new(number, poll, shared.clone())?;
             threads.push(spawn(format!("{name} out"), || outlet.run())?);
@@ -126,7 +148,7 @@ impl Direction {
 
 impl Drop for Direction {
     fn drop(&mut self) {
-        self.shared.intake.post(intake::Order::Stop);
+        self.shared.intakes.iter().for_each(|it| it.post(intake::Order::Stop));
         self.shared.outlets.iter().for_each(|it| it.orders.post(outlet::Order::Stop));
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }

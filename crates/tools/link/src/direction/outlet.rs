@@ -1,6 +1,6 @@
 //! The far end of a direction: packets are written to their sinks on time, unless a cut holds them.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::{Shutdown, TcpStream};
 use std::ops::ControlFlow;
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use rustc_hash::FxHashMap;
 
 use super::alarm::{Alarm, EarlyRiser};
 use super::packet::{Payload, Spares};
@@ -34,7 +35,7 @@ pub(super) struct Outlet {
     poll: Poll,
     alarm: EarlyRiser,
     shared: Arc<Shared>,
-    sinks: HashMap<Token, Sink>,
+    sinks: FxHashMap<Token, Sink>,
     /// Flows that may have something to deliver.
     stirred: Vec<Token>,
 }
@@ -42,7 +43,7 @@ pub(super) struct Outlet {
 impl Outlet {
     pub(super) fn new(number: usize, poll: Poll, shared: Arc<Shared>) -> io::Result<Outlet> {
         let alarm = EarlyRiser::new(Alarm::new(poll.registry())?);
-        Ok(Outlet { number, poll, alarm, shared, sinks: HashMap::new(), stirred: Vec::new() })
+        Ok(Outlet { number, poll, alarm, shared, sinks: FxHashMap::default(), stirred: Vec::new() })
     }
 
     pub(super) fn run(mut self) -> io::Result<()> {
@@ -69,8 +70,9 @@ impl Outlet {
                 Order::Carry(token, Flow { source, sink, gate }) => {
                     let fd = &mut SourceFd(&sink.as_raw_fd());
                     self.poll.registry().register(fd, token, Interest::WRITABLE)?;
-                    self.sinks.insert(token, Sink::new(sink, gate));
-                    self.shared.intake.post(intake::Order::Add(token, source));
+                    let intake = self.shared.open_flow(token);
+                    self.sinks.insert(token, Sink::new(sink, gate, intake));
+                    self.shared.intakes[intake].post(intake::Order::Add(token, source));
                 }
                 Order::ReviewGates => self.stirred.extend(self.sinks.keys()),
                 Order::Stop => return Ok(ControlFlow::Break(())),
@@ -97,12 +99,13 @@ impl Outlet {
             if std::mem::replace(&mut sink.state, state) == state {
                 continue;
             }
-            self.shared.intake.post(match state {
+            self.shared.intakes[sink.intake].post(match state {
                 State::Clear => intake::Order::Release(token),
                 State::Held => intake::Order::Hold(token),
                 State::Over => {
                     self.poll.registry().deregister(&mut SourceFd(&sink.socket.as_raw_fd()))?;
                     self.sinks.remove(&token);
+                    self.shared.open_flows.fetch_sub(1, Ordering::Relaxed);
                     intake::Order::Remove(token)
                 }
             });
@@ -114,6 +117,8 @@ impl Outlet {
 struct Sink {
     socket: TcpStream,
     gate: Gate,
+    /// The number of the one that reads the flow.
+    intake: usize,
     /// Off the wire and not yet written. Holding the flow bounds it to about what the wire holds.
     arrived: VecDeque<Payload>,
     end_arrived: bool,
@@ -129,8 +134,8 @@ enum State {
 }
 
 impl Sink {
-    fn new(socket: TcpStream, gate: Gate) -> Sink {
-        Sink { socket, gate, arrived: VecDeque::new(), end_arrived: false, state: State::Clear }
+    fn new(socket: TcpStream, gate: Gate, intake: usize) -> Sink {
+        Sink { socket, gate, intake, arrived: VecDeque::new(), end_arrived: false, state: State::Clear }
     }
 
     fn deliver(&mut self, shared: &Shared) -> State {
