@@ -154,9 +154,12 @@ impl Lab {
             let flags = ["--prefer", prefer, "--copies-per-site", &copies];
             temporary.create("group", &group(index), &flags, stop)?;
         }
+        let sites_share_all = volumes.home_of(0, 2) == volumes.home_of(1, 2);
         for (index, volume) in volumes.all.iter().enumerate() {
             let flags = ["--group", &group(index), "--size", &format!("{}KiB", volume.used >> 10)];
-            temporary.create("volume", &volume.name, &flags, stop)?;
+            let is_shared = sites_share_all || volumes.journal == Some(index as u32);
+            let access: &[&str] = if is_shared { &["--access", "shared"] } else { &[] };
+            temporary.create("volume", &volume.name, &[&flags, access].concat(), stop)?;
         }
         self.cli.wait_in_sync()?;
         Ok(temporary)

@@ -71,12 +71,13 @@ impl Layout {
 
     /// The file for `twinsite volume import`, without the volumes for which `exists` is true.
     pub(crate) fn csv(&self, exists: impl Fn(&str) -> bool) -> String {
-        let mut csv = "group,volume,size_bytes,prefer_site\n".to_owned();
+        let mut csv = "group,volume,size_bytes,prefer_site,access\n".to_owned();
         for (index, group, volume) in self.rows() {
             let (prefix, name) = (&self.prefix, self.volume_name(index, volume));
             let site = self.profile.sites()[group.preferred_site];
+            let access = if group.shared_journal == Some(volume) { "shared" } else { "" };
             if !exists(&name) {
-                writeln!(csv, "{prefix}-g{index},{name},{VOLUME_BYTES},{site}")
+                writeln!(csv, "{prefix}-g{index},{name},{VOLUME_BYTES},{site},{access}")
                     .expect("a string accepts any text");
             }
         }

@@ -50,7 +50,8 @@ impl Intake {
         let mut events = Events::with_capacity(1024);
         loop {
             let now = Instant::now();
-            let next_turn = self.line.front().map(|_| self.shared.wire().full_until(now).unwrap_or(now));
+            let next_turn =
+                self.line.front().map(|_| self.shared.wire().full_until(now).unwrap_or(now));
             self.alarm.sleep(&mut self.poll, &mut events, next_turn)?;
             for event in &events {
                 self.update(event.token(), |source| source.notice_input(event.is_read_closed()));
@@ -96,7 +97,9 @@ impl Intake {
 
     fn admit(&mut self) {
         let start = Instant::now();
-        while start.elapsed() < READING_SPELL && self.shared.wire().full_until(Instant::now()).is_none() {
+        while start.elapsed() < READING_SPELL
+            && self.shared.wire().full_until(Instant::now()).is_none()
+        {
             let Some(token) = self.line.pop_front() else { return };
             self.give_turn(token);
             self.update(token, |source| source.in_line = false);

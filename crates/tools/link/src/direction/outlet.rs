@@ -135,7 +135,14 @@ enum State {
 
 impl Sink {
     fn new(socket: TcpStream, gate: Gate, intake: usize) -> Sink {
-        Sink { socket, gate, intake, arrived: VecDeque::new(), end_arrived: false, state: State::Clear }
+        Sink {
+            socket,
+            gate,
+            intake,
+            arrived: VecDeque::new(),
+            end_arrived: false,
+            state: State::Clear,
+        }
     }
 
     fn deliver(&mut self, shared: &Shared) -> State {
