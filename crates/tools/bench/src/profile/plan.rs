@@ -193,7 +193,10 @@ impl Plan {
         let data_volumes: u64 = self.sites.iter().map(|site| site.data_volumes).sum();
         let own = connections.iter().filter(|own| matches!(own.0.role, Role::Data { .. })).count();
         let requests = step.rate * self.parameters.generator_cost;
-        let needed = requests * own as f64 / data_volumes as f64 / THREAD_RATE;
+        // A request costs half as much on a Unix socket.
+        let is_local = connections.iter().all(|(_, address)| address.contains('/'));
+        let thread_rate = if is_local { 2.0 * THREAD_RATE } else { THREAD_RATE };
+        let needed = requests * own as f64 / data_volumes as f64 / thread_rate;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         (needed.ceil() as usize).clamp(1, cores)
     }
