@@ -45,4 +45,4 @@ A gateway gives back [what stalled hosts made it take](gateway-budget.md#hosts-t
 
 With a ring of only 16 MiB, a node took 40 MiB when idle, 205 after four hosts had written 32 MiB at a time, and 690 after
 they had read so for 40 s, where it levelled off. Nearly all of that was huge pages. That each of its reading threads keeps its own
-is the likely cause, and was not looked into.
+was the cause: see [lanes-in-one-process](lanes-in-one-process.md#memory).

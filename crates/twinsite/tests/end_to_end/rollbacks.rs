@@ -147,7 +147,10 @@ fn the_witness_waits_for_the_manager_to_tell_it_of_a_split_that_all_have_forgott
     lab.wait_in_sync();
     control(&lab, "kill", &["b-node-0"]);
     lab.fill("a", "v", 0, BLOCK);
-    back_up_the_catalog_once(&lab, |config| config["members"].as_array().unwrap().len() == 1);
+    back_up_the_catalog_once(&lab, |config| {
+        let members = config["members"].as_array().unwrap();
+        !members.is_empty() && members.iter().all(|it| it["site"] == "a")
+    });
     control(&lab, "kill", &["a-gateway-0", "manager-0"]);
     restore(&lab, &["witness-0", "a-node-0"]);
     control(&lab, "start", &["b-node-0"]);

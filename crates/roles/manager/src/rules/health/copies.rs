@@ -83,11 +83,15 @@ impl GroupHealth<'_> {
         let of_shard =
             |shard| members().filter(|it| it.placement.shard == shard).find_map(|it| it.scrub);
         let shards = || self.group.shards().map(|shard| of_shard(shard).unwrap_or_default());
+        // A shard that has no volume yet has nothing to scrub.
+        let is_empty =
+            |shard| members().any(|it| it.placement.shard == shard && it.volumes.is_empty());
+        let passes = |shard| (is_empty(shard), of_shard(shard).unwrap_or_default().passes);
         ScrubProgress {
             period_seconds: self.group.scrub_period().as_secs(),
             scrubbed_bytes: shards().fold(0, |sum, shard| shard.scrubbed_bytes.saturating_add(sum)),
             lag_seconds: shards().map(|shard| shard.lag_seconds).max().unwrap_or(0),
-            passes: shards().map(|shard| shard.passes).min().unwrap_or(0),
+            passes: self.group.shards().map(passes).min().map_or(0, |(_, passes)| passes),
         }
     }
 
