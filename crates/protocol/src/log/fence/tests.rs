@@ -1,5 +1,8 @@
 //! A log with one volume, and the rules that the model does not reach.
 
+mod detachments;
+mod stamps;
+
 use serde::Serialize;
 
 use super::*;
