@@ -27,7 +27,7 @@ use self::file::{Header, Line, Past};
 const RECORDS_MAX: usize = 1 << 17;
 const PROCESS_RECORDS_MAX: usize = 1 << 14;
 
-/// How often the records of processes that have ended are dropped.
+/// How often the records of processes that have ended are dropped, and a missing file is replaced.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A file in the gateway's own folder, which names the last boot in which it has kept records.
@@ -216,9 +216,11 @@ impl Records {
 
     async fn sweep(&self) -> io::Result<()> {
         let all = Vec::from_iter(self.table.borrow().processes.keys().copied());
-        let ended = spawn_blocking(|| Vec::from_iter(all.into_iter().filter(|it| it.has_ended())));
-        let ended = ended.await?;
-        if ended.is_empty() {
+        let path = self.path.clone();
+        let look =
+            move || (Vec::from_iter(all.into_iter().filter(|it| it.has_ended())), path.exists());
+        let (ended, has_file) = spawn_blocking(look).await?;
+        if ended.is_empty() && has_file {
             return Ok(());
         }
         let _writing = self.is_file_whole.lock().await;

@@ -113,6 +113,17 @@ async fn a_running_gateway_writes_a_file_that_has_been_removed_again() {
     assert_eq!(machine.restart_gateway().standing(&old("v")), Standing::Recorded(record(3, None)));
 }
 
+#[tokio::test]
+async fn so_does_one_whose_clients_neither_come_nor_go() {
+    let machine = Machine::new();
+    let records = machine.install();
+    let living = (Process::with_pid(std::process::id() as i32).unwrap(), "v".to_owned());
+    records.clone().save(living.clone(), record(3, None)).await.unwrap();
+    fs::remove_file(machine.file()).unwrap();
+    records.sweep().await.unwrap();
+    assert_eq!(machine.restart_gateway().standing(&living), Standing::Recorded(record(3, None)));
+}
+
 #[test]
 fn only_processes_from_before_an_upgrade_are_inherited() {
     assert_eq!(Machine::new().install().standing(&old("v")), NEW);
