@@ -21,7 +21,7 @@ The catalog no longer saves each takeover.
 shape, so an interrupted conversion is finished by the next manager. Backups have format 6. The tests use a backup that 0.3 wrote.
 
 **Cost.** Each report of a gateway lists the ids of its open volumes. While a command waits, gateways now report as often as nodes do. A deletion that is refused first waits 1.5 s for a client that may be leaving.
-A name that no gateway has shown counts as a host's, so to detach a misspelt one stops that volume's writers without a certificate over TCP.
+A name that no gateway has shown counts as a host's, so to detach a misspelt one stops that volume's writers without a certificate over TCP, until a [release](bugs/L9-detached-host-writes-on.md).
 
 ## The checks
 The scripts and scenarios that stood for a guest by an anonymous TCP client now run twice: as a process of its own on the Unix socket, and with a claimed grant over TCP. Their faults, waits and verdicts are as they were, except:

@@ -9,7 +9,7 @@ was not made under the host's own attachment: it was older than the attachment, 
 and such a name writes only under an attachment of its own. Making the command fail instead would have made it useless wherever a gateway serves unattached hosts.
 `64be1f4` had this fix for connections without an attachment, but not for those under a gateway's.
 
-**Test.** `a_name_that_was_detached_writes_only_under_an_attachment_of_its_own` in `crates/protocol/src/types/fence/tests.rs`, and
+**Test.** `a_name_that_was_detached_writes_only_under_an_attachment_of_its_own` in `crates/protocol/src/log/fence/tests/detachments.rs`, and
 `a_detached_host_cannot_write_without_an_attachment_and_other_hosts_still_can` in `crates/twinsite/tests/end_to_end/fences.rs`.
 
 **Cost.** A token grows by up to 11 bytes, on the wire and in the journal. The list grows by 4 bytes for each name, and never shrinks, because a refusal must be permanent. The hash had 32 bits. A collision
@@ -23,3 +23,7 @@ a list of the addresses that detached hosts have used would shut out other hosts
 
 **TLS beyond loopback.** `nbd_tls` now defaults to `"beyond-loopback"`, so a host on another machine cannot leave its certificate out. The client's address decides, not the listener's:
 a gateway on `0.0.0.0` still serves its own machine without certificates. Refusing `"offered"` altogether was considered, but the benchmark's client has no TLS. The cost is an upgrade step for remote hosts without certificates.
+
+**A way back.** Once a host has been detached, the log refuses anonymous writers without a certificate. At first that was for good, so to attach and detach a misspelt name shut them out of the volume. The manager cannot tell
+such a name from a certificate's. `volume release` of the whole volume now lifts the refusal, at the cost of fencing the holder. The release's serial orders that, so no record has grown. A detachment of which the release knew nothing,
+as one from an old catalog, still counts. `a_release_lets_clients_without_certificates_in_again_if_it_knew_of_every_detachment` tests both.

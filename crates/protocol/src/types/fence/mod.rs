@@ -113,7 +113,7 @@ impl Fenced {
             }
             Fenced::NeedsCertificate => {
                 "a host has been detached from the volume, so a writer must show a certificate or use the \
-                 gateway's Unix socket"
+                 gateway's Unix socket, until `twinsite volume release`"
             }
             Fenced::NoSeats => "only a shared volume has seats",
         }

@@ -225,7 +225,8 @@ pub struct Release {
 pub struct FencePolicy {
     pub revoked: Revocations,
     pub access: AccessSetting,
-    /// Whether a host has been detached. It could come back as any client that shows no certificate.
+    /// Whether a host has been detached since the whole volume was last released. It could come back
+    /// as any client that shows no certificate.
     pub has_detached_host: bool,
     pub release: Release,
     /// The clients that release 0.3 had fenced, until the next [`Release`]. They write only with a
@@ -255,9 +256,10 @@ impl FencePolicy {
     }
 
     pub fn merge(&mut self, other: &FencePolicy) {
+        self.has_detached_host =
+            self.needs_certificates_despite(other) || other.needs_certificates_despite(self);
         self.revoked.merge(&other.revoked);
         self.access = self.access.max(other.access);
-        self.has_detached_host |= other.has_detached_host;
         let order =
             other.release.cmp(&self.release).then(other.barred_as_of.cmp(&self.barred_as_of));
         if order.is_gt() {
@@ -266,6 +268,13 @@ impl FencePolicy {
         } else if order.is_eq() {
             self.barred.extend(other.barred.iter().cloned());
         }
+    }
+
+    /// A newer release lifts the need, unless it was made in ignorance of a detachment.
+    fn needs_certificates_despite(&self, other: &FencePolicy) -> bool {
+        self.has_detached_host
+            && (self.release >= other.release
+                || self.revoked.detached_since(&other.revoked).next().is_some())
     }
 
     /// Whether merging `other` into this would change nothing.

@@ -100,6 +100,7 @@ pub(crate) async fn release(
         if let Some(seat) = seat.as_ref().filter(|_| seats.iter().all(|it| it.name != seat)) {
             return Err(Error::NoSuchSeat { volume: volume.name.clone(), seat: seat.clone() });
         }
+        volume.fence.has_detached_host &= seat.is_some();
         // This release replaces the last, which the log may not have yet.
         let (last, mut grants) = (&volume.fence.release, Vec::new());
         for held in seats {

@@ -126,7 +126,7 @@ fn a_backup_of_0_3_is_restored_with_each_volume_as_it_was() {
 }
 
 #[test]
-fn every_name_but_a_known_gateway_s_is_detached_as_a_host() {
+fn every_name_but_a_known_gateway_s_is_detached_as_a_host_until_a_release() {
     let lab = Deployment::with_volume(GroupOptions::default());
     let gateway = lab.client.roles().unwrap().gateways.remove(0).name;
     for (detached, is_host) in [(gateway.as_str(), false), ("other", true)] {
@@ -134,4 +134,6 @@ fn every_name_but_a_known_gateway_s_is_detached_as_a_host() {
         lab.client.detach(&name("v"), &name(detached)).unwrap();
         assert_eq!(in_log(&lab, |it| it.policy.has_detached_host), is_host);
     }
+    lab.client.release(&name("v"), &Default::default()).unwrap();
+    assert!(!in_log(&lab, |it| it.policy.has_detached_host));
 }

@@ -77,3 +77,22 @@ fn an_attachment_of_any_epoch_holds_only_at_a_gateway_that_had_heard_of_its_name
 fn the_hash_of_a_name_is_pinned() {
     assert_eq!(NameHash::of("foobar"), NameHash(0x8594_4171_f739_67e8));
 }
+
+#[test]
+fn a_release_lets_clients_without_certificates_in_again_if_it_knew_of_every_detachment() {
+    let detached = |mut policy: FencePolicy, name| {
+        policy.revoked.add_detachment(NameHash::of(name));
+        FencePolicy { has_detached_host: true, ..policy }
+    };
+    let first = detached(FencePolicy::default(), "misspelt");
+    let mut released = FencePolicy { has_detached_host: false, ..first.clone() };
+    released.add_release(Vec::new());
+    let [later, by_old_catalog] = [&released, &first].map(|it| detached(it.clone(), "vm"));
+    for (other, is_open) in [(first, true), (later, false), (by_old_catalog, false)] {
+        for order in [[&other, &released], [&released, &other]] {
+            let mut shard = Shard::new(Access::Auto);
+            order.into_iter().for_each(|policy| shard.follow(policy.clone()));
+            assert_eq!(shard.write(shard.anonymous(&local()), 0, 1).is_ok(), is_open);
+        }
+    }
+}
