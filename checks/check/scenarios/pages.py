@@ -68,7 +68,7 @@ async def former_survivor_unreadable(s, options):
     await sleep(1)
     path = s.rng.choice(s.lab.files(name, s.rng.choice(["data.*", "data.*", "index.*"])))
     at = s.rng.randrange(path.stat().st_size // PAGE) * PAGE
-    async with s.lab.failing(name, "read", path.name, times=1 << 40, at=at, length=path.stat().st_size // 8, may_miss=True):
+    async with s.lab.failing(name, "read", "index" if "index" in path.name else path.name, times=1 << 40, at=at, length=path.stat().st_size // 8, may_miss=True):
         await s.lab.heal_all()
         deadline = s.recorder.now() + 150
         while (await s.groups()).get("g", {}).get("state") != "in-sync" and s.recorder.now() < deadline:

@@ -134,6 +134,7 @@ fn a_crossed_group_with_the_link_cut_is_promoted_only_where_that_helps() {
         lab.expect_contents(site, "v", &scene.v);
         lab.expect_contents(site, "w", &scene.w);
     }
+    let mut connected = lab.connect("b", "v");
     lab.control("cut a b").succeeds();
     lab.expect_status_says(&["DOWN", "needs link", "Mend the link, and nothing is lost"]);
     lab.admin(PROMOTE).fails_saying("mend the link");
@@ -142,6 +143,7 @@ fn a_crossed_group_with_the_link_cut_is_promoted_only_where_that_helps() {
     eventually("site a is promoted", || lab.admin(PROMOTE).output().unwrap().status.success());
     lab.expect_contents("a", "v", &scene.v);
     lab.expect_contents("a", "w", &scene.w);
+    assert!(connected.read(0, 4 * KIB).is_err());
     assert!(lab.try_connect("b", "v").and_then(|mut it| it.read(0, 4 * KIB)).is_err());
 }
 

@@ -36,8 +36,10 @@ impl Scene {
         lab.admin(CRAWL).succeeds();
         lab.control("heal").succeeds();
         lab.wait_for_resync("g", |resync| copied(resync) >= 256 * KIB);
+        let mut connected = lab.await_connection("b", "v");
         lab.control("kill a-node-0").succeeds();
         eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
+        assert!(connected.read(0, 4 * KIB).is_err(), "it served without a promotion");
         assert!(
             lab.try_connect("b", "v").and_then(|mut it| it.read(0, 4 * KIB)).is_err(),
             "it served without a promotion"

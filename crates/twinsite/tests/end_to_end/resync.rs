@@ -129,8 +129,10 @@ fn a_survivor_that_dies_midway_goes_on_where_it_was() {
     lab.wait_for_resync("g", |resync| copied(resync) >= 8 * MIB);
     lab.admin(CRAWL).succeeds();
     let before = copied(&lab.wait_for_resync_state("g", "copying"));
+    let mut connected = lab.await_connection("b", "v");
     lab.control("power-loss a-node-0").succeeds();
     eventually("the group is unavailable", || lab.group("g")["state"] == "unavailable");
+    assert!(connected.read(0, 4 * KIB).is_err(), "a half-copied site served");
     assert!(
         lab.try_connect("b", "v").and_then(|mut it| it.read(0, 4 * KIB)).is_err(),
         "a half-copied site served"

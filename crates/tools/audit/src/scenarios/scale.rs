@@ -42,6 +42,9 @@ pub(super) fn stampede(stage: &mut Stage) -> Result<()> {
 
     let (first, rest) = winners.split_at(width.min(winners.len()));
     let mut clients = connect(stage, first)?;
+    // After the cut the losing site refuses handshakes, so only these can try its writes.
+    let sample = losers.iter().copied().step_by(losers.len().div_ceil(width.min(2400) / 4));
+    let mut stranded = connect(stage, &Vec::from_iter(sample))?;
     let cut = stage.inject(LINK)?;
     write_everywhere(&mut clients)?;
     let decided = stage.now();
@@ -64,6 +67,7 @@ pub(super) fn stampede(stage: &mut Stage) -> Result<()> {
     for wave in rest.chunks(width) {
         write_everywhere(&mut connect(stage, wave)?)?;
     }
+    write_once(stranded.iter_mut().collect());
     for wave in losers.chunks(width) {
         let mut accepted = Vec::new();
         for &(volume, site) in wave {

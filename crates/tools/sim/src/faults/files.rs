@@ -85,7 +85,8 @@ impl Nemesis {
     }
 }
 
-/// Damages one file of that kind. With the checkpoint, it also rolls back the other copy.
+/// Damages one file of that kind, and both copies of an index. With the checkpoint, it also rolls back
+/// the other copy.
 pub(super) fn inflict(world: &mut World, node: NodeId, kind: FileKind, damage: FileDamage) {
     if kind == FileKind::Checkpoint {
         let first = world.rng.within(0..=1);
@@ -93,6 +94,12 @@ pub(super) fn inflict(world: &mut World, node: NodeId, kind: FileKind, damage: F
         let fault = FileFault::RolledBack;
         world.damage_file(node, FileId::Checkpoint(1 - first), &FileDamage { fault, ..damage });
     } else if let Some(file) = world.pick_file(node, kind) {
-        world.damage_file(node, file, &damage);
+        let copies = match file {
+            FileId::Index(it) | FileId::IndexCopy(it) => {
+                vec![FileId::Index(it), FileId::IndexCopy(it)]
+            }
+            _ => vec![file],
+        };
+        copies.into_iter().for_each(|file| world.damage_file(node, file, &damage));
     }
 }
