@@ -43,6 +43,8 @@ A longer wait would protect idler guests, but it is the stall of a migration who
 Knowing the writer does not say whether its write is a [repeat](bugs/L32-resent-write.md). The log keeps the sectors and a digest of the last 128 writes of 16 grants, and marks those that another writer overwrites.
 The same write by a newer path then gets an error, which is right for a repeat and for a new write alike. To acknowledge it unapplied would lose a lock word that is set again, and to fence the
 whole grant would stop writes that are in no doubt. A path whose host has had every reply is forgotten.
+At first every retry got the error too, so after a gateway's crash a guest could never again set a lock word that it had set before. Now each path gets it once, and the host's retry is a new write, as after any error.
+The request's history keeps the refusal, or the gateway's own repeat would pass for that retry.
 
 ### An attachment that only a gateway knows
 The log now refuses an attachment that follows a detachment which it lacks, as unavailable. Committing every attachment would have done the same, but no host could be attached during an outage.

@@ -55,7 +55,7 @@ pub(super) struct RequestHistory {
     pub(super) incarnation: Incarnation,
     pub(super) low_water: RequestId,
     pub(super) ids: BTreeMap<RequestId, Fingerprint>,
-    /// For those of `ids` that are changes of fences. A repeat gets the same verdict.
+    /// For those of `ids` that are changes of fences, or writes in doubt. A repeat gets the same verdict.
     pub(super) verdicts: Vec<(RequestId, Verdict)>,
 }
 
@@ -87,7 +87,10 @@ impl RequestHistory {
             self.note(origin);
             self.verdicts.push((origin.id, change()));
         }
-        let known = self.verdicts.iter().rfind(|(id, _)| *id == origin.id);
-        known.map_or(Err(Failure::IdReused), |(_, verdict)| *verdict)
+        self.verdict(origin).unwrap_or(Err(Failure::IdReused))
+    }
+
+    pub(super) fn verdict(&self, origin: Origin) -> Option<Verdict> {
+        self.verdicts.iter().rfind(|(id, _)| *id == origin.id).map(|(_, verdict)| *verdict)
     }
 }

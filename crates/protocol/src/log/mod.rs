@@ -492,8 +492,14 @@ impl Log {
             self.reservations.take(&write);
             return Err(Failure::NotSeated);
         }
-        if new {
-            fences.check_new_write(&write)?;
+        if !new {
+            history.verdict(origin).transpose()?;
+        } else if let Err(failure) = fences.check_new_write(&write) {
+            // The host's own retry will land, so the gateway's repeat must not pass for that.
+            if failure == Failure::InDoubt {
+                history.once(origin, || Err(failure))?;
+            }
+            return Err(failure);
         }
         let parts = self.reservations.take(&write);
         if new && write.place.is_some() && parts.is_none() {

@@ -223,13 +223,13 @@ impl Fences {
     }
 
     /// The further checks on a write that is no repeat, unless a seat keeps all others off the volume.
-    pub(crate) fn check_new_write(&self, write: &Write) -> Result<(), Failure> {
+    pub(crate) fn check_new_write(&mut self, write: &Write) -> Result<(), Failure> {
         let FencingToken { authority, stamp, .. } = write.token;
         if !self.is_shared() && matches!(authority, Authority::Granted { .. }) {
             Ok(())
         } else if stamp != self.stamp() && !mutants::active(Mutant::IgnoreStamp) {
             Err(Failure::OldStamp(self.stamp()))
-        } else if self.last_writes.may_repeat(write) && !mutants::active(Mutant::ApplyResend) {
+        } else if self.last_writes.refuse_once(write) && !mutants::active(Mutant::ApplyResend) {
             Err(Failure::InDoubt)
         } else {
             Ok(())

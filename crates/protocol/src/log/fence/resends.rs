@@ -39,12 +39,17 @@ fn digest(write: &Write) -> u32 {
 
 impl LastWrites {
     /// Whether `write` is the same as one by an earlier path that another writer has overwritten.
-    pub(super) fn may_repeat(&self, write: &Write) -> bool {
+    /// That is said once for each path: what a host sends after it has had the error is a new write.
+    pub(super) fn refuse_once(&mut self, write: &Write) -> bool {
         let Authority::Granted { grant, path, .. } = write.token.authority else { return false };
+        let Some((_, own)) = self.0.iter_mut().find(|it| it.0 == grant) else { return false };
         let extent = write.piece.extent();
-        let own = self.0.iter().filter(|it| it.0 == grant).flat_map(|it| &it.1);
-        own.take_while(|it| it.path < path)
-            .any(|it| it.is_overwritten && it.extent == extent && it.digest == digest(write))
+        let is_same =
+            |it: &Kept| it.is_overwritten && it.extent == extent && it.digest == digest(write);
+        let at = own.iter().take_while(|it| it.path < path).position(is_same);
+        let Some(kept) = at.and_then(|at| own.remove(at)) else { return false };
+        own.insert(own.partition_point(|it| it.path <= path), Kept { path, ..kept });
+        true
     }
 
     /// Takes in a write that has been applied. It `is_overwritten` if it has left out sectors of later ones.

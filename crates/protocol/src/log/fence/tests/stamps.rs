@@ -1,4 +1,4 @@
-//! Who may change and hold a volume's stamp, and what a fenced writer cannot do.
+//! Who may change and hold a volume's stamp, and which repeats are refused.
 
 use super::*;
 use crate::types::fence::StampHold::{Long, Short};
@@ -80,4 +80,21 @@ fn a_hold_is_released_only_by_its_sole_holder() {
         shard.change(FenceChange::ReleaseStamp { connection: ConnectionNonce(0) }).unwrap();
         assert_eq!(shard.change(start_writing(token, 7, None)).is_ok(), is_released);
     }
+}
+
+#[test]
+fn a_write_in_doubt_is_refused_once_on_each_path_however_often_its_gateway_sends_it() {
+    let mut shard = Shard::new(Access::Shared);
+    let (grant, mut token) = shard.start(&local());
+    shard.write(token, 0, 1).unwrap();
+    shard.write(shard.anonymous(&local()), 0, 2).unwrap();
+    for _ in 0..2 {
+        token = shard.open(&local(), grant, true).unwrap();
+        let entry = Entry::Write(shard.request(token, 0, 1));
+        assert_eq!(
+            [entry.clone(), entry].map(|it| shard.commit(it).err()),
+            [Some(Failure::InDoubt); 2]
+        );
+    }
+    assert_eq!(shard.write(token, 0, 1), Ok(()));
 }
