@@ -64,6 +64,14 @@ one is refused. It has 3.8 million states, and catches each of twelve planted bu
 
 It found one fault. An anonymous client that had connected and read under a holder could write after a release, with what it had read before. A release now ends those connections too.
 
+An independent review on real processes found three more.
+- The end of sharing forgot all writes, so that the running guest would not count as having missed its own. A guest that had been frozen and replaced could then take the volume. Only the last writer is now excused.
+- A stray write did not wait for a busy anonymous guest. It now waits if the last write was anonymous.
+- A process from before the upgrade got its first grant after a detachment, and wrote.
+
+It also found two outages, which stay because each remedy lets a write land twice or late.
+A tool that reads by a guest's claimed name ends that guest's path. And a lock word that is set again after a restart of the gateway is refused as a repeat until the guest restarts.
+
 ## Cost
 - A process's handshake is an entry of the log, so it needs the group to serve. Its first use takes one more round trip, and its first write another.
 - Logging and applying a write, in the optimised test build and at the best of 30 rounds, took 250 ns for a holder and 272 ns for an anonymous client. The checks allocate nothing.
@@ -74,4 +82,5 @@ It found one fault. An anonymous client that had connected and read under a hold
 - An anonymous client that reconnects is a new client. Stamps are all that protect others from it.
 - A process that is started on the socket of a guest that writes nothing for a second takes its disk.
 - The destination of an aborted migration takes over if it wakes and writes, unless it is killed or the volume is claimed. Without a handover, the source must also be idle.
+- A process from before the upgrade that has not yet reconnected reaches a new volume of its deleted volume's name. That looks like a disk that is plugged in.
 - A repeat is not noticed after 128 further writes of its grant, or once 16 other grants have written the volume.

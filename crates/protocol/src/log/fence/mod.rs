@@ -101,7 +101,7 @@ impl Fences {
 
     /// Takes in whatever `wanted` has that is new. It undoes nothing, however old `wanted` is.
     pub(crate) fn follow(&mut self, now: Index, wanted: &FencePolicy) {
-        let (was_shared, before) = (self.is_shared(), self.policy.clone());
+        let before = self.policy.clone();
         self.policy.merge(wanted);
         self.format_12 = None;
         self.inherited_writer = self
@@ -118,9 +118,6 @@ impl Fences {
         }
         if self.policy.release != before.release || self.policy.access != before.access {
             self.refused = None;
-        }
-        if was_shared && !self.is_shared() {
-            self.seats.forget_shared_writes();
         }
         if mutants::active(Mutant::ReviveAttachment) {
             (self.policy.revoked, self.detached) = (wanted.revoked.clone(), BTreeMap::new());
@@ -239,8 +236,8 @@ impl Fences {
     /// Takes in a write that has been applied. It `is_overwritten` if it has left out sectors of later ones.
     pub(crate) fn note_write(&mut self, now: Index, write: &Write, is_overwritten: bool) {
         match write.token.authority {
-            Authority::Granted { seat, .. } => self.seats.note_write(seat, now),
-            _ => self.seats.note_write(SeatId::NONE, now),
+            Authority::Granted { seat, grant, .. } => self.seats.note_write(seat, now, Some(grant)),
+            _ => self.seats.note_write(SeatId::NONE, now, None),
         }
         if self.is_shared() {
             self.last_writes.note(write, is_overwritten);
@@ -273,6 +270,12 @@ impl Fences {
                 }
             }
             FenceChange::Take { token, ref taker } => {
+                // Its grant may follow a detachment, but the process is older than all that are listed.
+                if matches!(taker, Taker::Process { is_inherited: true, .. })
+                    && token.attachment.gateway().is_some_and(|it| self.detached.contains_key(&it))
+                {
+                    return Err(Fenced::Detached.into());
+                }
                 if !self.check_writer(now, gateway, token)? {
                     self.take(now.index, gateway, token, taker)
                         .inspect_err(|failure| self.note_refusal(gateway, token, *failure))?;
@@ -342,7 +345,7 @@ impl Fences {
         if *is_inherited && (seat.has_been_taken() || self.had_replaced_processes_of(gateway)) {
             return Err(Fenced::Replaced.into());
         }
-        seat.check_free(*first_use, *has_waited)?;
+        seat.check_free(grant, *first_use, *has_waited)?;
         let (grant, host) = (GrantId { era: token.era, number: grant }, host.clone());
         let holder = Occupant::new(grant, path, Some(Client { gateway, host }));
         self.seat(now, id, name.as_deref(), holder)

@@ -49,12 +49,19 @@ impl Occupant {
     }
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct LastWrite {
+    index: Index,
+    /// An anonymous one has none.
+    grant: Option<Index>,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Seat {
     name: Option<String>,
     /// Older grants never write again.
     floor: Index,
-    last_write: Index,
+    last_write: Option<LastWrite>,
     holder: Option<Occupant>,
     heir: Option<Occupant>,
 }
@@ -86,11 +93,20 @@ impl Seat {
 
     /// Requires that a process has missed no write since its `first_use`, and that the holder has gone
     /// or has had time to show that it is at work.
-    pub(super) fn check_free(&self, first_use: Index, has_waited: bool) -> Result<(), Failure> {
-        if self.last_write > first_use && !mutants::active(Mutant::TakeAfterStaleRead) {
+    pub(super) fn check_free(
+        &self,
+        grant: Index,
+        first_use: Index,
+        has_waited: bool,
+    ) -> Result<(), Failure> {
+        // It may have written without the seat, while the volume was shared.
+        let missed = self.last_write.filter(|it| it.index > first_use && it.grant != Some(grant));
+        if missed.is_some() && !mutants::active(Mutant::TakeAfterStaleRead) {
             return Err(Fenced::Outrun.into());
         }
-        let is_held = self.holder.as_ref().is_some_and(|it| it.tenant.is_connected);
+        // Nothing says when an anonymous writer has gone.
+        let is_held = self.holder.as_ref().is_some_and(|it| it.tenant.is_connected)
+            || self.last_write.is_some_and(|it| it.grant.is_none());
         let must_wait = is_held && !has_waited && !mutants::active(Mutant::TakeWithoutWaiting);
         if must_wait { Err(Failure::Held) } else { Ok(()) }
     }
@@ -167,14 +183,11 @@ impl Seats {
         std::iter::once(&mut self.plain).chain(self.named.iter_mut().map(|(_, seat)| seat))
     }
 
-    pub(super) fn note_write(&mut self, id: SeatId, index: Index) {
-        self.plain.last_write = index;
-        self.listed(id).into_iter().for_each(|seat| seat.last_write = index);
-    }
-
-    /// For a volume that ceases to be shared, whose writers would otherwise all have been outrun.
-    pub(super) fn forget_shared_writes(&mut self) {
-        self.plain.last_write = Index(0);
+    pub(super) fn note_write(&mut self, id: SeatId, index: Index, grant: Option<Index>) {
+        self.plain.last_write = Some(LastWrite { index, grant });
+        self.listed(id)
+            .into_iter()
+            .for_each(|seat| seat.last_write = Some(LastWrite { index, grant }));
     }
 
     /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`.

@@ -335,3 +335,41 @@ fn reads_wait_for_a_detachment_and_descriptions_for_all_that_another_member_may_
         assert_eq!(shard.log.barrier_of_description(VOLUME, true), shard.log.end().index);
     }
 }
+
+#[test]
+fn a_guest_that_was_replaced_while_its_volume_was_shared_cannot_take_it_afterwards() {
+    let mut shard = Shard::new(Access::Shared);
+    let [old, new] = [1, 2].map(|value| {
+        let (token, first_use) = (shard.start(&local()).1, shard.now());
+        shard.write(token, 0, value).unwrap();
+        FenceChange::Take { token, taker: taker(&local(), first_use, false) }
+    });
+    shard.set_access(Access::Exclusive);
+    assert_eq!(shard.change(old), Err(Fenced::Outrun.into()));
+    assert!(shard.change(new).is_ok());
+}
+
+#[test]
+fn a_process_gives_an_anonymous_writer_time_to_show_that_it_is_at_work() {
+    let mut shard = Shard::new(Access::Auto);
+    shard.write(shard.anonymous(&local()), 0, 1).unwrap();
+    let (token, first_use) = (shard.start(&local()).1, shard.now());
+    let take = FenceChange::Take { token, taker: taker(&local(), first_use, false) };
+    assert_eq!(shard.change(take), Err(Failure::Held));
+    assert_eq!(shard.take(token), Ok(()));
+}
+
+#[test]
+fn a_process_from_before_the_upgrade_that_returns_after_a_detachment_cannot_write() {
+    let mut shard = Shard::new(Access::Shared);
+    let (name, mut policy) = (NameHash::of("gateway"), shard.policy());
+    policy.revoked.add_detachment(name);
+    shard.follow(policy);
+    let attachment = Attachment::Gateway(AttachmentEpoch(2), name, Detachment(1));
+    for (is_inherited, verdict) in [(true, Fenced::Detached.into()), (false, Failure::Shared)] {
+        let (token, first_use) = (shard.start(&Applicant { attachment, ..local() }).1, shard.now());
+        let taker =
+            Taker::Process { host: None, seat: None, first_use, has_waited: true, is_inherited };
+        assert_eq!(shard.change(FenceChange::Take { token, taker }), Err(verdict));
+    }
+}
