@@ -59,8 +59,8 @@ a fenced write, and checking only the last takeover differs for a session that w
 The clients that they had fenced go into the policy, and write only with a claimed grant or from a new process, until a release.
 
 ## How it is checked
-`log/fence/model.rs` runs twelve scenarios of two or three actors against the real log in every order, with writes that land at any later step. It requires that no wrong host gets in, and that no rightful
-one is refused. It has 3.8 million states, and catches each of twelve planted bugs. It leaves out stamps, the gateway and faults, which the simulator has.
+`log/fence/model.rs` runs thirteen scenarios of two or three actors against the real log in every order, with writes that land at any later step. It requires that no wrong host gets in, and that no rightful
+one is refused. It has about 4 million states, and catches each of twelve planted bugs. It leaves out stamps, the gateway and faults, which the simulator has.
 
 It found one fault. An anonymous client that had connected and read under a holder could write after a release, with what it had read before. A release now ends those connections too.
 
@@ -69,8 +69,10 @@ An independent review on real processes found three more.
 - A stray write did not wait for a busy anonymous guest. It now waits if the last write was anonymous.
 - A process from before the upgrade got its first grant after a detachment, and wrote.
 
-It also found two outages, which stay because each remedy lets a write land twice or late.
-A tool that reads by a guest's claimed name ends that guest's path. And a lock word that is set again after a restart of the gateway is refused as a repeat until the guest restarts.
+It also found two outages. A handshake ended its grant's older paths, so one `qemu-img info` by a guest's claimed name stopped that guest for good. The path now switches when it first writes.
+That alone would let a held write of a connection that its host had given up take over, so the switch is refused if an older path has written since the handshake.
+To close the old connection instead would have let two guests with one name take turns.
+And a lock word that is set again after a restart of the gateway is refused as a repeat until the guest restarts.
 
 ## Cost
 - A process's handshake is an entry of the log, so it needs the group to serve. Its first use takes one more round trip, and its first write another.

@@ -235,10 +235,7 @@ impl Fences {
 
     /// Takes in a write that has been applied. It `is_overwritten` if it has left out sectors of later ones.
     pub(crate) fn note_write(&mut self, now: Index, write: &Write, is_overwritten: bool) {
-        match write.token.authority {
-            Authority::Granted { seat, grant, .. } => self.seats.note_write(seat, now, Some(grant)),
-            _ => self.seats.note_write(SeatId::NONE, now, None),
-        }
+        self.seats.note_write(now, write.token.authority);
         if self.is_shared() {
             self.last_writes.note(write, is_overwritten);
         }
@@ -262,10 +259,11 @@ impl Fences {
             FenceChange::Reopen { ref applicant, grant }
             | FenceChange::Show { ref applicant, grant } => {
                 self.check_applicant(now, applicant, grant)?;
+                let is_shown = matches!(change, FenceChange::Show { .. });
                 let client = Client { gateway, host: applicant.host.clone() };
                 match self.occupant(SeatId::of(applicant.seat.as_deref()), grant.number) {
-                    Some(occupant) => Ok(occupant.open(client, now.index)?),
-                    None if matches!(change, FenceChange::Reopen { .. }) => Ok(()),
+                    Some(occupant) => Ok(occupant.open(client, now.index, is_shown)?),
+                    None if !is_shown => Ok(()),
                     None => Err(Fenced::Replaced.into()),
                 }
             }
@@ -326,7 +324,7 @@ impl Fences {
         }
     }
 
-    /// Gives its seat to a grant that is newer than the holder.
+    /// Gives its seat to a grant that is newer than the holder, or to a newer path of the holder.
     fn take(
         &mut self,
         now: Index,
@@ -337,6 +335,9 @@ impl Fences {
         let Authority::Granted { seat: id, grant, path } = token.authority else {
             unreachable!("an anonymous writer needs no seat");
         };
+        if self.seats.listed(id).map_or(Ok(false), |seat| seat.switch_path(grant, path))? {
+            return Ok(());
+        }
         let seat = self.seats.get(id);
         let Taker::Process { host, seat: name, first_use, has_waited, is_inherited } = taker else {
             return self.seat(now, id, None, seat.heir(grant, path)?);

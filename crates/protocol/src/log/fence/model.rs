@@ -39,6 +39,8 @@ enum Op {
     /// Sends its last write again.
     Resend,
     Leave,
+    /// A tool connects by its claimed name, and leaves.
+    Glance,
     // The operator's. A detachment is of the first host, which is attached again at once.
     Detach,
     OrderRelease,
@@ -71,6 +73,10 @@ struct Host {
     born: Time,
     /// When its present path was opened or left.
     path: Time,
+    /// Its paths from before this have ended.
+    oldest_path: Time,
+    /// Whether an older path has written since the present one opened.
+    is_overtaken: bool,
     is_connected: bool,
     /// When it was first told that the seat is its own.
     seated: Option<Time>,
@@ -176,6 +182,11 @@ impl World {
                 self.operate(scenario, op)
             }
             (_, None) => {}
+            (Glance, Some(_)) => {
+                if let Ok(token) = shard.open(&applicant, host.grant.unwrap(), false) {
+                    shard.change(FenceChange::Leave { token, was_answered: true }).unwrap();
+                }
+            }
             (Read, Some(token)) => {
                 host.first_use.get_or_insert(shard.now());
                 let is_served = shard.log.check_read(VOLUME, token).is_ok();
@@ -187,7 +198,7 @@ impl World {
                 host.last_value = now as u8;
                 let has_no_seat = scenario.access == Access::Shared && applicant.seat.is_none();
                 let is_due = match host.grant {
-                    Some(_) => host.seated.is_some() || has_no_seat,
+                    Some(_) => host.seated.is_some() && !host.is_overtaken || has_no_seat,
                     None => scenario.access != Access::Exclusive && self.holder.is_none(),
                 };
                 let (is_due, path) = (is_due && !host.is_ended && !host.is_replaced, host.path);
@@ -206,6 +217,7 @@ impl World {
             (Leave, Some(token)) => {
                 shard.change(FenceChange::Leave { token, was_answered: false }).unwrap();
                 (host.token, host.path, host.is_connected) = (None, now, false);
+                host.oldest_path = now;
             }
         }
         Ok(())
@@ -219,6 +231,9 @@ impl World {
         match self.shard.open(&applicant, grant, host.is_process) {
             Ok(token) => {
                 (host.token, host.path, host.is_connected) = (Some(token), self.now, true);
+                if host.is_process {
+                    host.oldest_path = self.now;
+                }
                 require(!is_anothers, "two hosts use one grant")?;
                 require(!host.is_ended, "a host connected after its grant had ended")
             }
@@ -245,10 +260,13 @@ impl World {
             true => taker(who, first_use, host.has_waited),
             false => Taker::Claimed,
         };
-        let is_barred =
-            host.is_ended || host.is_replaced || host.is_process && host.has_missed_a_write;
+        let is_barred = host.is_ended
+            || host.is_replaced
+            || host.is_overtaken
+            || host.is_process && host.has_missed_a_write;
         match self.shard.change(FenceChange::Take { token, taker }) {
             Ok(_) | Err(Failure::Shared) => {
+                host.oldest_path = host.path;
                 require(!is_barred, "a host was seated that had no right to")?;
                 require(!is_held || !host.is_process || host.has_waited, "the holder had no time")?;
                 self.note_seated(scenario, at);
@@ -291,7 +309,11 @@ impl World {
         let host = &mut self.hosts[at];
         require(!host.is_ended, "a host wrote after its grant had ended")?;
         require(!host.is_replaced, "a host wrote after it had been replaced")?;
-        require(path == host.path || host.seated.is_none(), "a write landed by an old path")?;
+        host.is_overtaken |= path < host.path && !host.is_process;
+        require(
+            path >= host.oldest_path || host.seated.is_none(),
+            "a write landed by an old path",
+        )?;
         (host.has_written, self.last_writer) = (true, Some(at));
         for rival in scenario.rivals(&mut self.hosts, at) {
             rival.has_missed_a_write |= rival.first_use.is_some() && rival.seated.is_none();
@@ -331,7 +353,7 @@ impl World {
 const GUEST: &[Op] = &[Start, Read, Take, Write, Hold, Connect, Take, Write];
 const BRIEF: &[Op] = &[Start, Read, Take, Write];
 const STRAY: &[Op] = &[Start, Take, Hold, Leave];
-const OVER_TCP: &[Op] = &[Claim, Connect, Take, Hold, Connect, Write];
+const OVER_TCP: &[Op] = &[Claim, Connect, Take, Hold, Connect, Take, Write];
 const NAMELESS: &[Op] = &[Anonymous, Write, Read, Write];
 
 const SCENARIOS: &[Scenario] = &[
@@ -374,6 +396,13 @@ const SCENARIOS: &[Scenario] = &[
             (None, &[Start, Write, Connect, Resend]),
             (None, BRIEF),
             (None, &[Anonymous, Write]),
+        ],
+    },
+    Scenario {
+        access: Access::Auto,
+        actors: &[
+            (None, &[Handover, Connect, Glance, Take, Glance, Write, Connect, Glance, Take, Write]),
+            (None, BRIEF),
         ],
     },
 ];

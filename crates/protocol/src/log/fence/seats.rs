@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{Client, Fenced, GrantId, SEATS_MAX, SeatId, SeatStatus, Tenant};
+use crate::types::fence::{
+    Authority, Client, Fenced, GrantId, SEATS_MAX, SeatId, SeatStatus, Tenant,
+};
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, seat_name};
@@ -23,6 +25,10 @@ impl Occupant {
         Occupant { tenant: Tenant { grant, is_connected: client.is_some(), client }, path }
     }
 
+    fn on(&self, path: Index) -> Occupant {
+        Occupant::new(self.tenant.grant, path, self.tenant.client.clone())
+    }
+
     fn number(&self) -> Index {
         self.tenant.grant.number
     }
@@ -32,13 +38,21 @@ impl Occupant {
         if has_ended { Err(Fenced::OldPath) } else { Ok(()) }
     }
 
-    /// Makes `path` the only one, if the grant is `client`'s or nobody's yet.
-    pub(super) fn open(&mut self, client: Client, path: Index) -> Result<(), Fenced> {
+    /// Admits a new path, if the grant is `client`'s or nobody's yet. One that `may_be_a_tool`'s leaves
+    /// the present path alone until it asks for the seat.
+    pub(super) fn open(
+        &mut self,
+        client: Client,
+        path: Index,
+        may_be_a_tool: bool,
+    ) -> Result<(), Fenced> {
         let is_anothers = self.tenant.client.as_ref().is_some_and(|bound| *bound != client);
         if is_anothers && !mutants::active(Mutant::ShareGrant) {
             return Err(Fenced::Bound);
         }
-        *self = Occupant::new(self.tenant.grant, path, Some(client));
+        if !may_be_a_tool || self.tenant.client.is_none() {
+            *self = Occupant::new(self.tenant.grant, path, Some(client));
+        }
         Ok(())
     }
 
@@ -54,6 +68,7 @@ struct LastWrite {
     index: Index,
     /// An anonymous one has none.
     grant: Option<Index>,
+    path: Index,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,7 +94,9 @@ impl Seat {
     /// Says whether `grant` holds the seat. It fails if that path of the grant can never write.
     pub(super) fn is_held_by(&self, grant: Index, path: Index) -> Result<bool, Fenced> {
         match &self.holder {
-            Some(holder) if holder.number() == grant => holder.check_path(path).map(|()| true),
+            Some(holder) if holder.number() == grant => {
+                holder.check_path(path).map(|()| path <= holder.path)
+            }
             _ if grant >= self.floor => Ok(false),
             _ if mutants::active(Mutant::SpareFormerWriter) => Ok(true),
             _ => Err(Fenced::Replaced),
@@ -121,10 +138,26 @@ impl Seat {
         self.heir = Some(heir);
     }
 
-    /// The heir, if this is its grant and its path.
+    /// Moves the holder to a newer path, and says whether `grant` is the holder. It fails if an older
+    /// path has written since this one opened: that one is in use, and this one may have read old data.
+    pub(super) fn switch_path(&mut self, grant: Index, path: Index) -> Result<bool, Fenced> {
+        let Some(holder) = self.holder.as_mut().filter(|it| it.number() == grant) else {
+            return Ok(false);
+        };
+        if self
+            .last_write
+            .is_some_and(|it| it.index > path && it.grant == Some(grant) && it.path < path)
+        {
+            return Err(Fenced::OldPath);
+        }
+        *holder = holder.on(path);
+        Ok(true)
+    }
+
+    /// The heir on `path`, if this is its grant.
     pub(super) fn heir(&self, grant: Index, path: Index) -> Result<Occupant, Fenced> {
         let heir = self.heir.as_ref().filter(|it| it.number() == grant).ok_or(Fenced::Replaced)?;
-        heir.check_path(path).map(|()| heir.clone())
+        heir.check_path(path).map(|()| heir.on(path))
     }
 
     fn occupants(&self) -> impl Iterator<Item = &Occupant> {
@@ -183,11 +216,15 @@ impl Seats {
         std::iter::once(&mut self.plain).chain(self.named.iter_mut().map(|(_, seat)| seat))
     }
 
-    pub(super) fn note_write(&mut self, id: SeatId, index: Index, grant: Option<Index>) {
-        self.plain.last_write = Some(LastWrite { index, grant });
-        self.listed(id)
-            .into_iter()
-            .for_each(|seat| seat.last_write = Some(LastWrite { index, grant }));
+    pub(super) fn note_write(&mut self, index: Index, authority: Authority) {
+        let (id, write) = match authority {
+            Authority::Granted { seat, grant, path } => {
+                (seat, LastWrite { index, grant: Some(grant), path })
+            }
+            _ => (SeatId::NONE, LastWrite { index, grant: None, path: Index(0) }),
+        };
+        self.plain.last_write = Some(write);
+        self.listed(id).into_iter().for_each(|seat| seat.last_write = Some(write));
     }
 
     /// Empties the seats of these `grants`, and ends the writes there of all grants before `now`.

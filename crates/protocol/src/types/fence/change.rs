@@ -46,7 +46,8 @@ pub enum FenceChange {
     Claim { applicant: Applicant, is_handover: bool },
     /// Gives a process a new path, and ends its earlier ones. One that has been replaced may still read.
     Reopen { applicant: Applicant, grant: GrantId },
-    /// Does the same for a claimed grant, which from then on belongs to this gateway and host.
+    /// Gives a claimed grant a new path, which ends the earlier ones only when it asks for the seat.
+    /// From then on the grant belongs to this gateway and host.
     Show { applicant: Applicant, grant: GrantId },
     /// Asks for the seat, before a path's first write. That ends the writes of all older grants.
     /// The answer `Shared` lets the path write too, but only with stamps.

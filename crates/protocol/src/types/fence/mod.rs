@@ -103,7 +103,7 @@ impl Fenced {
                 "another client has written since this one began to use the volume; stop that one or run \
                  `twinsite claim`, and restart this one"
             }
-            Fenced::OldPath => "a newer connection has shown the same grant",
+            Fenced::OldPath => "another connection has written with the same grant",
             Fenced::Bound => {
                 "the grant belongs to another host or gateway; get a new one with `twinsite claim`"
             }

@@ -51,25 +51,25 @@ fn revoke_writes(evidence: &mut Evidence) {
     }
 }
 
-/// A handshake has succeeded. A claim ends the older grants, and a shown grant its older paths.
+/// A handshake has succeeded. A claim ends the older grants.
 pub(crate) fn on_open(world: &mut World, evidence: &mut Evidence, id: ConnectionId) {
     let connections = &mut evidence.connections;
     let (guest, requested) = (connections.get(id).guest, connections.get(id).requested);
-    match connections.guests[guest].identity {
-        Identity::Claim { is_handover: false, .. } => {
-            replace(world, evidence, guest, Cause::Claim, |other| other.accepted < requested);
+    if let Identity::Claim { is_handover: false, .. } = connections.guests[guest].identity {
+        replace(world, evidence, guest, Cause::Claim, |other| other.accepted < requested);
+    }
+}
+
+/// A write under a shown grant ends that grant's older connections.
+fn supersede(world: &mut World, evidence: &mut Evidence, id: ConnectionId) {
+    let connections = &mut evidence.connections;
+    let guest = connections.get(id).guest;
+    let older = connections.all.iter_mut().filter(|it| it.guest == guest && it.id < id);
+    for old in older.filter(|it| it.superseded == NEVER) {
+        old.superseded = world.now;
+        if old.ended == NEVER {
+            world.coverage.count(Mark::of("fence", &Cause::Reconnection));
         }
-        Identity::Token { .. } => {
-            let older = connections.all.iter_mut().filter(|it| it.guest == guest && it.id < id);
-            for old in older.filter(|it| it.superseded == NEVER) {
-                old.superseded = world.now;
-                if old.ended == NEVER {
-                    world.coverage.count(Mark::of("fence", &Cause::Reconnection));
-                }
-            }
-            revoke_writes(evidence);
-        }
-        _ => {}
     }
 }
 
@@ -115,6 +115,9 @@ pub(crate) fn on_success(
     if guest.became_writer == NEVER && !guest.has_claimed() {
         let missed = write_missed_by(evidence, request).map(|it| format!("{request} after {it}"));
         unless("P10 a guest took over although it had read old data", missed)?;
+    }
+    if guest.has_claimed() {
+        supersede(world, evidence, request.connection);
     }
     let index = evidence.connections.get(request.connection).guest;
     let guest = &mut evidence.connections.guests[index];
@@ -270,7 +273,11 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
             !guest.has_claimed() && rival_writes().any(|it| !it.acknowledged_before(first_use))
         }
         Fenced::OldPath => {
+            let mut older = requests(evidence, request, true).filter(|it| it.connection < id);
             connection.ended < NEVER
+                || guest.has_claimed()
+                    && older
+                        .any(|it| it.is_write() && !it.acknowledged_before(connection.requested))
                 || guest.has_claimed()
                     && connections.all.iter().any(|it| it.guest == connection.guest && it.id > id)
         }

@@ -38,11 +38,15 @@ fn a_claim_fences_at_once_and_needs_no_manager() {
 fn a_grant_has_one_path_and_stays_with_the_first_host_and_gateway_that_show_it() {
     let lab = Lab::with_volume("8MiB");
     let (host, mut first) = writer(&lab, Way::Grant, "a", 0);
+    // A tool that reads disturbs nobody, and cannot write once the guest has written on.
+    write(&mut first, 7).unwrap();
+    let mut tool = host.connect();
+    expect_block(&mut tool, 7);
+    assert_eq!([write(&mut first, 1), write(&mut tool, 9)], [Ok(()), REFUSED]);
+    drop(tool);
+    write(&mut first, 1).unwrap();
     let mut second = host.connect();
-    assert_eq!(
-        [write(&mut first, 1), write(&mut second, 2), write(&mut first, 3)],
-        [REFUSED, Ok(()), REFUSED]
-    );
+    assert_eq!([write(&mut second, 2), write(&mut first, 3)], [Ok(()), REFUSED]);
 
     let elsewhere = Host::start(&lab, Way::Anonymous, "b", &host.export);
     assert!(elsewhere.try_connect().unwrap_err().contains("twinsite claim"));
