@@ -150,17 +150,23 @@ fn a_tool_that_only_reads_costs_the_log_one_entry() {
 }
 
 #[test]
-fn a_shown_grant_needs_no_check_because_its_next_connection_ends_the_last() {
-    let mut fixture = Fixture::new(Access::Auto);
-    let token = fixture.claim();
-    let old = fixture.connect(token.clone());
-    let late = fixture.start_write(old);
-    fixture.hold(late, Need::Check);
-    let new = fixture.connect(token);
-    assert_eq!((fixture.deliver(late), fixture.write(new)), (refused(Fenced::OldPath), DONE));
-    fixture.tell(old, HostEvent::Gone { answered: false });
-    assert_eq!((fixture.write(new), fixture.socket(old).checks), (DONE, 0));
-    assert!(!fixture.changes.iter().any(|it| matches!(it, FenceChange::StartWriting { .. })));
+fn a_shown_grant_needs_no_check_because_only_one_of_two_connections_goes_on_writing() {
+    for is_new_first in [true, false] {
+        let mut fixture = Fixture::new(Access::Auto);
+        let token = fixture.claim();
+        let old = fixture.connect(token.clone());
+        let late = fixture.start_write(old);
+        fixture.hold(late, Need::Check);
+        let new = fixture.connect(token);
+        let answers = match is_new_first {
+            true => (fixture.write(new), fixture.deliver(late)),
+            false => (fixture.deliver(late), fixture.write(new)),
+        };
+        assert_eq!(answers, (DONE, refused(Fenced::OldPath)));
+        fixture.tell(old, HostEvent::Gone { answered: false });
+        assert_eq!((fixture.write(new), fixture.socket(old).checks), (DONE, 0));
+        assert!(!fixture.changes.iter().any(|it| matches!(it, FenceChange::StartWriting { .. })));
+    }
 }
 
 #[test]
