@@ -72,7 +72,7 @@ An independent review on real processes found three more.
 It also found two outages. A handshake ended its grant's older paths, so one `qemu-img info` by a guest's claimed name stopped that guest for good. The path now switches when it first writes.
 That alone would let a held write of a connection that its host had given up take over, so the switch is refused if an older path has written since the handshake.
 To close the old connection instead would have let two guests with one name take turns.
-And a lock word that is set again after a restart of the gateway is refused as a repeat until the guest restarts.
+The other was that a lock word which is set again after a restart of the gateway was refused as a repeat until the guest restarted.
 
 ## Cost
 - A process's handshake is an entry of the log, so it needs the group to serve. Its first use takes one more round trip, and its first write another.
