@@ -164,7 +164,8 @@ fn a_shown_grant_needs_no_check_because_only_one_of_two_connections_goes_on_writ
         };
         assert_eq!(answers, (DONE, refused(Fenced::OldPath)));
         fixture.tell(old, HostEvent::Gone { answered: false });
-        assert_eq!((fixture.write(new), fixture.socket(old).checks), (DONE, 0));
+        let next = if is_new_first { DONE } else { refused(Fenced::OldPath) };
+        assert_eq!((fixture.write(new), fixture.socket(old).checks), (next, 0));
         assert!(!fixture.changes.iter().any(|it| matches!(it, FenceChange::StartWriting { .. })));
     }
 }
