@@ -159,7 +159,10 @@ fn a_shown_grant_needs_no_check_because_only_one_of_two_connections_goes_on_writ
         fixture.hold(late, Need::Check);
         let new = fixture.connect(token);
         let answers = match is_new_first {
-            true => (fixture.write(new), fixture.deliver(late)),
+            true => {
+                let (first, late) = (fixture.start_write(new), fixture.deliver(late));
+                (fixture.deliver(first), late)
+            }
             false => (fixture.deliver(late), fixture.write(new)),
         };
         assert_eq!(answers, (DONE, refused(Fenced::OldPath)));
