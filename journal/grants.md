@@ -43,6 +43,8 @@ A longer wait would protect idler guests, but it is the stall of a migration who
 Knowing the writer does not say whether its write is a [repeat](bugs/L32-resent-write.md). The log keeps the sectors and a digest of the last 128 writes of 16 grants, and marks those that another writer overwrites.
 The same write by a newer path then gets an error, which is right for a repeat and for a new write alike. To acknowledge it unapplied would lose a lock word that is set again, and to fence the
 whole grant would stop writes that are in no doubt. A path whose host has had every reply is forgotten.
+At first every retry got the error too, so after a gateway's crash a guest could never again set a lock word that it had set before. Now each path gets it once, and the host's retry is a new write, as after any error.
+The request's history keeps the refusal, or the gateway's own repeat would pass for that retry.
 
 ### An attachment that only a gateway knows
 The log now refuses an attachment that follows a detachment which it lacks, as unavailable. Committing every attachment would have done the same, but no host could be attached during an outage.
@@ -57,10 +59,20 @@ a fenced write, and checking only the last takeover differs for a session that w
 The clients that they had fenced go into the policy, and write only with a claimed grant or from a new process, until a release.
 
 ## How it is checked
-`log/fence/model.rs` runs twelve scenarios of two or three actors against the real log in every order, with writes that land at any later step. It requires that no wrong host gets in, and that no rightful
-one is refused. It has 3.8 million states, and catches each of twelve planted bugs. It leaves out stamps, the gateway and faults, which the simulator has.
+`log/fence/model.rs` runs thirteen scenarios of two or three actors against the real log in every order, with writes that land at any later step. It requires that no wrong host gets in, and that no rightful
+one is refused. It has about 4 million states, and catches each of twelve planted bugs. It leaves out stamps, the gateway and faults, which the simulator has.
 
 It found one fault. An anonymous client that had connected and read under a holder could write after a release, with what it had read before. A release now ends those connections too.
+
+An independent review on real processes found three more.
+- The end of sharing forgot all writes, so that the running guest would not count as having missed its own. A guest that had been frozen and replaced could then take the volume. Only the last writer is now excused.
+- A stray write did not wait for a busy anonymous guest. It now waits if the last write was anonymous.
+- A process from before the upgrade got its first grant after a detachment, and wrote.
+
+It also found two outages. A handshake ended its grant's older paths, so one `qemu-img info` by a guest's claimed name stopped that guest for good. The path now switches when it first writes.
+That alone would let a held write of a connection that its host had given up take over, so the switch is refused if an older path has written since the handshake.
+To close the old connection instead would have let two guests with one name take turns.
+The other was that a lock word which is set again after a restart of the gateway was refused as a repeat until the guest restarted.
 
 ## Cost
 - A process's handshake is an entry of the log, so it needs the group to serve. Its first use takes one more round trip, and its first write another.
@@ -72,4 +84,5 @@ It found one fault. An anonymous client that had connected and read under a hold
 - An anonymous client that reconnects is a new client. Stamps are all that protect others from it.
 - A process that is started on the socket of a guest that writes nothing for a second takes its disk.
 - The destination of an aborted migration takes over if it wakes and writes, unless it is killed or the volume is claimed. Without a handover, the source must also be idle.
+- A process from before the upgrade that has not yet reconnected reaches a new volume of its deleted volume's name. That looks like a disk that is plugged in.
 - A repeat is not noticed after 128 further writes of its grant, or once 16 other grants have written the volume.
